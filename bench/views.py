@@ -111,7 +111,7 @@ def main():
     ]:
         measure("services", name, kind, "/api/v1/sql", {"sql": sql})
     first, last = (int(datetime.fromisoformat(scope[it][:19] + "+00:00").timestamp() * 1000) for it in ["from", "to"])
-    measure("services", "map", "sample", f"/api/dependencies?endTs={last}&lookback={last - first}&details=true")
+    measure("services", "map", "sample", f"/api/dependencies?endTs={last}&lookback={last - first}&details=true&sample=true")
     for name, rest in [
         ("latency", f"{ENDPOINTS} | stats p50(duration), p95(duration) by time()"),
         ("endpoints", f"{ENDPOINTS} | stats count(), p95(duration) by name | limit 1000"),

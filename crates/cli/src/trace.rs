@@ -96,15 +96,18 @@ pub async fn run(args: Args) -> Result<()> {
     if !args.json {
         return draw(&client, &args.id).await;
     }
-    let trace: OtlpTrace<Box<RawValue>> =
-        client.get(&format!("/api/v3/traces/{}", args.id)).await?;
+    let trace: OtlpTrace<Box<RawValue>> = client
+        .get(&format!("/api/v3/traces/{}?raw_traces=true", args.id))
+        .await?;
     let mut out = output::stdout();
     writeln!(out, "{}", output::inert_json(&trace.result.to_string()))?;
     Ok(out.flush()?)
 }
 
 pub async fn draw(client: &Client, id: &str) -> Result<()> {
-    let trace = client.get(&format!("/api/v3/traces/{id}")).await;
+    let trace = client
+        .get(&format!("/api/v3/traces/{id}?raw_traces=true"))
+        .await;
     let trace: OtlpTrace<Resources> = trace.map_err(|failure| match failure {
         Failure::NothingFound(_) => Failure::NothingFound(format!("no span has the trace id {id}")),
         other => other,

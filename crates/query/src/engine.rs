@@ -31,7 +31,7 @@ use crate::{
     present::{self, Reliance},
     progress::Watch,
     session::{Scanner, Scans, Session, Table, answer_bytes_max},
-    traces::{self, Trace, TraceSearch},
+    traces::{self, Oversized, Trace, TraceSearch, TraceSummary},
 };
 
 mod answering;
@@ -482,19 +482,37 @@ impl Engine {
 
     /// Those of `ids` that exist, in the order given.
     pub async fn traces(&self, tenant: &Tenant, ids: &[TraceId]) -> Result<Answer<Vec<Trace>>> {
-        let work = |session: Arc<Session>| async move { traces::fetch(&session, ids).await };
+        let work = |session: Arc<Session>| async move {
+            traces::fetch(&session, ids, Oversized::Refused).await
+        };
         self.answer(tenant, Terms::of("trace", ids.iter().join(" ")), work)
             .await
     }
 
-    /// Newest first.
+    /// Newest first. If they do not fit, the largest have only their earliest spans.
     pub async fn search_traces(
         &self,
         tenant: &Tenant,
         search: TraceSearch,
     ) -> Result<Answer<Vec<Trace>>> {
         let terms = Terms::of("trace_search", format!("{search:?}"));
-        let work = |session: Arc<Session>| async move { traces::search(&session, &search).await };
+        let work = |session: Arc<Session>| async move {
+            let ids = traces::search(&session, &search).await?;
+            traces::fetch(&session, &ids, Oversized::Shortened).await
+        };
+        self.answer(tenant, terms, work).await
+    }
+
+    /// Of the traces that [`Self::search_traces`] finds.
+    pub async fn summarize_traces(
+        &self,
+        tenant: &Tenant,
+        search: TraceSearch,
+    ) -> Result<Answer<Vec<TraceSummary>>> {
+        let terms = Terms::of("trace_search", format!("{search:?}"));
+        let work = |session: Arc<Session>| async move {
+            traces::summaries(&session, &traces::search(&session, &search).await?).await
+        };
         self.answer(tenant, terms, work).await
     }
 

@@ -19,7 +19,7 @@ export interface Calls {
 
 export async function fetchCalls({ fromMs, toMs }: Interval, signal: AbortSignal): Promise<Calls> {
   const { text, headers, stale } = await request(
-    `/api/dependencies?endTs=${toMs}&lookback=${toMs - fromMs}&details=true`,
+    `/api/dependencies?endTs=${toMs}&lookback=${toMs - fromMs}&details=true&sample=true`,
     signal,
   );
   const calls = (JSON.parse(text).data as Call[]).filter(({ parent, child }) => parent !== child);

@@ -37,7 +37,8 @@ export interface ResourceSpans {
 
 export async function fetchTrace(id: string, signal: AbortSignal): Promise<Answer & { resources: ResourceSpans[] }> {
   const started = performance.now();
-  const { text, headers, stale } = await request(`/api/v3/traces/${encodeURIComponent(id)}`, signal);
+  const path = `/api/v3/traces/${encodeURIComponent(id)}?raw_traces=true`;
+  const { text, headers, stale } = await request(path, signal);
   const elapsed_ms = performance.now() - started;
   const header = (name: string) => Number(headers.get(`stratum-${name}`));
   return {

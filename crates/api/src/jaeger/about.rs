@@ -27,6 +27,9 @@ struct OtlpTraces {
 const SERVICE: &str = "The resource's `service.name`.";
 const KIND: &str = "Only those of this kind, such as `server`.";
 const DURATION: &str = "Such as `1.5s` or `200ms`.";
+const RAW: &str =
+    "Keeps attributes without a value and links without ids, which Jaeger's UI refuses.";
+const SHORTENED: &str = "How many traces have only their earliest spans, so that the answer fits.";
 const LIMIT: &str = "How many traces, at most. The default is 100.";
 
 fn answers<'o, 's, T: schemars::JsonSchema>(
@@ -76,11 +79,12 @@ pub fn search(it: &mut Operation) {
         it,
         "The newest traces in which one span meets every condition",
     )
+    .gives_header::<u64>("Stratum-Shortened", SHORTENED)
     .optional::<String>("service", SERVICE)
     .optional::<String>("operation", "The span's name.")
     .optional::<Vec<String>>(
         "tag",
-        "`key:value`, of the span or its resource. `error:true` means status ERROR.",
+        "`key:value`, of the span, its resource or one of its events. `error:true` means status ERROR.",
     )
     .optional::<String>("tags", "The same, as one JSON object.")
     .optional::<i64>("start", "The earliest start, in microseconds since 1970.")
@@ -102,6 +106,10 @@ pub fn trace(it: &mut Operation) {
 pub fn dependencies(it: &mut Operation) {
     answers::<Envelope<Vec<Dependency>>>(it, "How often each service called each")
         .optional::<bool>("details", "Adds each link's errors and mean duration.")
+        .optional::<bool>(
+            "sample",
+            "Allows an estimate, of a range that has over 500,000 spans.",
+        )
         .optional::<i64>("endTs", "Milliseconds since 1970. The default is now.")
         .optional::<i64>("lookback", "Milliseconds. The default is a day.")
         .optional::<String>("service", "Only calls from or to this one.");
@@ -118,10 +126,14 @@ pub fn operations_v3(it: &mut Operation) {
 }
 
 pub fn search_v3(it: &mut Operation) {
-    by_query(answers::<OtlpTraces>(
-        it,
-        "The newest traces in which one span meets every condition, as OTLP",
-    ));
+    by_query(
+        answers::<OtlpTraces>(
+            it,
+            "The newest traces in which one span meets every condition, as OTLP",
+        )
+        .gives_header::<u64>("Stratum-Shortened", SHORTENED)
+        .optional::<bool>("query.raw_traces", RAW),
+    );
 }
 
 pub fn summaries(it: &mut Operation) {
@@ -159,8 +171,5 @@ fn by_query(it: &mut Operation) {
 }
 
 pub fn trace_v3(it: &mut Operation) {
-    by_id(answers::<OtlpTraces>(
-        it,
-        "A whole trace as OTLP, with every field as it was sent",
-    ));
+    by_id(answers::<OtlpTraces>(it, "A whole trace as OTLP").optional::<bool>("raw_traces", RAW));
 }

@@ -2,17 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use axum::extract::{Path, RawQuery, State};
+use axum::{
+    extract::{Path, RawQuery, State},
+    response::Response,
+};
+use stratum_model::TraceId;
+use stratum_query::{Answer, Trace, TraceSearch};
 
 use super::{
-    operation::operations_of,
+    operation::{operations_of, service_and_kind},
     parameters::{Parameters, parse_trace_id},
-    reply::{Envelope, JaegerResult, not_found, respond},
-    trace_json,
+    reply::{Envelope, JaegerResult, not_found, respond, shortened_to_fit},
+    trace_json, warnings,
 };
-use crate::{Node, Queries, access::Caller, lazy::Seq};
+use crate::{Node, Queries, access::Caller, failure::Failure, lazy::Seq};
 
-pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> JaegerResult {
+pub async fn services(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    RawQuery(text): RawQuery,
+) -> JaegerResult {
+    Parameters::none(text.as_deref())?;
     let query = async move |queries: Queries| {
         let answer = queries.engine.services(&tenant).await?;
         respond(
@@ -28,7 +38,9 @@ pub async fn operation_names(
     State(node): State<Node>,
     Caller(tenant): Caller,
     Path(service): Path<String>,
+    RawQuery(text): RawQuery,
 ) -> JaegerResult {
+    Parameters::none(text.as_deref())?;
     let query = async move |queries: Queries| {
         let answer = queries.engine.operations(&tenant, &service).await?;
         let names: BTreeSet<_> = answer.value.iter().map(|(name, _)| name).collect();
@@ -42,13 +54,10 @@ pub async fn operations(
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
-    let parameters = Parameters::parse(text.as_deref());
+    let (service, kind) = service_and_kind(text.as_deref())?;
     let query = async move |queries: Queries| {
-        let answer = queries
-            .engine
-            .operations(&tenant, parameters.required("service")?)
-            .await?;
-        let operations: Vec<_> = operations_of(&answer.value, parameters.get("spanKind")).collect();
+        let answer = queries.engine.operations(&tenant, &service).await?;
+        let operations: Vec<_> = operations_of(&answer.value, kind.as_deref()).collect();
         respond(
             &queries,
             &answer,
@@ -63,53 +72,69 @@ pub async fn search(
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
-    let parameters = Parameters::parse(text.as_deref());
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {
-        let ids = parameters.trace_ids()?;
-        let answer = match ids.as_slice() {
-            [] => {
-                let now = catalog.now_for_query().await;
-                let now = || {
-                    queries.engine.rely_on_now(None);
-                    Ok(now?.time)
-                };
-                queries
-                    .engine
-                    .search_traces(&tenant, parameters.search(now)?)
-                    .await?
+        let now = catalog.now_for_query().await;
+        let wanted = Parameters::read(text.as_deref(), |parameters| {
+            let ids = parameters.trace_ids()?;
+            if !ids.is_empty() {
+                parameters.drop_hints_of_time();
+                return Ok(Wanted::Ids(ids));
             }
-            ids => queries.engine.traces(&tenant, ids).await?,
-        };
-        let unknown = ids
-            .into_iter()
-            .filter(|id| answer.value.iter().all(|trace| trace.id != *id));
-        let traces = Seq(|| answer.value.iter().map(trace_json::trace));
-        respond(
-            &queries,
-            &answer,
-            &Envelope::new(traces, 0).lacking(unknown),
-        )
+            let now = || {
+                queries.engine.rely_on_now(None);
+                Ok(now?.time)
+            };
+            parameters.search(now).map(Wanted::Matches)
+        })?;
+        match wanted {
+            Wanted::Ids(ids) => {
+                let answer = queries.engine.traces(&tenant, &ids).await?;
+                respond_with_traces(&queries, &answer, &ids)
+            }
+            Wanted::Matches(search) => {
+                let answer = queries.engine.search_traces(&tenant, search).await?;
+                shortened_to_fit(answer, |it| respond_with_traces(&queries, it, &[]))
+            }
+        }
     };
     Ok(node.query(query).await?)
+}
+
+enum Wanted {
+    Ids(Vec<TraceId>),
+    Matches(TraceSearch),
 }
 
 pub async fn trace(
     State(node): State<Node>,
     Caller(tenant): Caller,
     Path(id): Path<String>,
+    RawQuery(text): RawQuery,
 ) -> JaegerResult {
-    let id = parse_trace_id(&id)?;
+    let id = Parameters::read(text.as_deref(), |parameters| {
+        parameters.drop_hints_of_time();
+        parse_trace_id(&id)
+    })?;
     let query = async move |queries: Queries| {
         let answer = queries.engine.traces(&tenant, &[id]).await?;
-        let Some(trace) = answer.value.first() else {
-            return Ok(not_found(&answer));
-        };
-        respond(
-            &queries,
-            &answer,
-            &Envelope::new([trace_json::trace(trace)], 0),
-        )
+        match answer.value.is_empty() {
+            true => Ok(not_found(&answer)),
+            false => respond_with_traces(&queries, &answer, &[]),
+        }
     };
     Ok(node.query(query).await?)
+}
+
+/// Each of `asked` that the answer lacks is among its `errors`.
+fn respond_with_traces(
+    queries: &Queries,
+    answer: &Answer<Vec<Trace>>,
+    asked: &[TraceId],
+) -> Result<Response, Failure> {
+    let is_unknown = |id: &TraceId| answer.value.iter().all(|trace| trace.id != *id);
+    let unknown = asked.iter().copied().filter(is_unknown);
+    let as_json = |trace| trace_json::trace(trace, warnings::of_trace(trace, answer.stale));
+    let traces = Seq(|| answer.value.iter().map(as_json));
+    respond(queries, answer, &Envelope::new(traces, 0).lacking(unknown))
 }

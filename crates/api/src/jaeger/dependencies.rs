@@ -1,17 +1,18 @@
 //! Which services call which: a join of spans to their parents.
 //!
-//! Of many spans only a sample is joined (`census`). The answer's `Stratum-Sampled` header then has
-//! the share of the spans that was read.
+//! With `sample=true`, only a sample of many spans is joined (`call_graph`). The answer's `Stratum-Sampled`
+//! header then has the share of the spans that was read. Jaeger's clients would not show that, so they
+//! get exact counts or a refusal.
 
 use axum::extract::{RawQuery, State};
-use http::HeaderValue;
+use http::{HeaderValue, StatusCode};
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::TimeRange;
 
 use super::{
+    call_graph::{CallGraph, SAMPLE_ADVICE},
     calls::CallsByServices,
-    census::Census,
     parameters::Parameters,
     reply::{Envelope, JaegerResult, respond},
 };
@@ -35,28 +36,37 @@ pub async fn dependencies(
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
-    let parameters = Parameters::parse(text.as_deref());
     let catalog = node.catalog()?.clone();
     let query = async move |queries: Queries| {
         let now = catalog.now_for_query().await?.time;
-        let times = parameters.dependency_range(|| {
-            queries.engine.rely_on_now(None);
-            Ok(now)
+        let (times, service, has_details, may_sample) = Parameters::read(text.as_deref(), |it| {
+            let times = it.dependency_range(|| {
+                queries.engine.rely_on_now(None);
+                Ok(now)
+            })?;
+            Ok((
+                times,
+                it.take("service")?,
+                it.flag("details")?,
+                it.flag("sample")?,
+            ))
         })?;
         let now = queries.engine.end_of_present(&tenant, now).await?;
         let past = TimeRange {
             max: times.max.min(now).max(times.min),
             ..times
         };
-        let mut census = Census::new(&queries.engine, &tenant, times);
-        let (answer, share) = census.calls(past).await?;
+        let mut graph = CallGraph::new(&queries.engine, &tenant, times);
+        let (answer, share) = graph.calls(past, may_sample).await.map_err(|mut failure| {
+            if !may_sample && failure.status == StatusCode::GATEWAY_TIMEOUT {
+                failure.message = format!("the exact count ran out of time: {SAMPLE_ADVICE}");
+            }
+            failure
+        })?;
 
         let is_wanted = |one: &Dependency| {
-            parameters
-                .get("service")
-                .is_none_or(|name| [one.parent, one.child].contains(&name))
+            (service.as_deref()).is_none_or(|name| [one.parent, one.child].contains(&name))
         };
-        let has_details = parameters.get("details") == Some("true");
         let found = Vec::from_iter(rows(&answer.value, has_details).filter(is_wanted));
         let mut response = respond(&queries, &answer, &Envelope::new(found, 0))?;
         let header = HeaderValue::try_from(format!("{share:.3e}"))

@@ -1,8 +1,9 @@
 //! Jaeger's query API, for the tools that have a Jaeger data source.
 
 pub mod about;
+mod adjusted;
+mod call_graph;
 mod calls;
-mod census;
 mod classic;
 mod dependencies;
 mod operation;

@@ -4,6 +4,9 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::SpanKind;
 
+use super::parameters::Parameters;
+use crate::failure::Failure;
+
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 pub struct Operation<'t> {
@@ -18,6 +21,13 @@ pub fn kind_name(kind: SpanKind) -> String {
     } else {
         kind.name().to_ascii_lowercase()
     }
+}
+
+/// What a query string asks for the operations of.
+pub fn service_and_kind(query: Option<&str>) -> Result<(String, Option<String>), Failure> {
+    Parameters::read(query, |it| {
+        Ok((it.required("service")?, it.take("span_kind")?))
+    })
 }
 
 pub fn operations_of<'t>(

@@ -1,4 +1,7 @@
 //! The query strings of Jaeger's API.
+//!
+//! Invariant: a parameter is applied or refused. A route takes those that it knows out of the list, and
+//! [`Parameters::read`] refuses whatever is left.
 
 use std::{collections::BTreeMap, fmt::Display, str::FromStr};
 
@@ -17,36 +20,76 @@ const TRACE_IDS_MAX: usize = 32;
 /// Each makes the filter one level deeper.
 const TAGS_MAX: usize = 64;
 
-#[derive(Clone)]
+/// Those that have not been taken yet.
 pub struct Parameters(Vec<(String, String)>);
 
 impl Parameters {
-    pub fn parse(query: Option<&str>) -> Self {
+    /// Gives what `take` makes of a query string, if it takes every parameter.
+    pub fn read<T>(
+        query: Option<&str>,
+        take: impl FnOnce(&mut Self) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         let pairs = url::form_urlencoded::parse(query.unwrap_or_default().as_bytes()).into_owned();
-        Self(pairs.filter(|(_, value)| !value.is_empty()).collect())
+        // A form sends the fields that were left blank. But `map[key]=` asks for an empty text.
+        let pairs = pairs.filter(|(name, value)| !value.is_empty() || name.ends_with(']'));
+        let mut parameters = Self(pairs.filter(|(name, _)| !is_of_display(name)).collect());
+        let taken = take(&mut parameters)?;
+        match parameters.0.first() {
+            Some((name, _)) => Err(Failure::invalid(format!(
+                "the parameter '{name}' is not supported in this request: see docs/jaeger.md for those that are"
+            ))),
+            None => Ok(taken),
+        }
     }
 
-    pub fn get(&self, name: &'static str) -> Option<&str> {
-        self.all(name).next()
+    /// For a route that has none.
+    pub fn none(query: Option<&str>) -> Result<(), Failure> {
+        Self::read(query, |_| Ok(()))
     }
 
-    pub fn required(&self, name: &'static str) -> Result<&str, Failure> {
-        self.get(name)
+    pub fn take(&mut self, name: &'static str) -> Result<Option<String>, Failure> {
+        let mut values = self.take_all(name);
+        values.dedup();
+        match values.len() {
+            0 | 1 => Ok(values.pop()),
+            _ => Err(malformed(name, "give it only one value")),
+        }
+    }
+
+    pub fn required(&mut self, name: &'static str) -> Result<String, Failure> {
+        self.take(name)?
             .ok_or_else(|| Failure::invalid(format!("parameter '{name}' is required")))
     }
 
-    pub fn trace_ids(&self) -> Result<Vec<TraceId>, Failure> {
-        if self.all("traceID").count() > TRACE_IDS_MAX {
+    /// False unless it is given. The spellings are Go's.
+    pub fn flag(&mut self, name: &'static str) -> Result<bool, Failure> {
+        match self.take(name)?.map(|it| it.to_lowercase()).as_deref() {
+            Some("true" | "t" | "1") => Ok(true),
+            Some("false" | "f" | "0") | None => Ok(false),
+            Some(_) => Err(malformed(name, "expecting true or false")),
+        }
+    }
+
+    /// Beside an id, these only tell Jaeger's stores where to look, and cannot change the answer.
+    pub fn drop_hints_of_time(&mut self) {
+        for name in ["start", "end", "lookback", "start_time", "end_time"] {
+            self.take_all(name);
+        }
+    }
+
+    pub fn trace_ids(&mut self) -> Result<Vec<TraceId>, Failure> {
+        let ids = self.take_all("traceID");
+        if ids.len() > TRACE_IDS_MAX {
             return Err(Failure::invalid(format!(
                 "ask for at most {TRACE_IDS_MAX} traces by id at once"
             )));
         }
-        self.all("traceID").map(parse_trace_id).collect()
+        ids.iter().map(|id| parse_trace_id(id)).collect()
     }
 
     /// `now` is asked only if neither end of the range is given.
     pub fn search(
-        &self,
+        &mut self,
         now: impl FnOnce() -> Result<Nanos, Failure>,
     ) -> Result<TraceSearch, Failure> {
         let names = [
@@ -56,14 +99,20 @@ impl Parameters {
             "maxDuration",
             "limit",
         ];
+        let start = self.range(now)?;
         Ok(TraceSearch {
             tags: self.tags("tags")?,
-            ..self.search_by(names, self.range(now)?)?
+            ..self.search_by(names, start)?
         })
     }
 
-    pub fn search_v3(&self) -> Result<TraceSearch, Failure> {
-        let time = |name| {
+    pub fn search_v3(&mut self) -> Result<TraceSearch, Failure> {
+        for (name, _) in &mut self.0 {
+            if is_name(name, "query.num_traces") {
+                "query.search_depth".clone_into(name);
+            }
+        }
+        let mut time = |name| {
             let time: DateTime<Utc> = self
                 .required(name)?
                 .parse()
@@ -80,8 +129,7 @@ impl Parameters {
             "query.operation_name",
             "query.duration_min",
             "query.duration_max",
-            self.get("query.search_depth")
-                .map_or("query.num_traces", |_| "query.search_depth"),
+            "query.search_depth",
         ];
         let start = TimeRange {
             min: time("query.start_time_min")?,
@@ -95,7 +143,7 @@ impl Parameters {
 
     /// `endTs` and `lookback` are milliseconds.
     pub fn dependency_range(
-        &self,
+        &mut self,
         now: impl FnOnce() -> Result<Nanos, Failure>,
     ) -> Result<TimeRange, Failure> {
         let (end, lookback) = (
@@ -113,7 +161,7 @@ impl Parameters {
 
     /// What the two versions of the search have in common, under other names.
     fn search_by(
-        &self,
+        &mut self,
         names: [&'static str; 5],
         start: TimeRange,
     ) -> Result<TraceSearch, Failure> {
@@ -127,8 +175,8 @@ impl Parameters {
             )));
         }
         Ok(TraceSearch {
-            service: self.get(service).map(str::to_owned),
-            operation: self.get(operation).map(str::to_owned),
+            service: self.take(service)?,
+            operation: self.take(operation)?,
             tags: Vec::new(),
             start,
             duration_min_ns,
@@ -141,10 +189,17 @@ impl Parameters {
     }
 
     /// `start` and `end` are microseconds, both included.
-    fn range(&self, now: impl FnOnce() -> Result<Nanos, Failure>) -> Result<TimeRange, Failure> {
+    fn range(
+        &mut self,
+        now: impl FnOnce() -> Result<Nanos, Failure>,
+    ) -> Result<TimeRange, Failure> {
         let (start, end) = (self.nanos("start", 1000)?, self.nanos("end", 1000)?);
         let min = match start {
-            Some(start) => start,
+            Some(start) => {
+                // Jaeger's UI has worked `start` out from it.
+                self.take_all("lookback");
+                start
+            }
             None => end
                 .map_or_else(now, Ok)?
                 .saturating_sub(self.duration("lookback")?.unwrap_or(LOOKBACK_DEFAULT)),
@@ -157,17 +212,17 @@ impl Parameters {
 
     /// From any number of `tag=key:value` and `objects={"key":"value"}`, and of
     /// `objects[key]=value`, which is how gRPC's HTTP gateways spell a map.
-    fn tags(&self, objects: &'static str) -> Result<Vec<(String, String)>, Failure> {
+    fn tags(&mut self, objects: &'static str) -> Result<Vec<(String, String)>, Failure> {
         let mut tags = Vec::new();
-        for tag in self.all("tag") {
+        for tag in self.take_all("tag") {
             let (key, value) = tag
                 .split_once(':')
                 .ok_or_else(|| malformed("tag", "expecting key:value"))?;
             tags.push((key.to_owned(), value.to_owned()));
         }
-        for json in self.all(objects) {
+        for json in self.take_all(objects) {
             let object: BTreeMap<String, serde_json::Value> =
-                serde_json::from_str(json).map_err(|error| malformed(objects, error))?;
+                serde_json::from_str(&json).map_err(|error| malformed(objects, error))?;
             let text = |value: serde_json::Value| {
                 value
                     .as_str()
@@ -175,13 +230,12 @@ impl Parameters {
             };
             tags.extend(object.into_iter().map(|(key, value)| (key, text(value))));
         }
-        tags.extend(self.0.iter().filter_map(|(name, value)| {
-            let key = name
-                .strip_prefix(objects)?
-                .strip_prefix('[')?
-                .strip_suffix(']')?;
-            Some((key.to_owned(), value.clone()))
-        }));
+        self.0.retain(|(name, value)| {
+            let key = name.strip_prefix(objects);
+            let key = key.and_then(|it| it.strip_prefix('[')?.strip_suffix(']'));
+            tags.extend(key.map(|key| (key.to_owned(), value.clone())));
+            key.is_none()
+        });
         if tags.len() > TAGS_MAX {
             return Err(Failure::invalid(format!(
                 "search by at most {TAGS_MAX} tags"
@@ -190,39 +244,48 @@ impl Parameters {
         Ok(tags)
     }
 
-    fn nanos(&self, name: &'static str, unit: Nanos) -> Result<Option<Nanos>, Failure> {
+    fn nanos(&mut self, name: &'static str, unit: Nanos) -> Result<Option<Nanos>, Failure> {
         Ok(self
             .parsed::<i64>(name)?
             .map(|count| count.saturating_mul(unit)))
     }
 
-    fn duration(&self, name: &'static str) -> Result<Option<Nanos>, Failure> {
-        let as_in_go = self.get(name).and_then(stratum_plan::as_duration);
-        if let Some(nanos @ 0..) = as_in_go {
-            return Ok(Some(nanos));
-        }
-        Ok(self
-            .parsed::<humantime::Duration>(name)?
-            .map(|duration| stratum_model::nanos(*duration)))
+    fn duration(&mut self, name: &'static str) -> Result<Option<Nanos>, Failure> {
+        let Some(text) = self.take(name)? else {
+            return Ok(None);
+        };
+        let as_in_go = stratum_plan::as_duration(&text).filter(|nanos| *nanos >= 0);
+        let in_words = || humantime::parse_duration(&text).map(stratum_model::nanos);
+        let nanos = as_in_go.map_or_else(in_words, Ok);
+        nanos.map(Some).map_err(|error| malformed(name, error))
     }
 
-    fn parsed<T: FromStr<Err: Display>>(&self, name: &'static str) -> Result<Option<T>, Failure> {
-        self.get(name)
+    fn parsed<T: FromStr<Err: Display>>(
+        &mut self,
+        name: &'static str,
+    ) -> Result<Option<T>, Failure> {
+        self.take(name)?
             .map(|text| text.parse().map_err(|error| malformed(name, error)))
             .transpose()
     }
 
-    fn all(&self, name: &'static str) -> impl Iterator<Item = &str> {
-        self.0
-            .iter()
-            .filter(move |(key, _)| key == name || is_camel_case_of(key, name))
-            .map(|(_, value)| value.as_str())
+    fn take_all(&mut self, name: &str) -> Vec<String> {
+        let taken = self.0.extract_if(.., |(key, _)| is_name(key, name));
+        taken.map(|(_, value)| value).collect()
     }
 }
 
 /// Version 3 names its parameters as protobuf does, in either case: `span_kind` or `spanKind`.
-fn is_camel_case_of(key: &str, name: &str) -> bool {
-    name.contains('_') && key.eq_ignore_ascii_case(&name.replace('_', ""))
+fn is_name(key: &str, name: &str) -> bool {
+    key == name || name.contains('_') && key.eq_ignore_ascii_case(&name.replace('_', ""))
+}
+
+/// Whether it says only how to show an answer. Jaeger's UI passes its own on, such as `uiEmbed`, and `_`
+/// defeats a cache.
+fn is_of_display(name: &str) -> bool {
+    let of_ui = name.strip_prefix("ui");
+    matches!(name, "prettyPrint" | "raw" | "_")
+        || of_ui.is_some_and(|it| it.starts_with(char::is_uppercase))
 }
 
 /// Jaeger leaves out leading zeros.
@@ -244,7 +307,7 @@ mod tests {
     use super::*;
 
     fn search(query: &str) -> Result<TraceSearch, Failure> {
-        Parameters::parse(Some(query)).search(|| Ok(10 * DAY))
+        Parameters::read(Some(query), |it| it.search(|| Ok(10 * DAY)))
     }
 
     #[test]
@@ -291,15 +354,30 @@ mod tests {
     #[test]
     fn a_map_may_be_spelt_key_by_key() {
         let query = "query.start_time_min=2020-01-01T00:00:00Z&query.start_time_max=2020-01-02T00:00:00Z\
-                     &query.attributes[http.route]=/pay";
-        let tags = Parameters::parse(Some(query)).search_v3().unwrap().tags;
-        assert_eq!(tags, [("http.route".into(), "/pay".into())]);
+                     &query.attributes[http.route]=/pay&query.attributes[user]=";
+        let search = Parameters::read(Some(query), Parameters::search_v3).unwrap();
+        assert_eq!(
+            search.tags,
+            [
+                ("http.route".into(), "/pay".into()),
+                ("user".into(), "".into())
+            ]
+        );
+    }
+
+    #[test]
+    fn what_a_form_sends_besides_is_no_condition() {
+        let query =
+            "service=shop&minDuration&maxDuration=&start=1&lookback=1h&uiEmbed=v0&prettyPrint=true";
+        assert_eq!(search(query).unwrap().service.unwrap(), "shop");
     }
 
     #[test]
     fn nonsense_is_refused() {
         for query in [
             "tag=x",
+            "servce=shop",
+            "service=shop&service=bank",
             "tags=[",
             "limit=-1",
             "start=today",

@@ -8,7 +8,7 @@ use http::{HeaderValue, StatusCode};
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::TraceId;
-use stratum_query::Answer;
+use stratum_query::{Answer, Trace, shorten_largest};
 
 use super::trace_json::short_hex;
 use crate::{
@@ -107,6 +107,26 @@ pub fn respond<T>(
     body: &impl Serialize,
 ) -> Result<Response, Failure> {
     Ok(with_costs(answer, queries.replies.respond(body)?))
+}
+
+/// For a search, which no one trace may fail by its size. `respond` refuses only what is too large.
+pub fn shortened_to_fit(
+    mut answer: Answer<Vec<Trace>>,
+    respond: impl Fn(&mut Answer<Vec<Trace>>) -> Result<Response, Failure>,
+) -> Result<Response, Failure> {
+    loop {
+        match respond(&mut answer) {
+            Err(refusal) if !refusal.retryable && shorten_largest(&mut answer.value) => {}
+            outcome => {
+                let shortened = answer.value.iter().filter(|it| it.spans_left_out > 0);
+                let (mut response, count) = (outcome?, shortened.count());
+                if count > 0 {
+                    (response.headers_mut()).insert("stratum-shortened", count.into());
+                }
+                return Ok(response);
+            }
+        }
+    }
 }
 
 pub fn not_found<T>(answer: &Answer<T>) -> Response {

@@ -1,17 +1,13 @@
 //! `/api/v3/trace-summaries`: a search's traces without their spans. Jaeger's UI searches by it.
 
-use std::collections::{BTreeMap, HashSet};
-
 use axum::extract::{RawQuery, State};
 use schemars::JsonSchema;
 use serde::Serialize;
-use stratum_model::{SpanStatus, StoredSpan};
-use stratum_query::Trace;
+use stratum_query::{SpanCounts, TraceSummary};
 
 use super::{
     parameters::Parameters,
     reply::{JaegerResult, respond},
-    trace_json::service_of,
 };
 use crate::{Node, Queries, access::Caller};
 
@@ -32,8 +28,9 @@ struct Summary {
     max_end_time_unix_nano: String,
     #[serde(flatten)]
     counts: Counts,
-    /// Spans whose parent is not in the trace.
-    orphan_span_count: usize,
+    /// Spans whose parent is not in the trace. Left out of a trace of millions of spans.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    orphan_span_count: Option<usize>,
     services: Vec<ServiceSummary>,
 }
 
@@ -44,7 +41,7 @@ struct ServiceSummary {
     counts: Counts,
 }
 
-#[derive(Default, Serialize, JsonSchema)]
+#[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
 struct Counts {
     span_count: usize,
@@ -56,9 +53,13 @@ pub async fn summaries(
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
-    let search = Parameters::parse(text.as_deref()).search_v3()?;
+    let search = Parameters::read(text.as_deref(), |parameters| {
+        // Adjusting a trace changes nothing that a summary shows.
+        parameters.flag("query.raw_traces")?;
+        parameters.search_v3()
+    })?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.search_traces(&tenant, search).await?;
+        let answer = queries.engine.summarize_traces(&tenant, search).await?;
         respond(
             &queries,
             &answer,
@@ -70,33 +71,26 @@ pub async fn summaries(
     Ok(node.query(query).await?)
 }
 
-fn summary(Trace { id, spans }: &Trace) -> Summary {
-    let (mut counts, mut services) = (Counts::default(), BTreeMap::<_, Counts>::new());
-    for (origin, span) in spans {
-        for counts in [&mut counts, services.entry(service_of(origin)).or_default()] {
-            counts.span_count += 1;
-            counts.error_span_count += usize::from(span.status == SpanStatus::Error);
-        }
-    }
-    let ids: HashSet<_> = spans.iter().map(|(_, span)| span.span_id).collect();
-    let parents = spans.iter().filter_map(|(_, span)| span.parent_span_id);
-    let root = spans.iter().find(|(_, span)| span.parent_span_id.is_none());
-    let end = |(_, span): &StoredSpan| span.start.saturating_add(span.duration_ns.max(0));
+fn summary(trace: &TraceSummary) -> Summary {
+    let (root_service_name, root_operation_name) = trace.root.clone().unwrap_or_default();
+    let service = |(name, counts): (&String, &SpanCounts)| ServiceSummary {
+        name: name.clone(),
+        counts: Counts {
+            span_count: counts.spans,
+            error_span_count: counts.errors,
+        },
+    };
     Summary {
-        trace_id: id.to_string(),
-        root_service_name: root
-            .map(|(origin, _)| service_of(origin))
-            .unwrap_or_default(),
-        root_operation_name: root
-            .map(|(_, span)| span.name.to_string())
-            .unwrap_or_default(),
-        min_start_time_unix_nano: spans.first().map_or(0, |(_, span)| span.start).to_string(),
-        max_end_time_unix_nano: spans.iter().map(end).max().unwrap_or(0).to_string(),
-        counts,
-        orphan_span_count: parents.filter(|parent| !ids.contains(parent)).count(),
-        services: services
-            .into_iter()
-            .map(|(name, counts)| ServiceSummary { name, counts })
-            .collect(),
+        trace_id: trace.id.to_string(),
+        root_service_name,
+        root_operation_name,
+        min_start_time_unix_nano: trace.times.min.to_string(),
+        max_end_time_unix_nano: trace.times.max.to_string(),
+        counts: Counts {
+            span_count: trace.services.values().map(|it| it.spans).sum(),
+            error_span_count: trace.services.values().map(|it| it.errors).sum(),
+        },
+        orphan_span_count: trace.orphans,
+        services: trace.services.iter().map(service).collect(),
     }
 }

@@ -31,7 +31,7 @@ pub struct JaegerTrace<Spans> {
     spans: Spans,
     #[schemars(with = "BTreeMap<String, Process>")]
     processes: Json,
-    warnings: (),
+    warnings: Option<Vec<String>>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -51,7 +51,7 @@ pub struct JaegerSpan<'t> {
     logs: Vec<JaegerLog<'t>>,
     #[serde(rename = "processID")]
     process_id: String,
-    warnings: Option<[String; 1]>,
+    warnings: Option<Vec<String>>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -88,7 +88,7 @@ struct Tag<'t> {
     value: Json,
 }
 
-pub fn trace(trace: &Trace) -> impl Serialize {
+pub fn trace(trace: &Trace, warnings: Vec<String>) -> impl Serialize {
     let mut processes = Distinct::default();
     let positions: Vec<_> = trace
         .spans
@@ -96,7 +96,9 @@ pub fn trace(trace: &Trace) -> impl Serialize {
         .map(|(origin, _)| processes.position(origin, process))
         .collect();
     let processes = (0..).map(process_id).zip(processes.into_values()).collect();
+    let of_trace = warnings.clone();
     let spans = Seq(move || {
+        let mut of_first = of_trace.clone();
         // Of spans that share an id, the first keeps it.
         let by_id: HashMap<_, _> = trace
             .spans
@@ -108,17 +110,19 @@ pub fn trace(trace: &Trace) -> impl Serialize {
             .spans
             .iter()
             .zip(positions.clone())
-            .map(move |((origin, own), position)| span(origin, own, position, &by_id))
+            .map(move |((origin, own), position)| {
+                span(origin, own, position, &by_id, std::mem::take(&mut of_first))
+            })
     });
     JaegerTrace {
         trace_id: short_hex(trace.id),
         spans,
         processes,
-        warnings: (),
+        warnings: Some(warnings).filter(|it| !it.is_empty()),
     }
 }
 
-pub fn service_of(origin: &Origin) -> String {
+fn service_of(origin: &Origin) -> String {
     let service = attribute(&origin.resource, "service.name").map(Value::to_text);
     service
         .filter(|name| !name.is_empty())
@@ -142,6 +146,7 @@ fn span<'t>(
     span: &'t Span,
     process: usize,
     by_id: &HashMap<SpanId, &Span>,
+    mut warnings: Vec<String>,
 ) -> JaegerSpan<'t> {
     let text = |key, text: &str| (!text.is_empty()).then(|| tag(key, &text.into()));
     let fields = [
@@ -165,6 +170,7 @@ fn span<'t>(
             .map_or(Kin::Orphan { parent }, |parent| Kin::Child { parent }),
         None => Kin::Root,
     };
+    warnings.extend(warning(span, kin));
     JaegerSpan {
         trace_id: short_hex(span.trace_id),
         span_id: span.span_id.to_string(),
@@ -175,7 +181,7 @@ fn span<'t>(
         tags: sorted(tags(&span.attributes).chain(fields.into_iter().flatten())),
         logs: span.events.iter().map(log).collect(),
         process_id: process_id(process),
-        warnings: warning(span, kin).map(|text| [text]),
+        warnings: Some(warnings).filter(|it| !it.is_empty()),
     }
 }
 

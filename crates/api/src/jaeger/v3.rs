@@ -1,48 +1,47 @@
 //! Version 3 of Jaeger's API, whose traces are OTLP.
+//!
+//! Jaeger's UI checks each answer against a schema, and shows nothing of one that fails. So lists and
+//! names are never left out for being empty, and without `raw_traces` a trace is `adjusted`.
 
-use axum::extract::{Path, RawQuery, State};
+use axum::{
+    extract::{Path, RawQuery, State},
+    response::Response,
+};
 use schemars::JsonSchema;
 use serde::Serialize;
-use stratum_query::Trace;
+use stratum_query::{Answer, Trace};
 
 use super::{
-    operation::{Operation, operations_of},
+    adjusted::{adjust, with_warnings},
+    operation::{Operation, operations_of, service_and_kind},
     parameters::{Parameters, parse_trace_id},
-    reply::{JaegerResult, not_found, respond},
+    reply::{JaegerResult, not_found, respond, shortened_to_fit},
+    warnings,
 };
-use crate::{Node, Queries, access::Caller, lazy::Field, otlp::trace_json::traces_data};
+use crate::{
+    Node, Queries, access::Caller, failure::Failure, lazy::Field, otlp::trace_json::traces_data,
+};
 
 #[derive(Serialize, JsonSchema)]
 pub struct Services<'t> {
-    #[serde(skip_serializing_if = "<[_]>::is_empty")]
     services: &'t [String],
 }
 
 #[derive(Serialize, JsonSchema)]
 pub struct Operations<'t> {
-    operations: Vec<SparseOperation<'t>>,
+    operations: Vec<Operation<'t>>,
 }
 
-/// As in protobuf's JSON, what is empty is left out.
-#[derive(Serialize, JsonSchema)]
-#[serde(rename_all = "camelCase")]
-struct SparseOperation<'t> {
-    #[serde(skip_serializing_if = "str::is_empty")]
-    name: &'t str,
-    #[serde(skip_serializing_if = "String::is_empty")]
-    span_kind: String,
-}
-
-pub async fn services(State(node): State<Node>, Caller(tenant): Caller) -> JaegerResult {
+pub async fn services(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    RawQuery(text): RawQuery,
+) -> JaegerResult {
+    Parameters::none(text.as_deref())?;
     let query = async move |queries: Queries| {
         let answer = queries.engine.services(&tenant).await?;
-        respond(
-            &queries,
-            &answer,
-            &Services {
-                services: &answer.value,
-            },
-        )
+        let services = &answer.value;
+        respond(&queries, &answer, &Services { services })
     };
     Ok(node.query(query).await?)
 }
@@ -52,16 +51,10 @@ pub async fn operations(
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
-    let parameters = Parameters::parse(text.as_deref());
+    let (service, kind) = service_and_kind(text.as_deref())?;
     let query = async move |queries: Queries| {
-        let answer = queries
-            .engine
-            .operations(&tenant, parameters.required("service")?)
-            .await?;
-        let operations = operations_of(&answer.value, parameters.get("span_kind"));
-        let operations = operations
-            .map(|Operation { name, span_kind }| SparseOperation { name, span_kind })
-            .collect();
+        let answer = queries.engine.operations(&tenant, &service).await?;
+        let operations = operations_of(&answer.value, kind.as_deref()).collect();
         respond(&queries, &answer, &Operations { operations })
     };
     Ok(node.query(query).await?)
@@ -71,14 +64,16 @@ pub async fn trace(
     State(node): State<Node>,
     Caller(tenant): Caller,
     Path(id): Path<String>,
+    RawQuery(text): RawQuery,
 ) -> JaegerResult {
     let id = parse_trace_id(&id)?;
+    let is_raw = Parameters::read(text.as_deref(), |parameters| {
+        parameters.drop_hints_of_time();
+        parameters.flag("raw_traces")
+    })?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.traces(&tenant, &[id]).await?;
-        let Some(Trace { spans, .. }) = answer.value.first() else {
-            return Ok(not_found(&answer));
-        };
-        respond(&queries, &answer, &Field("result", traces_data(spans)))
+        let mut answer = queries.engine.traces(&tenant, &[id]).await?;
+        respond_with_traces(&queries, &mut answer, is_raw)
     };
     Ok(node.query(query).await?)
 }
@@ -88,18 +83,36 @@ pub async fn search(
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
-    let search = Parameters::parse(text.as_deref()).search_v3()?;
+    let (search, is_raw) = Parameters::read(text.as_deref(), |it| {
+        Ok((it.search_v3()?, it.flag("query.raw_traces")?))
+    })?;
     let query = async move |queries: Queries| {
-        let mut answer = queries.engine.search_traces(&tenant, search).await?;
-        let spans: Vec<_> = answer
-            .value
-            .drain(..)
-            .flat_map(|trace| trace.spans)
-            .collect();
-        if spans.is_empty() {
-            return Ok(not_found(&answer));
-        }
-        respond(&queries, &answer, &Field("result", traces_data(&spans)))
+        let answer = queries.engine.search_traces(&tenant, search).await?;
+        shortened_to_fit(answer, |it| respond_with_traces(&queries, it, is_raw))
     };
     Ok(node.query(query).await?)
+}
+
+/// It may be called again, once the traces have been shortened.
+fn respond_with_traces(
+    queries: &Queries,
+    answer: &mut Answer<Vec<Trace>>,
+    is_raw: bool,
+) -> Result<Response, Failure> {
+    if answer.value.is_empty() {
+        return Ok(not_found(answer));
+    }
+    let mut warned = Vec::new();
+    for trace in &mut answer.value {
+        if !is_raw {
+            trace.spans.iter_mut().for_each(adjust);
+        }
+        // A raw trace that is only stale stays as it was sent.
+        let warnings = warnings::of_trace(trace, answer.stale && !is_raw);
+        warned.push(with_warnings(&trace.spans[0], warnings));
+    }
+    let traces = warned.iter().zip(&answer.value);
+    let spans = traces.flat_map(|(first, trace)| [first].into_iter().chain(&trace.spans[1..]));
+    let spans = Vec::from_iter(spans);
+    respond(queries, answer, &Field("result", traces_data(&spans)))
 }

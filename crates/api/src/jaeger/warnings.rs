@@ -1,9 +1,27 @@
 //! What Jaeger says of a span that does not fit into its trace, in Jaeger's words. Like Jaeger by
-//! default, we point out skewed clocks and do not correct them.
+//! default, we point out skewed clocks and do not correct them. And what we say of a trace that may lack spans.
 
 use std::fmt::Write;
 
 use stratum_model::{Span, SpanId};
+use stratum_query::Trace;
+
+/// Jaeger's UI and Grafana show only the warnings of spans, so these go on the first span too.
+pub fn of_trace(trace: &Trace, is_stale: bool) -> Vec<String> {
+    let stale = "the newest spans may be missing: the node could not confirm that its snapshot is the newest";
+    let (shown, all) = (trace.spans.len(), trace.spans.len() + trace.spans_left_out);
+    let shortened = (shown < all).then(|| {
+        format!(
+            "this search shows only the first {shown} of {all} spans: ask for the trace by its id"
+        )
+    });
+    Vec::from_iter(
+        is_stale
+            .then(|| stale.to_owned())
+            .into_iter()
+            .chain(shortened),
+    )
+}
 
 pub enum Kin<'t> {
     Root,

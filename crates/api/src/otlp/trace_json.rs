@@ -1,6 +1,8 @@
 //! Writes spans back as OTLP/JSON. As in protobuf's JSON, a field that has its default value is
 //! left out.
 
+use std::borrow::Borrow;
+
 use serde::{Serialize, Serializer, ser::SerializeMap};
 use serde_json::{Value as Json, json};
 use stratum_model::{Attributes, Event, Link, Nanos, Origin, Span, StoredSpan, Value};
@@ -11,10 +13,10 @@ use crate::{
 };
 
 /// A `TracesData` message, written one span at a time.
-pub fn traces_data(spans: &[StoredSpan]) -> impl Serialize {
+pub fn traces_data(spans: &[impl Borrow<StoredSpan>]) -> impl Serialize {
     Field(
         "resourceSpans",
-        Seq(move || group(spans.iter().collect(), resource).map(ResourceSpans)),
+        Seq(move || group(spans.iter().map(Borrow::borrow).collect(), resource).map(ResourceSpans)),
     )
 }
 

@@ -146,7 +146,7 @@ impl Client {
 
     /// As OTLP JSON.
     pub async fn trace_as_otlp(&self, id: &str) -> Result<Traced, Failure> {
-        jaeger(self.get(&format!("/api/v3/traces/{id}"))).await
+        jaeger(self.get(&format!("/api/v3/traces/{id}?raw_traces=true"))).await
     }
 
     /// Takes Jaeger's parameters: `service`, `operation`, `start` and `end` in µs, `tags`,

@@ -536,7 +536,7 @@ async fn a_slow_dependency_is_the_suspect_and_its_evidence_shows_it() {
 
 /// With the parameters that Jaeger's UI sends.
 #[tokio::test]
-async fn jaegers_ui_can_search_and_dependencies_are_estimated_when_large() {
+async fn jaegers_ui_can_search_and_dependencies_are_estimated_only_if_asked() {
     let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
     let failed = Some(Status {
         code: 2,
@@ -604,7 +604,12 @@ async fn jaegers_ui_can_search_and_dependencies_are_estimated_when_large() {
         )
         .await;
     }
-    let (estimate, is_sampled) = get("/api/dependencies").await;
+    let (exact, is_sampled) = get("/api/dependencies").await;
+    assert_eq!(
+        (&exact["data"][0]["callCount"], is_sampled),
+        (&json!(300_001), false)
+    );
+    let (estimate, is_sampled) = get("/api/dependencies?sample=true").await;
     let calls = estimate["data"][0]["callCount"].as_i64().unwrap();
     assert!(
         is_sampled && (297_000..303_000).contains(&calls),

@@ -1,12 +1,13 @@
 //! Jaeger's query API.
 
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
+use opentelemetry_proto::tonic::trace::v1::span::{Event, Link};
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use opentelemetry_proto::tonic::trace::v1::{Span, Status};
 use serde_json::{Value, json};
 use stratum_lab::client::Export;
 
-use crate::bed::{Bed, status_of};
+use crate::bed::{Bed, node, status_of};
 use crate::records::{
     DAY, HOUR, SECOND, attributes, now, resource_spans, span, spans_of, trace_id,
 };
@@ -329,4 +330,169 @@ async fn a_tag_with_an_exponent_finds_the_float_and_no_text_that_is_stored_alike
     let traces = found["data"].as_array().unwrap().iter();
     let ids = Vec::from_iter(traces.map(|trace| trace["traceID"].as_str().unwrap()));
     assert_eq!(ids, ["0000000000000002", "0000000000000001"]);
+}
+
+const ALL_TIME: &str =
+    "query.startTimeMin=2020-01-01T00:00:00Z&query.startTimeMax=2200-01-01T00:00:00Z";
+
+async fn get(bed: &Bed, path: &str) -> (u16, Value) {
+    let response = bed.client(0).get(path).send().await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap())
+}
+
+#[tokio::test]
+async fn a_tag_is_found_in_an_event() {
+    let (bed, start) = (Bed::single().await, now() - HOUR);
+    let with_event = |trace, name: &str, kind| Span {
+        events: vec![
+            Event::default(),
+            Event {
+                name: name.into(),
+                attributes: attributes(&[("exception.type", kind)]),
+                ..Event::default()
+            },
+        ],
+        ..span(trace, 1, "pay", start + trace as u64)
+    };
+    let spans = [
+        with_event(1, "exception", "Timeout"),
+        with_event(2, "retry", "timeout"),
+        span(3, 1, "pay", start),
+    ];
+    bed.store(&spans_of("shop", spans)).await;
+    for (tag, expected) in [
+        ("exception.type:Timeout", &[1][..]),
+        ("event:retry", &[2]),
+        ("exception.type:exception", &[]),
+    ] {
+        let (_, body) = get(&bed, &format!("/api/traces?tag={tag}")).await;
+        let found = body["data"].as_array().unwrap().iter();
+        let found = Vec::from_iter(found.map(|it| it["traceID"].clone()));
+        assert_eq!(
+            found,
+            Vec::from_iter(expected.iter().copied().map(jaeger_id)),
+            "{tag}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn every_route_refuses_a_parameter_that_it_would_not_apply() {
+    let bed = Bed::single().await;
+    bed.store(&spans_of("shop", [span(1, 1, "pay", now() - HOUR)]))
+        .await;
+    for path in [
+        "/api/services?",
+        "/api/services/shop/operations?",
+        "/api/operations?service=shop",
+        "/api/traces?service=shop",
+        "/api/traces?traceID=1",
+        "/api/traces/1?start=1&end=2",
+        "/api/dependencies?",
+        "/api/v3/services?",
+        "/api/v3/operations?service=shop",
+        "/api/v3/traces/1?rawTraces=true",
+        &format!("/api/v3/traces?{ALL_TIME}"),
+        &format!("/api/v3/trace-summaries?{ALL_TIME}"),
+    ] {
+        assert_eq!(get(&bed, path).await.0, 200, "{path}");
+        let (status, body) = get(&bed, &format!("{path}&query.filter=x")).await;
+        assert_eq!(status, 400, "{path}");
+        assert!(body["error"].as_str().unwrap().contains("'query.filter'"));
+    }
+    assert_eq!(get(&bed, "/api/traces?traceID=1&service=bank").await.0, 400);
+}
+
+#[tokio::test]
+async fn version_3_fits_the_schema_of_jaegers_ui_unless_it_is_asked_for_raw_traces() {
+    let bed = Bed::single().await;
+    assert_eq!(
+        get(&bed, "/api/v3/services").await.1,
+        json!({ "services": [] })
+    );
+    let mut odd = Span {
+        kind: 0,
+        attributes: attributes(&[("coupon", "")]),
+        links: vec![Link::default()],
+        ..span(1, 1, "", now() - HOUR)
+    };
+    odd.attributes[0].value = None;
+    bed.store(&spans_of("shop", [odd])).await;
+    assert_eq!(
+        get(&bed, "/api/v3/operations?service=shop").await.1,
+        json!({ "operations": [{ "name": "", "spanKind": "" }] })
+    );
+    for (query, expected) in [
+        ("", json!([{ "stringValue": "" }, null, 1])),
+        ("raw_traces=true", json!([{}, [{}], null])),
+    ] {
+        let (_, body) = get(&bed, &format!("/api/v3/traces/1?{query}")).await;
+        let span = &body["result"]["resourceSpans"][0]["scopeSpans"][0]["spans"][0];
+        let parts = [
+            &span["attributes"][0]["value"],
+            &span["links"],
+            &span["droppedLinksCount"],
+        ];
+        assert_eq!(json!(parts), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_trace_that_is_too_large_for_an_answer_fails_no_search() {
+    const SPANS: u64 = 20_000;
+    let bed = Bed::start([node("all").flag("memory", "512MiB")]).await;
+    let (start, statement) = (now() - HOUR, "SELECT 1; ".repeat(150));
+    bed.store(&spans_of(
+        "shop",
+        (2..=4).map(|trace| span(trace, 1, "pay", start)),
+    ))
+    .await;
+    for first in (1..=SPANS).step_by(2_000) {
+        let step = |id| Span {
+            attributes: attributes(&[("db.query.text", &statement)]),
+            ..span(1, id, "step", start + id)
+        };
+        bed.store(&spans_of("shop", (first..first + 2_000).map(step)))
+            .await;
+    }
+    assert_eq!(get(&bed, "/api/traces/1").await.0, 400);
+
+    let (_, body) = get(&bed, &format!("/api/v3/trace-summaries?{ALL_TIME}")).await;
+    let counts = body["summaries"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(counts.map(|it| it["spanCount"].as_u64().unwrap())),
+        [SPANS, 1, 1, 1]
+    );
+
+    let (_, body) = get(&bed, "/api/traces?service=shop").await;
+    let [large, small, _, _] = &body["data"].as_array().unwrap()[..] else {
+        panic!("{}", body["data"].as_array().unwrap().len());
+    };
+    let spans = large["spans"].as_array().unwrap();
+    let warning = format!(
+        "this search shows only the first {} of {SPANS} spans: ask for the trace by its id",
+        spans.len()
+    );
+    assert_eq!(
+        [&large["warnings"][0], &spans[0]["warnings"][0]],
+        [&json!(warning); 2]
+    );
+    assert_eq!(
+        spans.last().unwrap()["spanID"],
+        format!("{:016x}", spans.len())
+    );
+    assert_eq!(small["warnings"], Value::Null);
+
+    let path = format!("/api/v3/traces?{ALL_TIME}");
+    let response = bed.client(0).get(&path).send().await.unwrap();
+    assert_eq!(response.headers()["stratum-shortened"], "1");
+    assert_eq!(
+        response
+            .text()
+            .await
+            .unwrap()
+            .matches("@jaeger@warnings")
+            .count(),
+        1
+    );
 }

@@ -62,6 +62,20 @@ async fn every_command_and_route_says_that_it_is_stale() {
     }
     let calls = shell.bed.client(0).get("/api/dependencies").send().await;
     assert_eq!(calls.unwrap().headers()["stratum-stale"], "true");
+    // Jaeger's clients read no header of ours.
+    for (path, count) in [
+        ("/api/traces/1", 2),
+        ("/api/traces?traceID=1", 2),
+        ("/api/v3/traces/1", 1),
+    ] {
+        let trace = shell.bed.client(0).get(path).send().await.unwrap();
+        let trace = trace.text().await.unwrap();
+        assert_eq!(
+            trace.matches("the newest spans may be missing").count(),
+            count,
+            "{trace}"
+        );
+    }
 }
 
 #[tokio::test]

@@ -38,8 +38,9 @@ for path, method, operation in operations:
     media_type, body = next(iter(operation.get("requestBody", {"content": {JSON: {}}})["content"].items()))
     if body:
         Draft202012Validator(body["schema"]).validate(body["example"])
+    query = {name: example for name, example in examples.items() if f"{{{name}}}" not in path}
     payload = {"json" if media_type == JSON else "data": body.get("example")}
-    answer = requests.request(method, url + path.format(**examples), params=examples, **payload)
+    answer = requests.request(method, url + path.format(**examples), params=query, **payload)
     assert answer.status_code in (200, 204), answer.text
     described = operation["responses"][str(answer.status_code)]
     if "content" in described:

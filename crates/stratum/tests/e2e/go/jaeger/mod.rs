@@ -156,6 +156,7 @@ async fn searches_are_the_same() {
         "tag=zone:b&tag=cents:-1250",
         r#"tags={"ratio":"0.25","flag":"false","whole":"3"}"#,
         "tag=card:visa",
+        "tag=event:own",
         &format!("start={}&end={}", micros(2), micros(3) - 1),
         &format!("start={}", micros(50)),
     ];
@@ -202,7 +203,12 @@ async fn real_traces_are_the_same() {
 #[tokio::test]
 async fn failures_have_the_same_status_and_envelope() {
     let pair = Pair::fed([]).await;
-    pair.assert_same(["/api/v3/services".to_owned()]).await;
+    // Jaeger's own UI has come to need the list.
+    let bodies = pair
+        .answers("/api/v3/services")
+        .await
+        .map(|it| it["body"].clone());
+    assert_eq!(bodies, [json!({ "services": [] }), json!({})]);
     let range =
         "query.start_time_min=2020-01-01T00:00:00Z&query.start_time_max=2020-01-02T00:00:00Z";
     for path in [
@@ -240,6 +246,10 @@ async fn failures_have_the_same_status_and_envelope() {
 #[tokio::test]
 async fn the_deliberate_differences() {
     let pair = Pair::fed(corpus().disputed()).await;
+    let [ours, theirs] = pair.answers("/api/traces?service=odd&tag=why:slow").await;
+    for found in [ours, theirs] {
+        assert_eq!(found["body"]["data"][0]["spans"][0]["operationName"], "odd");
+    }
     let span = |field| format!("/body/data/0/spans/0/{field}");
     let warning = span("warnings/0");
     // The request, a place in the answer, and what each has there. A text need only start so.
@@ -294,10 +304,10 @@ async fn the_deliberate_differences() {
             json!("missing-service-name"),
         ),
         (
-            "/api/traces?service=odd&tag=why:slow",
-            &span("operationName"),
-            json!(null),
-            json!("odd"),
+            "/api/traces?service=odd&operation=none&servce=other",
+            "/status",
+            json!(400),
+            json!(200),
         ),
         (
             "/api/traces?service=odd&tag=error:true",

@@ -6,6 +6,15 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 
 pub fn normalise(mut body: Value) -> Value {
+    // This release of Jaeger leaves out an empty name or kind, which its later UI needs.
+    if let Some(Value::Array(operations)) = body.pointer_mut("/operations") {
+        for operation in operations.iter_mut().filter_map(Value::as_object_mut) {
+            for field in ["name", "spanKind"] {
+                operation.entry(field).or_insert("".into());
+            }
+            operation.sort_keys();
+        }
+    }
     for list in ["/data", "/services", "/operations"] {
         if let Some(Value::Array(items)) = body.pointer_mut(list) {
             items

@@ -1,4 +1,4 @@
-//! Estimates the calls of a range that has too many spans to join.
+//! Counts the calls of a range, or estimates them if it has many spans and the client allows that.
 //!
 //! 1. Count each service's spans exactly, which rollups answer.
 //! 2. Join a sample of the spans to their parents (`calls`).
@@ -25,15 +25,19 @@ use crate::{
     trace_sample::{Counter, Windows},
 };
 
-/// Both sides of the join are in memory.
-const SPANS_MAX: f64 = 500e3;
+pub const SAMPLE_ADVICE: &str = "ask for a shorter lookback, or for an estimate with sample=true";
+
+/// Of a sample. Both sides of the join are in memory.
+const SAMPLED_SPANS_MAX: f64 = 500e3;
+/// A larger join would only use up its time.
+const EXACT_SPANS_MAX: f64 = 50e6;
 /// Each may take some seconds.
 const SAMPLES_MAX: usize = 3;
 /// A service that has more spans than this, and fewer in a sample, is sampled again.
 const SAMPLED_SPANS_MIN: f64 = 100.0;
 
 /// The scans for one answer, which share a snapshot and a deadline.
-pub struct Census<'a> {
+pub struct CallGraph<'a> {
     engine: &'a Engine,
     tenant: &'a Tenant,
     /// Both spans of a call start in these.
@@ -42,7 +46,7 @@ pub struct Census<'a> {
     deadline: Instant,
 }
 
-impl<'a> Census<'a> {
+impl<'a> CallGraph<'a> {
     pub fn new(engine: &'a Engine, tenant: &'a Tenant, times: TimeRange) -> Self {
         Self {
             engine,
@@ -57,6 +61,7 @@ impl<'a> Census<'a> {
     pub async fn calls(
         &mut self,
         past: TimeRange,
+        may_sample: bool,
     ) -> Result<(Answer<CallsByServices>, f64), Failure> {
         let output = Output::Groups {
             keys: vec![Fixed::Service.into()],
@@ -70,6 +75,16 @@ impl<'a> Census<'a> {
         let counts = counted.value.column(1).as_primitive::<Int64Type>().values();
         let mut left = BTreeMap::from_iter(services.zip(counts.iter().map(|&it| it as f64)));
         let (all, mut read) = (left.values().sum::<f64>(), 0.0);
+        let spans_max = if may_sample {
+            SAMPLED_SPANS_MAX
+        } else {
+            EXACT_SPANS_MAX
+        };
+        if !may_sample && all > spans_max {
+            return Err(Failure::invalid(format!(
+                "calls are counted exactly among at most {spans_max} spans, and this range has {all}: {SAMPLE_ADVICE}"
+            )));
+        }
         let mut answer = Answer {
             value: CallsByServices::new(),
             snapshot: counted.snapshot,
@@ -81,7 +96,7 @@ impl<'a> Census<'a> {
         let mut among = Predicate::TRUE;
         for samples_left in (0..SAMPLES_MAX).rev() {
             let (mut spans, mut windows) = (left.values().sum::<f64>(), None);
-            if spans > SPANS_MAX {
+            if spans > spans_max {
                 let chosen = Windows::choose(self, &[Signal::Spans], &[past], &among).await?;
                 if chosen.share < 1.0 {
                     (spans, windows) = (chosen.rows, Some(chosen.times));
@@ -95,7 +110,7 @@ impl<'a> Census<'a> {
                 times: self.times,
                 windows: windows.as_deref(),
                 among: &among,
-                share_of_traces: (SPANS_MAX / spans).min(1.0),
+                share_of_traces: (spans_max / spans).min(1.0),
             };
             let joined = sample.calls().await?;
             answer.stats.requests += joined.stats.requests;
@@ -147,7 +162,7 @@ impl<'a> Census<'a> {
     }
 }
 
-impl Counter for Census<'_> {
+impl Counter for CallGraph<'_> {
     async fn count(&mut self, requests: Vec<ScanRequest>) -> Result<Vec<RecordBatch>, Failure> {
         let answers = try_join_all(requests.into_iter().map(|it| self.scan(it))).await?;
         Ok(answers.into_iter().map(|it| it.value).collect())

@@ -1,0 +1,22 @@
+//! What Jaeger's API asks: searches for traces, their spans or summaries, and the names to search by.
+//!
+//! A search first finds the ids of its traces (`search`). A second scan then reads either their spans
+//! (`fetch`) or a few columns of them (`summaries`). No one trace fails a search by its size.
+
+mod fetch;
+mod names;
+mod search;
+mod summaries;
+
+pub(crate) use self::{
+    fetch::{Oversized, fetch},
+    names::{operations, services},
+    search::search,
+    summaries::summaries,
+};
+pub use self::{
+    fetch::{Trace, shorten_largest},
+    names::shown_service,
+    search::TraceSearch,
+    summaries::{SpanCounts, TraceSummary},
+};
