@@ -94,7 +94,7 @@ With 400 choices of values for each form, 48,177 of 49,303 statements agree and 
 offset in text. Of 24,000 random queries from seed 5,000,000, one in 11 also by the plan for little memory, none differs from DuckDB's answer, and 2,015 are refused by name.
 
 Some types still differ from PostgreSQL's, and [the reference](../docs/sql.md#differences-from-postgresql) lists them. The one that shows most is that a sum of `BIGINT`s has 64 bits, as the reference has always said of its overflow, where PostgreSQL's is a `NUMERIC`.
-So over 1 and 2, `sum(x) / count(*)` is 1, and there 1.5. `avg(x)` is 1.5 in both. No change of that type was tried.
+So over 1 and 2, `sum(x) / count(*)` was 1, and there 1.5, until [it was made to divide as a decimal](dividing-sums.md).
 
 ## Every type on every plan
 
