@@ -1,5 +1,7 @@
 # Naming the cause of a spike
 
+[A later entry](suspects-at-the-defaults.md) changes the default baseline, and finds the incident within the selection.
+
 ## The problem
 
 The web UI showed which services were sick, and never why. "What is different?" compares the fields of rows, so it offers whatever the

@@ -123,10 +123,7 @@ Partial and stale answers are put in by the test between the web UI and the serv
 
 ## Not done
 
-- A relative range stays relative in the address. The link button copies it with the times fixed; an open row or span is always fixed.
 - Only Chromium has been tried, at 1,440, 720 and 390 pixels, and with a mouse: a finger cannot drag a selection.
-- A CSV of rows has those that are loaded, at most 100,000.
-- The side panel has the fields that a search returns. The scope, the observed time and the like are only in SQL.
 
 ## The code that lost
 

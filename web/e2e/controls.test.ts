@@ -37,6 +37,7 @@ test.each<[string, (page: Page) => Promise<unknown>]>([
   const page = await open("/logs");
   await expectTotal(page, "1,200 logs");
   await box(page).fill("rare");
+  await page.keyboard.press("Escape");
   await page.getByText("Not searched yet").waitFor();
   await use(page);
   await expectTotal(page, "3 logs");

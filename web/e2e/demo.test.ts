@@ -16,7 +16,7 @@ const firstSuspect = (page: Page) =>
 async function openSpike(index: number) {
   const page = await open(demo.startPath);
   await page.getByRole("button", { name: "Find the cause" }).click();
-  const spikes = page.getByRole("group", { name: "Spikes" }).getByRole("button");
+  const spikes = page.getByRole("group", { name: "Spikes" }).getByRole("button", { name: "Spike at" });
   await expect.poll(() => spikes.count()).toBe(2);
   await spikes.nth(index).click();
   return page;
@@ -40,6 +40,15 @@ test("three clicks lead to the slow database, which logged no error, and to a tr
   await firstSuspect(page).getByRole("link", { name: "Example trace" }).first().click();
   const span = page.getByRole("complementary", { name: "Span" });
   await expect.poll(() => span.innerText()).toMatch(/INSERT entries.*\b1\.\d+ s/s);
+});
+
+test("over a day, both causes are named before their victims", async () => {
+  const page = await open("/logs?from=now-24h");
+  await page.getByRole("button", { name: "Find the cause" }).click();
+  await page.getByRole("button", { name: "The whole range" }).click();
+  await expect.poll(() => page.getByRole("button", { name: "The whole range", pressed: true }).count()).toBe(1);
+  const names = () => page.locator(".suspects h4").allInnerTexts();
+  await expect.poll(async () => (await names()).slice(0, 2).sort()).toEqual(["ledger-db", "payments"]);
 });
 
 test("a new pattern is marked, and a click shows exactly its rows", async () => {

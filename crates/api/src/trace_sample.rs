@@ -21,7 +21,7 @@ use stratum_search::Steps;
 use crate::failure::Failure;
 
 /// A sampled row lies in every page, so each row of a window costs about a microsecond.
-const SCANNED_ROWS_MAX: f64 = 1e6;
+pub const SCANNED_ROWS_MAX: f64 = 1e6;
 /// Of a range that has more rows than can be scanned.
 const WINDOWS: usize = 4;
 /// A trace that outlasts its window is cut, so steps stay this long even if they then hold more

@@ -16,10 +16,10 @@ use crate::{
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// The start of the time to compare with [default: three times the range, before it]
+    /// The start of the time to compare with [default: as far back as has enough rows]
     #[arg(long, value_name = "WHEN", value_parser = moment)]
     around_since: Option<String>,
-    /// Its end [default: as much after it]
+    /// Its end [default: as far after it]
     #[arg(long, value_name = "WHEN", value_parser = moment)]
     around_until: Option<String>,
     #[command(flatten)]
@@ -49,6 +49,8 @@ struct Suspect {
     query: String,
     signal: String,
     trace_id: Option<String>,
+    from: Option<String>,
+    to: Option<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -83,7 +85,10 @@ pub async fn run(args: Args) -> Result<()> {
             inert(&suspect.reason)
         )?;
         let search = search_command(&suspect.query, &suspect.signal);
-        let search = format!("{search} -s {:.19}Z -u {:.19}Z", answer.from, answer.to);
+        let search = match suspect.from.zip(suspect.to) {
+            Some((from, to)) => format!("{search} -s {from} -u {to}"),
+            None => format!("{search} -s {:.19}Z -u {:.19}Z", answer.from, answer.to),
+        };
         for command in suspect
             .trace_id
             .map(|id| format!("stratum trace {id}"))

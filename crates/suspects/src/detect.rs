@@ -16,12 +16,17 @@ use stratum_model::Nanos;
 use crate::{
     Change, Operation,
     observe::{Event, Observations, Run, Size, operation},
-    series::{Moments, Point, SWINGS_MIN, Threshold},
+    series::{Moments, Point, SWINGS_MIN, TRACES_MIN, Threshold},
+    stretch::{Evidence, Sides, outlasts_a_pause},
 };
 
 /// Of an operation's runs that make a call, the share that may usually end with it, for ending
 /// there to be early.
 const EARLY_END_SHARE_MAX: f64 = 0.1;
+
+/// An operation's selected runs are counted in so many cells, to see cheaply whether a message has a
+/// stretch worth seeking.
+const CELLS: usize = 32;
 
 /// A measure that has changed.
 pub(crate) struct Anomaly<'a> {
@@ -29,6 +34,7 @@ pub(crate) struct Anomaly<'a> {
     pub change: Change<'a>,
     /// For a time, the rise of its logarithm.
     pub strength: f64,
+    pub sides: Sides,
     /// The affected traces of the selection.
     hits: Vec<Point>,
     points: Points<'a>,
@@ -67,7 +73,9 @@ impl<'a> Anomaly<'a> {
     pub fn points(&self, seen: &Observations<'a>) -> Vec<Point> {
         match &self.points {
             Points::Listed(points) => points.clone(),
-            Points::Of(event) => points_of(&seen.runs[&self.operation], *event),
+            Points::Of(event) => {
+                (self.sides).points(&points_of(&seen.runs[&self.operation], *event))
+            }
         }
     }
 }
@@ -90,6 +98,7 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
         let selected = runs.iter().filter(|run| run.point.is_selected()).count();
         let with_calls = runs.iter().filter(|run| run.has_all_calls);
         let with_calls = with_calls.counts_by(|run| run.point.is_selected());
+        let bunched = bunched_messages(runs, &counts, selected);
         // The traces with an error that has been reported.
         let mut explained = HashSet::default();
         for (&event, &times) in &counts {
@@ -101,13 +110,30 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
                 _ => [selected, runs.len() - selected],
             };
             // Most events end here, before their points are listed.
-            if !may_have_changed(operation, event, times, chances) {
+            let rose = may_have_changed(event, times, chances);
+            let may_narrow = seen.may_narrow && (!is_message(event) || bunched.contains(&event));
+            // Lines outside spans have no run in which a message could be missed.
+            if !(rose || may_narrow) || operation.name.is_empty() && !is_bad(event) {
                 continue;
             }
             stratum_memory::checkpoint();
             let points = points_of(runs, event);
-            let Some(strength) = threshold.share_rose(&points) else {
-                if is_bad(event) && !is_broad(event) && times[1] > 0 {
+            let test = |threshold: Threshold, points: Vec<Point>| {
+                let [_, usual] = Moments::split(&points, Point::is_selected);
+                let is_usual_end =
+                    matches!(event, Event::EndedAfter(_)) && usual.mean > EARLY_END_SHARE_MAX;
+                let strength = threshold.share_rose(&points).filter(|_| !is_usual_end)?;
+                Some((strength, points))
+            };
+            let Some(rise) = risen(
+                seen,
+                &points,
+                threshold,
+                Moments::excess_over,
+                may_narrow,
+                test,
+            ) else {
+                if rose && is_bad(event) && !is_broad(event) && times[1] > 0 {
                     let hits = points.iter().filter(|it| it.is_selected() && it.is_hit());
                     excused.extend(hits.map(|it| (it.trace, operation.service)));
                 }
@@ -117,8 +143,9 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
             let anomaly = Anomaly {
                 operation,
                 change,
-                strength,
-                hits: hits_of(&points),
+                strength: rise.strength,
+                sides: rise.sides,
+                hits: hits_of(&rise.points),
                 points: Points::Of(event),
             };
             let is_explained = |hit: &&Point| explained.contains(&hit.trace);
@@ -131,7 +158,7 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
             }
             if is_bad(event) {
                 anomalies.push(anomaly);
-            } else if !is_part_of_failing(runs, event) {
+            } else if !is_part_of_failing(runs, event, &anomaly.sides) {
                 stops.push(anomaly);
             }
         }
@@ -144,30 +171,92 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
     anomalies
 }
 
-/// `times` and `chances` are of the selection and of the baseline.
-fn may_have_changed(
-    operation: Operation,
-    event: Event,
-    times: [usize; 2],
-    chances: [usize; 2],
-) -> bool {
+/// A measure that has passed its test.
+struct Rise {
+    strength: f64,
+    sides: Sides,
+    /// Those of the sides, with a hit for each affected trace.
+    points: Vec<Point>,
+}
+
+/// What `test` makes of the worst stretch, or else of the whole selection. It gives a strength, and
+/// the same points with a hit for each affected trace.
+fn risen(
+    seen: &Observations,
+    points: &[Point],
+    threshold: Threshold,
+    evidence: Evidence,
+    may_narrow: bool,
+    test: impl Fn(Threshold, Vec<Point>) -> Option<(f64, Vec<Point>)>,
+) -> Option<Rise> {
+    let judge = |threshold, sides: Sides| {
+        let (strength, points) = test(threshold, sides.points(points))?;
+        Some(Rise {
+            strength,
+            sides,
+            points,
+        })
+    };
+    // Sides that were chosen by their points must show more than those that were given.
+    let strict = threshold.for_choices(points.iter().filter(|it| it.is_selected()).count());
+    let chosen =
+        |sides: Option<Sides>| judge(strict, sides?).filter(|it| outlasts_a_pause(&it.points));
+    let worst = may_narrow.then(|| Sides::of_worst_stretch(points, evidence));
+    let found = match seen.trusts_baseline {
+        true => chosen(worst.flatten().map(Sides::with_whole_baseline)),
+        false => chosen(worst.flatten())
+            .or_else(|| chosen(Sides::without_other_incidents(points, evidence))),
+    };
+    found.or_else(|| judge(threshold, Sides::default()))
+}
+
+/// The messages that came, or failed to come, unusually often in some cell. An operation may have
+/// thousands, too many to list the points of each.
+fn bunched_messages<'a>(
+    runs: &[Run<'a>],
+    counts: &BTreeMap<Event<'a>, [usize; 2]>,
+    selected: usize,
+) -> HashSet<Event<'a>> {
+    let common = counts.iter().filter(|it| it.1[0] >= TRACES_MIN);
+    let common = common.filter(|it| is_message(*it.0));
+    let mut cells = BTreeMap::from_iter(common.map(|it| (*it.0, [0_u32; CELLS])));
+    let cell_runs = selected.div_ceil(CELLS).max(TRACES_MIN);
+    for (rank, run) in runs.iter().filter(|it| it.point.is_selected()).enumerate() {
+        for (event, _) in &run.events {
+            if let Some(cells) = cells.get_mut(event) {
+                cells[rank / cell_runs] += 1;
+            }
+        }
+    }
+    cells.retain(|&event, cells| {
+        let all: usize = counts[&event].iter().sum();
+        // Two cells at a time, since a stretch may lie across an edge.
+        (0..selected)
+            .step_by(cell_runs)
+            .enumerate()
+            .any(|(at, first)| {
+                let times = cells[at..].iter().take(2).sum::<u32>() as usize;
+                let chances = (selected - first).min(2 * cell_runs);
+                may_have_changed(event, [times, all - times], [chances, runs.len() - chances])
+            })
+    });
+    cells.into_keys().collect()
+}
+
+/// `times` and `chances` are of some runs and of the others.
+fn may_have_changed(event: Event, times: [usize; 2], chances: [usize; 2]) -> bool {
     let [now, usual] = [0, 1].map(|side| match is_missed(event) {
         true => Moments::of_share(chances[side] - times[side], chances[side]),
         false => Moments::of_share(times[side], chances[side]),
     });
-    let is_measurable = match event {
-        Event::EndedAfter(_) => usual.mean <= EARLY_END_SHARE_MAX,
-        // Lines outside spans have no run in which a message could be missed.
-        _ => is_bad(event) || !operation.name.is_empty(),
-    };
-    is_measurable && now.excess_over(usual) > SWINGS_MIN
+    now.excess_over(usual) > SWINGS_MIN
 }
 
 /// Whether most of the baseline's runs that had it also had something bad.
-fn is_part_of_failing(runs: &[Run], event: Event) -> bool {
+fn is_part_of_failing(runs: &[Run], event: Event, sides: &Sides) -> bool {
     let with_it = runs
         .iter()
-        .filter(|run| !run.point.is_selected() && run.span_of(event).is_some());
+        .filter(|run| sides.is_usual(&run.point) && run.span_of(event).is_some());
     let failed = with_it
         .clone()
         .filter(|run| run.events.iter().any(|it| is_bad(it.0)));
@@ -180,7 +269,20 @@ fn grown<'a>(
     points: &[Point],
     threshold: Threshold,
 ) -> Option<Anomaly<'a>> {
-    let (strength, large) = threshold.size_rose(points)?;
+    let test = |threshold: Threshold, points: Vec<Point>| threshold.size_rose(&points);
+    let Rise {
+        strength,
+        sides,
+        points: large,
+    } = risen(
+        seen,
+        points,
+        threshold,
+        Moments::rise_over,
+        seen.may_narrow,
+        test,
+    )?;
+    let points = sides.points(points);
     let hits = points
         .iter()
         .zip(&large)
@@ -203,6 +305,7 @@ fn grown<'a>(
         operation: operation(&seen.spans[hits[0].span]),
         change,
         strength,
+        sides,
         hits: hits_of(&large),
         points: Points::Listed(large),
     })
@@ -230,6 +333,13 @@ fn count_events<'a>(runs: &[Run<'a>]) -> BTreeMap<Event<'a>, [usize; 2]> {
 
 fn is_bad(event: Event) -> bool {
     matches!(event, Event::Error(_) | Event::Failed | Event::Unanswered) || is_broad(event)
+}
+
+fn is_message(event: Event) -> bool {
+    matches!(
+        event,
+        Event::Error(_) | Event::ErrorLike(_) | Event::Logged(_)
+    )
 }
 
 /// Whether it stands for several messages. Such events come after those of the messages.

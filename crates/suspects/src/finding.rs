@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use stratum_model::Nanos;
+use stratum_model::{HOUR, MINUTE, Nanos, SECOND, TimeRange};
 
 use crate::Span;
 
@@ -36,6 +36,10 @@ pub struct Finding<'a> {
     pub cause: Option<Cause<'a>>,
     /// A service that had usually gone wrong earlier in the same traces.
     pub follows: Option<&'a str>,
+    /// The part of the selection that it is about, if not all. All other times are then "usually".
+    pub stretch: Option<TimeRange>,
+    /// When it was under way.
+    pub onset: Nanos,
     /// A typical affected span. For a log line outside any span, only its origin is filled in.
     pub example: Span<'a>,
 }
@@ -92,6 +96,8 @@ pub enum Change<'a> {
     StopsCalling(Operation<'a>),
     /// It makes no further call after this one.
     EndsAfter(Operation<'a>),
+    /// Its service logs this fatal error, and then nothing for so long.
+    FallsSilent { last: Message, silence: Nanos },
 }
 
 /// What sets the affected traces apart from the service's others.
@@ -165,7 +171,17 @@ impl Display for Finding<'_> {
             Change::EndsAfter(it) => {
                 write!(f, "{subject} goes no further than {} {often}", call(it))
             }
+            Change::FallsSilent { last, silence } => {
+                let (last, silence) = (quote(last), length(*silence));
+                return write!(
+                    f,
+                    "{service} logs “{last}”, and is then silent for {silence}."
+                );
+            }
         }?;
+        if let Some(times) = self.stretch {
+            write!(f, ", for {}", length(times.max - times.min))?;
+        }
         match self.follows {
             Some(earlier) => write!(f, ". This follows trouble in {earlier}."),
             None => write!(f, "."),
@@ -184,6 +200,13 @@ fn duration(nanos: Nanos) -> String {
         ms @ 10.0.. => format!("{ms:.0} ms"),
         ms => format!("{ms:.1} ms"),
     }
+}
+
+fn length(nanos: Nanos) -> String {
+    let units = [(HOUR, "hours"), (MINUTE, "minutes")];
+    let unit = units.into_iter().find(|it| nanos >= 2 * it.0);
+    let (unit, name) = unit.unwrap_or((SECOND, "seconds"));
+    format!("{} {name}", (nanos + unit / 2) / unit)
 }
 
 fn quote(message: &Message) -> String {

@@ -7,13 +7,17 @@
 //!    span and its server span, and what each operation did (which calls and how many, messages,
 //!    failures). Unlike a span's duration, none of these grows merely because something below it
 //!    is sick.
-//! 2. `detect` compares each measure between selection and baseline. `series` has the tests, which
-//!    are built so that ordinary noise passes none of them.
+//! 2. `detect` compares each measure between selection and baseline, and `stretch` finds where in
+//!    the selection it was worst. `series` has the tests, which are built so that ordinary noise
+//!    passes none of them.
 //! 3. `rank` gives each change to a service, discounts the changes that follow another service's
 //!    within the same traces, and says whether one release or host has all of it.
 //!
-//! Among thousands of busy services, `shortlist` first says whose traces to read.
+//! Before that, `baseline` says how far around the selection to read. Where there is too much to read,
+//! `shortlist` says which services and times. After it, `crash` adds a service that has died.
 
+mod baseline;
+mod crash;
 mod detect;
 mod finding;
 mod lags;
@@ -21,13 +25,17 @@ mod observe;
 mod rank;
 mod series;
 mod shortlist;
+mod stretch;
 #[cfg(test)]
 mod tests;
 
+pub use baseline::widened;
+pub use crash::{CRASH_DELAY_MAX, Crash};
 pub use finding::{Cause, Change, Finding, Message, Operation, Suspect};
 pub use observe::{ERROR_WORDS, MESSAGE_BYTES_MAX, has_error_word};
-pub use shortlist::{Counts, shortlist};
+pub use shortlist::{Changed, Counts, History, incidents, shortlist};
 use stratum_model::{Nanos, TimeRange};
+pub use stretch::is_long;
 
 /// Where and when a span or a log line was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -73,6 +81,9 @@ pub struct Focus<'a> {
     /// Of the selection, only the traces with these ids, such as the slow ones. Its others may be
     /// sick too, so they join the baseline only if that would else be the smaller.
     pub selected: Option<&'a [&'a str]>,
+    /// Someone has chosen the baseline, so no other incident is left out of it, and a selection that
+    /// is not [long](is_long) is taken whole.
+    pub trusts_baseline: bool,
 }
 
 /// The outcome of a comparison.

@@ -14,6 +14,7 @@ use crate::{
     Focus, Line, Message, Operation, Origin, Span,
     lags::Lags,
     series::{Period, Point},
+    stretch::is_long,
 };
 
 /// Messages that agree this far are the same. What follows is often a dump of some object.
@@ -121,6 +122,9 @@ pub(crate) struct Observations<'a> {
     pub runs: BTreeMap<Operation<'a>, Vec<Run<'a>>>,
     /// For each client operation, the services that it reached.
     pub callees: HashMap<Operation<'a>, Vec<&'a str>>,
+    /// A stretch of the selection may stand for it.
+    pub may_narrow: bool,
+    pub trusts_baseline: bool,
     pub selected: usize,
     pub baseline: usize,
 }
@@ -177,6 +181,9 @@ pub(crate) fn observe<'a>(
         ..Observer::default()
     };
     let seen = &mut observer.seen;
+    let are_sides_chosen = focus.trusts_baseline && !is_long(selection);
+    seen.may_narrow = focus.selected.is_none() && !are_sides_chosen;
+    seen.trusts_baseline = focus.trusts_baseline;
     (seen.selected, seen.baseline, seen.callees) =
         (selected, traces.len() - selected, callees(&traces));
     let (mut ranks, counts) = ([0, 0], [seen.baseline, seen.selected]);
@@ -381,6 +388,7 @@ struct Observer<'a, 'r> {
 
 impl<'a> Observer<'a, '_> {
     fn add(&mut self, trace: &Trace<'a>, index: usize, period: Period) {
+        let time = trace.spans[0].origin.time;
         let mut logged = vec![Vec::new(); trace.spans.len()];
         trace
             .lines
@@ -413,6 +421,7 @@ impl<'a> Observer<'a, '_> {
             }
             let point = Point {
                 trace: index,
+                time,
                 span: at,
                 period,
                 value: 0.0,
@@ -463,6 +472,7 @@ impl<'a> Observer<'a, '_> {
                 .map_or(0, |it| it.1);
             let point = Point {
                 trace: index,
+                time,
                 span,
                 period,
                 value,

@@ -19,10 +19,11 @@ use crate::{
     detect::Anomaly,
     observe::{Observations, Size},
     series::{Moments, Point, TRACES_MIN, Threshold},
+    stretch::times_of_hits,
 };
 
-const SUSPECTS_MAX: usize = 5;
-const FINDINGS_MAX: usize = 3;
+pub(crate) const SUSPECTS_MAX: usize = 5;
+pub(crate) const FINDINGS_MAX: usize = 3;
 /// Of the best score. Below it are only bystanders.
 const SCORE_SHARE_MIN: f64 = 0.1;
 /// Breaks the tie between the two ends of a call, where neither has another.
@@ -79,7 +80,8 @@ fn count_calls<'a>(seen: &Observations<'a>) -> HashMap<&'a str, usize> {
     for (size, points) in &seen.sizes {
         let selected = points.iter().filter(|it| it.is_selected()).count();
         if let Size::Call { caller, callee } = *size
-            && selected.min(points.len() - selected) >= TRACES_MIN
+            && selected >= TRACES_MIN
+            && points.len() >= 2 * TRACES_MIN
         {
             [caller, callee]
                 .into_iter()
@@ -176,6 +178,8 @@ impl<'a> Judge<'_, 'a> {
             follows: commonest(self.earlier(anomaly))
                 .map(|it| it.0)
                 .filter(|_| is_symptom),
+            stretch: anomaly.sides.stretch,
+            onset: times_of_hits(&points).min,
             example,
         }
     }

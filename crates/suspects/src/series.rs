@@ -13,6 +13,7 @@
 //! 4. **Duration.** It shows in more than one period of the selection.
 
 use itertools::Itertools;
+use stratum_model::Nanos;
 
 /// Of the logarithm of a time, or of odds.
 const RISE_MIN: f64 = 1.0;
@@ -50,6 +51,8 @@ impl Period {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Point {
     pub trace: usize,
+    /// When the trace began.
+    pub time: Nanos,
     /// The span that shows it best.
     pub span: usize,
     pub period: Period,
@@ -105,6 +108,22 @@ impl Moments {
         self.squares += gap * (value - self.mean);
     }
 
+    /// The likelihood ratio for this mean being above the other. Unlike t² it allows for a small sample.
+    pub fn rise_over(self, other: Self) -> f64 {
+        if self.count.min(other.count) < TRACES_MIN as f64 || self.mean <= other.mean {
+            return 0.0;
+        }
+        let freedom = self.count + other.count - 2.0;
+        freedom * (self.t_squared(other, 0.0) / freedom).ln_1p()
+    }
+
+    /// Of the difference between the means, with the pooled variance or `variance_min`.
+    fn t_squared(self, other: Self, variance_min: f64) -> f64 {
+        let pooled = (self.squares + other.squares) / (self.count + other.count - 2.0);
+        let variance = pooled.max(VARIANCE_MIN).max(variance_min);
+        (self.mean - other.mean).powi(2) / (variance * (1.0 / self.count + 1.0 / other.count))
+    }
+
     /// The G statistic for this share being above the other, and 0 unless it is well above.
     pub fn excess_over(self, other: Self) -> f64 {
         let log_odds =
@@ -140,6 +159,11 @@ impl Threshold {
         Self(2.0 * (count.max(1) as f64 / FALSE_ALARMS).ln() - 4.0)
     }
 
+    /// For the worst stretch among so many points, which is the best of about as many tests.
+    pub fn for_choices(self, points: usize) -> Self {
+        Self(self.0 + 2.0 * (points.max(1) as f64).ln())
+    }
+
     /// If the share of hits has risen: how strong the evidence is, on a scale like a time's rise.
     pub fn share_rose(self, points: &[Point]) -> Option<f64> {
         let [now, usual] = Moments::split(points, Point::is_selected);
@@ -168,13 +192,8 @@ impl Threshold {
                 })
                 .collect_vec()
         };
-        let freedom = now.count + usual.count - 2.0;
-        let variance = ((now.squares + usual.squares) / freedom).max(VARIANCE_MIN);
-        let t_squared =
-            |variance: f64| rise * rise / (variance * (1.0 / now.count + 1.0 / usual.count));
-        // The likelihood ratio, which unlike t² itself allows for a small sample.
-        let ratio = freedom * (t_squared(variance) / freedom).ln_1p();
-        let is_beyond_swings = t_squared(variance.max(variance_between_periods(points))) > self.0;
+        let ratio = now.rise_over(usual);
+        let is_beyond_swings = now.t_squared(usual, variance_between_periods(points)) > self.0;
         let is_all_slow = rise > RISE_MIN
             && ratio > self.0
             && (is_beyond_swings || ratio > OVERWHELMING * self.0);

@@ -1,21 +1,40 @@
-//! Picks the few services whose traces are worth reading, from counts alone.
+//! Picks the few services and times whose traces are worth reading, from counts alone.
 //!
-//! Stored rows lie by service, so a second of every service's rows costs at least a read for each.
-//! Counts cannot tell a cause from its victims, but a cause is among the services that changed, and
-//! has usually changed by the largest factor.
+//! Stored rows lie by service, so a second of every service's rows costs at least a read for each, and
+//! a sample of a whole day has next to nothing of a five-minute incident. Counts cannot tell a cause
+//! from its victims, but a cause is among the services that changed, and has usually changed by the
+//! largest factor.
+//!
+//! A service is judged over the whole selection, and over every run of 1, 2, 4 or more of its steps. A
+//! run counts only for what it exceeds the service's habit by, which is its fifth worst. So one that
+//! always works in bursts does not stand out.
+
+use std::{
+    iter::repeat_with,
+    ops::{Add, Range, Sub},
+};
 
 use itertools::Itertools;
 use stratum_model::Nanos;
 
+use crate::stretch::BOUTS_MAX;
+
 const SERVICES_MAX: usize = 12;
 /// A change counts as this many standard errors less than it was measured.
 const CAUTION: f64 = 3.0;
+/// Likewise for a run of steps, which is the worst of many.
+const CAUTION_OF_RUNS: f64 = 4.0;
 /// Of a factor's logarithm.
 const CHANGE_MIN: f64 = 0.1;
 /// Of the logarithm of a service's durations. A wide one, since its operations are mixed.
 const SPREAD: f64 = 1.5;
+/// The durations that spans are counted beyond: a millisecond, and each three times the last.
+const LIMITS: usize = 10;
+/// The times of a change are read if it is this large, or half as large as the largest.
+const INCIDENT_CHANGE: f64 = 1.0;
+const INCIDENTS_MAX: usize = 3;
 
-/// One service's rows on one side of a comparison.
+/// One service's rows in some times.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
     rows: f64,
@@ -23,45 +42,207 @@ pub struct Counts {
     spans: f64,
     /// The sum of the spans' ln(1 + milliseconds).
     times: f64,
+    /// The spans that took longer than each of the [`LIMITS`].
+    beyond: [f64; LIMITS],
 }
 
 impl Counts {
     /// Adds logs, or with a `duration` spans.
-    pub fn add(&mut self, rows: i64, are_errors: bool, duration: Option<Nanos>) {
+    pub fn record(&mut self, rows: i64, are_errors: bool, duration: Option<Nanos>) {
         let rows = rows as f64;
         self.rows += rows;
         self.errors += rows * f64::from(are_errors);
         if let Some(nanos) = duration {
             self.spans += rows;
-            self.times += rows * (nanos as f64 / 1e6).ln_1p();
+            let ms = nanos as f64 / 1e6;
+            self.times += rows * ms.ln_1p();
+            let limits = (0..).map(|it| 3_f64.powi(it)).take_while(|&it| ms > it);
+            (self.beyond.iter_mut().zip(limits)).for_each(|(spans, _)| *spans += rows);
+        }
+    }
+
+    fn zip(self, other: Self, combine: fn(f64, f64) -> f64) -> Self {
+        Self {
+            rows: combine(self.rows, other.rows),
+            errors: combine(self.errors, other.errors),
+            spans: combine(self.spans, other.spans),
+            times: combine(self.times, other.times),
+            beyond: std::array::from_fn(|at| combine(self.beyond[at], other.beyond[at])),
         }
     }
 }
 
-/// Those that fail more, are slower or have gone quiet, the most changed first. Each has its counts
-/// in the selection and in the baseline.
-pub fn shortlist<'a>(services: &[(&'a str, [Counts; 2])]) -> Vec<&'a str> {
-    let totals = [0, 1].map(|side| services.iter().map(|it| it.1[side].rows).sum::<f64>());
-    let change = |[now, usual]: [Counts; 2]| {
+impl Add for Counts {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.zip(other, f64::add)
+    }
+}
+
+impl Sub for Counts {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.zip(other, f64::sub)
+    }
+}
+
+/// One service's counts in the baseline, and in each step of the selection.
+#[derive(Clone, Debug)]
+pub struct History {
+    pub baseline: Counts,
+    pub steps: Vec<Counts>,
+}
+
+/// A service that fails more, is slower or has gone quiet.
+#[derive(Clone, Debug)]
+pub struct Changed<'a> {
+    pub service: &'a str,
+    /// The logarithm of the factor.
+    change: f64,
+    steps: Range<usize>,
+}
+
+/// A [`History`] that gives any run of steps at once.
+struct Sums {
+    baseline: Counts,
+    /// Of the steps before each, and of all.
+    before: Vec<Counts>,
+}
+
+impl Sums {
+    fn new(history: &History) -> Self {
+        let mut before = vec![Counts::default()];
+        for (at, &step) in history.steps.iter().enumerate() {
+            before.push(before[at] + step);
+        }
+        let baseline = history.baseline;
+        Self { baseline, before }
+    }
+
+    fn steps(&self) -> usize {
+        self.before.len() - 1
+    }
+
+    /// Of these steps, and of all other times.
+    fn split(&self, steps: &Range<usize>) -> [Counts; 2] {
+        let within = self.before[steps.end] - self.before[steps.start];
+        [within, self.baseline + self.before[self.steps()] - within]
+    }
+
+    /// `all` are the sums of every service.
+    fn change(&self, all: &Self, steps: &Range<usize>, caution: f64) -> f64 {
+        let ([now, usual], totals) = (self.split(steps), all.split(steps));
         let slower = now.times / now.spans
             - usual.times / usual.spans
-            - CAUTION * SPREAD * (1.0 / now.spans + 1.0 / usual.spans).sqrt();
-        let failing = rise([now.errors, usual.errors], [now.rows, usual.rows]);
-        let quiet = rise([usual.rows, now.rows], [totals[1], totals[0]]);
+            - caution * SPREAD * (1.0 / now.spans + 1.0 / usual.spans).sqrt();
+        // A short incident hardly moves the mean, but its spans are slower than nearly all others. They
+        // are compared with those beyond the limit below, so that a slight shift across one is nothing.
+        let tails = now.beyond[1..]
+            .iter()
+            .zip(usual.beyond)
+            .filter(|it| *it.0 > 0.0);
+        let tails =
+            tails.map(|(&slow, usually)| rise([slow, usually], [now.spans, usual.spans], caution));
+        let failing = rise([now.errors, usual.errors], [now.rows, usual.rows], caution);
+        let quiet = rise(
+            [usual.rows, now.rows],
+            [totals[1].rows, totals[0].rows],
+            caution,
+        );
         // No spans give NaN, which `max` ignores.
-        slower.max(failing).max(quiet)
+        // Their factor says how rare they were and not how slow they are, so it counts for less.
+        (tails.map(f64::ln_1p)).fold(slower.max(failing).max(quiet), f64::max)
+    }
+
+    /// The change of the worst run of `width` steps, and the steps around it that have half as much.
+    fn worst_run(&self, all: &Self, width: usize) -> (f64, Range<usize>) {
+        let starts = 0..=self.steps() - width;
+        let changes = starts.map(|at| self.change(all, &(at..at + width), CAUTION_OF_RUNS));
+        let mut changes = changes.collect_vec();
+        let (change, run) = take_worst(&mut changes);
+        let others = repeat_with(|| take_worst(&mut changes).0);
+        let habit = others.take(BOUTS_MAX + 1).last().unwrap_or_default();
+        // An incident begins and ends within a step, which may have too little of it to show.
+        let steps = run.start.saturating_sub(1)..(run.end + width).min(self.steps());
+        (change - habit, steps)
+    }
+}
+
+/// The largest change, or 0, and the places around it that have half as much. Those are left at 0.
+fn take_worst(changes: &mut [f64]) -> (f64, Range<usize>) {
+    let worst = changes.iter().copied().position_max_by(f64::total_cmp);
+    let Some(worst) = worst.filter(|&it| changes[it] > 0.0) else {
+        return (0.0, 0..0);
     };
-    let changes = services.iter().map(|it| (change(it.1), it.0));
-    let changes = changes.filter(|it| it.0 >= CHANGE_MIN);
-    let changes = changes.sorted_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(b.1)));
-    changes.take(SERVICES_MAX).map(|it| it.1).collect()
+    let change = changes[worst];
+    let is_part = |it: &&f64| **it >= change / 2.0;
+    let start = worst - changes[..worst].iter().rev().take_while(is_part).count();
+    let end = worst + changes[worst..].iter().take_while(is_part).count();
+    changes[start..end].fill(0.0);
+    (change, start..end)
+}
+
+/// The services that have changed, the most changed first. Their histories have the same steps.
+pub fn shortlist(services: &[(impl AsRef<str>, History)]) -> Vec<Changed<'_>> {
+    let total = |mut total: History, other: History| {
+        total.baseline = total.baseline + other.baseline;
+        (total.steps.iter_mut().zip(other.steps)).for_each(|(sum, it)| *sum = *sum + it);
+        total
+    };
+    let Some(all) = services.iter().map(|it| it.1.clone()).reduce(total) else {
+        return Vec::new();
+    };
+    let all = Sums::new(&all);
+    let changed = services.iter().filter_map(|(service, history)| {
+        let (sums, whole) = (Sums::new(history), 0..all.steps());
+        let widths = (0..)
+            .map(|it| 1 << it)
+            .take_while(|it| 4 * it < all.steps());
+        let runs = widths.map(|width| sums.worst_run(&all, width));
+        let runs = runs.chain([(sums.change(&all, &whole, CAUTION), whole)]);
+        let (change, steps) = runs.max_by(|a, b| a.0.total_cmp(&b.0))?;
+        (change >= CHANGE_MIN).then_some(Changed {
+            service: service.as_ref(),
+            change,
+            steps,
+        })
+    });
+    let order =
+        |a: &Changed, b: &Changed| b.change.total_cmp(&a.change).then(a.service.cmp(b.service));
+    changed.sorted_by(order).take(SERVICES_MAX).collect()
+}
+
+/// The runs of steps in which a [`shortlist`]'s largest changes lie, in order. There are none if
+/// the largest of all fills over half of the selection's `steps`.
+pub fn incidents(shortlist: &[Changed], steps: usize) -> Vec<Range<usize>> {
+    let mut runs = Vec::<Range<usize>>::new();
+    let is_large = |it: &&Changed| it.change >= INCIDENT_CHANGE.min(shortlist[0].change / 2.0);
+    for changed in shortlist.iter().filter(is_large) {
+        let more = runs.iter().chain([&changed.steps]).cloned();
+        let more = more
+            .sorted_by_key(|it| it.start)
+            .coalesce(|a, b| match b.start <= a.end {
+                true => Ok(a.start..a.end.max(b.end)),
+                false => Err((a, b)),
+            });
+        let more = more.collect_vec();
+        let length: usize = more.iter().map(Range::len).sum();
+        if more.len() <= INCIDENTS_MAX && 2 * length <= steps {
+            runs = more;
+        } else if runs.is_empty() {
+            break;
+        }
+    }
+    runs
 }
 
 /// The logarithm of the factor by which the first share is surely above the second.
-fn rise(hits: [f64; 2], all: [f64; 2]) -> f64 {
+fn rise(hits: [f64; 2], all: [f64; 2], caution: f64) -> f64 {
     let [first, second] = hits.map(|it| it + 1.0);
-    let factor = (first / (all[0] + 1.0)) / (second / (all[1] + 1.0));
-    factor.ln() - CAUTION * (1.0 / first + 1.0 / second).sqrt()
+    let factor = (hits[0] / (all[0] + 1.0)) / (second / (all[1] + 1.0));
+    factor.ln() - caution * (1.0 / first + 1.0 / second).sqrt()
 }
 
 #[cfg(test)]
@@ -70,9 +251,13 @@ mod tests {
 
     fn spans(rows: i64, errors: i64, ms: i64) -> Counts {
         let mut counts = Counts::default();
-        counts.add(rows - errors, false, Some(ms * 1_000_000));
-        counts.add(errors, true, Some(ms * 1_000_000));
+        counts.record(rows - errors, false, Some(ms * 1_000_000));
+        counts.record(errors, true, Some(ms * 1_000_000));
         counts
+    }
+
+    fn names<'a>(shortlist: &[Changed<'a>]) -> Vec<&'a str> {
+        shortlist.iter().map(|it| it.service).collect()
     }
 
     #[test]
@@ -86,9 +271,36 @@ mod tests {
             ("half gone", [spans(500, 5, 10), usual]),
             ("too few to tell", [spans(2, 1, 30), spans(6, 0, 10)]),
         ];
+        let services = services.map(|(name, [now, baseline])| {
+            let steps = vec![now];
+            (name, History { baseline, steps })
+        });
+        let found = shortlist(&services);
         assert_eq!(
-            shortlist(&services),
+            names(&found),
             ["slow", "its caller", "failing", "half gone"]
         );
+        assert_eq!(incidents(&found, 1), []);
+    }
+
+    #[test]
+    fn short_incidents_are_found_in_a_long_selection() {
+        let usual = spans(1000, 10, 10);
+        let history = |is_odd: fn(usize) -> bool, odd| History {
+            baseline: Counts::default(),
+            steps: Vec::from_iter((0..144).map(|it| if is_odd(it) { odd } else { usual })),
+        };
+        let services = [
+            ("well", history(|_| true, spans(100_000, 1000, 10))),
+            (
+                "slow",
+                history(|it| it == 100, spans(950, 10, 10) + spans(50, 0, 800)),
+            ),
+            ("failing", history(|it| it / 2 == 10, spans(1000, 300, 10))),
+            ("in bursts", history(|it| it % 6 > 0, spans(0, 0, 10))),
+        ];
+        let found = shortlist(&services);
+        assert_eq!(names(&found), ["failing", "slow"]);
+        assert_eq!(incidents(&found, 144), [18..24, 99..102]);
     }
 }

@@ -315,10 +315,37 @@ fn noise_is_no_suspect() {
     // Bursts like those of the baseline, only longer.
     check(&|second, _| {
         when(
-            [100..130, 700..735].iter().any(|it| it.contains(&second)),
+            second % 200 / 30 == 3 || (700..735).contains(&second),
             fails,
         )
     });
+    // A job that slows everything down every four minutes.
+    check(&|second, _| when(second % 240 < 40, slow));
+}
+
+#[test]
+fn each_incident_in_a_long_selection_is_found_with_its_times() {
+    let order = |second, _| Order {
+        pay_fails: (610..650).contains(&second),
+        bank_work_ms: if (780..830).contains(&second) { 300 } else { 0 },
+        ..Order::default()
+    };
+    let expected = [
+        "pay: charge in pay logs “no key <*>” in 100% of its traces, against 0% usually, for 39 seconds.",
+        "bank: debit in bank itself takes about 307 ms in 100% of its traces, against 7.0 ms usually, for 49 seconds.",
+    ];
+    assert_eq!(suspects(order)[..2], expected);
+}
+
+#[test]
+fn other_incidents_are_left_out_of_the_baseline() {
+    let order = |second, selected| Order {
+        skips_mail: selected || (100..200).contains(&second) || (1000..1100).contains(&second),
+        ..Order::default()
+    };
+    let expected =
+        "web: order in web does not call send in mail in 100% of its traces, against 0% usually.";
+    check_first(order, expected);
 }
 
 #[test]
@@ -355,7 +382,7 @@ fn logs_alone_are_enough() {
     let found = |services| {
         let focus = Focus {
             services,
-            selected: None,
+            ..Focus::default()
         };
         find(&[], &lines, &[TimeRange::ALL], selection, focus).suspects
     };

@@ -8,7 +8,7 @@ use std::{collections::HashMap, fs::File, io::Write, path::Path, thread};
 use csv::StringRecord;
 use itertools::Itertools;
 use stratum_model::{Nanos, SECOND, TimeRange};
-use stratum_suspects::{Focus, Line, Origin, Span, find};
+use stratum_suspects::{Focus, Line, Origin, Span, find, widened};
 
 /// Fault-free traces further apart than this are of different stretches.
 const GAP: Nanos = 40 * SECOND;
@@ -19,6 +19,9 @@ enum Baseline {
     FaultFree(usize),
     /// All traces within half an hour. Most are of other faults, and many of the same one.
     Nearby,
+    /// What the route chooses, for a selection that reaches up to so many seconds beyond the window,
+    /// as far as the next fault.
+    Default(i64),
 }
 
 /// The traces of one fault, or of one stretch without.
@@ -44,12 +47,27 @@ impl Score {
         for window in windows {
             let distance = |other: &&Window| (other.times.min - window.times.min).abs();
             let others = windows.iter().sorted_by_key(distance).skip(1);
+            let mut selection = window.times;
             let others = match baseline {
                 Baseline::FaultFree(count) => {
                     let quiet = others.filter(|it| it.cause.is_none());
                     quiet.take(count).collect_vec()
                 }
                 Baseline::Nearby => others.filter(|it| distance(it) < 1800 * SECOND).collect(),
+                Baseline::Default(seconds) => {
+                    let others = others.collect_vec();
+                    let faults = others.iter().filter(|it| it.cause.is_some());
+                    selection = faults.fold(padded(window.times, seconds), |times, fault| {
+                        times.without(fault.times)[usize::from(fault.times.min < window.times.min)]
+                    });
+                    let rows = |it: &&Window| (it.times, (it.spans.len() + it.lines.len()) as f64);
+                    let steps = others.iter().map(rows).collect_vec();
+                    let around = widened(selection, &steps, 360e3);
+                    others
+                        .into_iter()
+                        .filter(|it| around.covers(it.times))
+                        .collect()
+                }
             };
             let all = || others.iter().chain([&window]);
             let spans = all().flat_map(|it| &it.spans).copied().collect_vec();
@@ -58,8 +76,11 @@ impl Score {
                 &spans,
                 &lines,
                 &[TimeRange::ALL],
-                window.times,
-                Focus::default(),
+                selection,
+                Focus {
+                    trusts_baseline: !matches!(baseline, Baseline::Default(_)),
+                    ..Focus::default()
+                },
             )
             .suspects;
             let place = suspects
@@ -79,6 +100,13 @@ impl Score {
                 println!("{baseline:?} at {second}: {cause:?} is at {place:?}. First: {said:?}");
             }
         }
+    }
+}
+
+fn padded(times: TimeRange, seconds: i64) -> TimeRange {
+    TimeRange {
+        min: times.min - seconds * SECOND,
+        max: times.max + seconds * SECOND,
     }
 }
 
@@ -187,6 +215,8 @@ fn names_the_true_service_and_is_quiet_otherwise() {
         (Baseline::FaultFree(3), 34, 3),
         (Baseline::FaultFree(1), 29, 4),
         (Baseline::Nearby, 29, 3),
+        (Baseline::Default(0), 39, 4),
+        (Baseline::Default(300), 39, 4),
     ];
     let check = |(baseline, first, false_alarms): (Baseline, usize, usize)| {
         let mut score = Score::default();

@@ -88,10 +88,13 @@ export interface Differences extends SearchAnswer {
 }
 
 export interface Evidence {
-  kind: "slow_call" | "slow_operation" | "repeated_call" | "error" | "stopped" | "release" | "host";
+  kind: "slow_call" | "slow_operation" | "repeated_call" | "error" | "stopped" | "crash" | "release" | "host";
   reason: string;
   query: string;
   signal: Signal;
+  /** If it is about only a part of the selection. */
+  from: string | null;
+  to: string | null;
   trace_id: string | null;
   span_id: string | null;
 }
@@ -160,7 +163,7 @@ export const values = route<
   SearchAnswer & { values: ValueCount[]; more: boolean }
 >("/values");
 export const difference = route<Around, Differences>("/difference");
-export const suspects = route<Around & { only_matching?: boolean }, SuspectList>("/suspects");
+export const suspects = route<{ only_matching?: boolean }, SuspectList>("/suspects");
 export const patterns = route<{ limit: number }, PatternList>("/patterns");
 export const table = route<unknown, StatsTable>("/table");
 export const hints = route<unknown, SearchAnswer & { hints: Hint[] }>("/hints");

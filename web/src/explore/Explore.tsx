@@ -2,7 +2,7 @@ import "./explore.css";
 import { useMemo } from "react";
 import { elapsed, type Signal } from "../api/search";
 import { useStatus } from "../api/status";
-import { findSpikes } from "../overview/counts";
+import { allBars, findSpikes, findSurge } from "../overview/counts";
 import { NoMatches, Welcome } from "../overview/Empty";
 import { Histogram, Legend } from "../overview/Histogram";
 import { Bounds, RangeTools } from "../overview/RangeTools";
@@ -109,11 +109,13 @@ export function Explore({ signal }: { signal: Signal }) {
     });
   const compare = (interval?: Interval, asSuspects?: boolean, band?: Band) =>
     compareRange(interval && within(interval, results.shown ?? counts ?? {}), asSuspects, band);
-  const suggestedSpike = counts && findSpikes(counts)[0];
+  // An incident need not log errors, and the server finds it in whatever range it is given.
+  const suggested = (asSuspects: boolean) =>
+    counts?.total ? (findSpikes(counts)[0] ?? (asSuspects ? allBars(counts) : findSurge(counts))) : undefined;
   const togglePanel = (asSuspects: boolean) =>
     spike
       ? compareRange(asSuspects === showsSuspects ? undefined : spike.range, asSuspects)
-      : compare(suggestedSpike, asSuspects);
+      : compare(suggested(asSuspects), asSuspects);
   const toggleLive = () => {
     if (isLive) return update({ live: undefined });
     const moving = unpinned(params);
@@ -186,7 +188,7 @@ export function Explore({ signal }: { signal: Signal }) {
                 <button
                   className="quiet small wide-only roomy-only"
                   aria-pressed={Boolean(spike) && !showsSuspects}
-                  disabled={!spike && !suggestedSpike}
+                  disabled={!spike && !suggested(false)}
                   title="Compare the spike's fields with those of the time around it (d)"
                   onClick={() => togglePanel(false)}
                 >
@@ -195,7 +197,7 @@ export function Explore({ signal }: { signal: Signal }) {
                 <button
                   className={spike ? "small" : "primary small"}
                   aria-pressed={showsSuspects}
-                  disabled={!spike && !suggestedSpike}
+                  disabled={!spike && !suggested(true)}
                   title="Name the services that most likely caused the spike (c)"
                   onClick={() => togglePanel(true)}
                 >

@@ -2,7 +2,17 @@ import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
 import { Lines } from "../records/Lines";
 import { Properties, type FieldActions } from "../records/Properties";
-import { columnsOf, findRow, parsedOf, propertiesOf, rowKey as keyOf, severityOf, timeOfKey } from "../records/row";
+import {
+  columnsOf,
+  findRow,
+  parsedOf,
+  propertiesOf,
+  rowKey as keyOf,
+  severityOf,
+  timeOfKey,
+  twinsBefore,
+} from "../records/row";
+import { readSort } from "../records/steps";
 import { Severity } from "../records/Severity";
 import { duration, fromNanos, fullTime, timeZone, toNanos } from "../time/format";
 import { TracePreview } from "../trace/TracePreview";
@@ -38,6 +48,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
   const trace = row?.trace_id ? traceRoute(row.trace_id, row.span_id, row.service) : undefined;
   useShortcuts({ Enter: trace && (() => navigate(trace)) });
 
+  const twin = readSort(scope.query) === "time" ? twinsBefore(rowKey) : -1 - twinsBefore(rowKey);
   const tabs: [string | undefined, string][] = [
     [undefined, "Fields"],
     ["around", "Around it"],
@@ -72,7 +83,7 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
             {row.duration_ns === undefined ? row.body : `${row.name}  ·  ${duration(row.duration_ns)}`}
           </pre>
           <Choice look="tabs" label="Details" value={tab} options={tabs} onChange={(tab) => amend({ tab })} />
-          {tab === "around" && <Around signal={scope.signal} row={row} />}
+          {tab === "around" && <Around signal={scope.signal} row={row} twin={twin} />}
           {tab === "trace" && <TracePreview traceId={row.trace_id!} spanId={row.span_id} service={row.service} />}
           {!tab && (
             <div className="scrolls">
@@ -95,20 +106,19 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
 }
 
 /** What the same process wrote just before and after, whatever the search. */
-function Around({ signal, row }: { signal: api.Signal; row: api.Row }) {
+function Around({ signal, row, twin }: { signal: api.Signal; row: api.Row; twin: number }) {
   const { data, error, refetch } = useQuery({
-    queryKey: ["around", signal, keyOf([row], 0)],
-    queryFn: ({ signal: stop }) => readAround(row, (request) => api.search({ signal, query: "", ...request }, stop)),
+    queryKey: ["around", signal, keyOf([row], 0), twin],
+    queryFn: ({ signal: stop }) =>
+      readAround(row, twin, (request) => api.search({ signal, query: "", ...request }, stop)),
   });
   if (error) return <Failure error={error} retry={refetch} />;
   if (!data) return <Loading>Reading the lines around it</Loading>;
-  const hasTies = data.rows.some((it, index) => it.time === data.rows[index - 1]?.time);
   return (
     <>
       <p className="aside">
         From {row.service}
         {row.host && ` on ${row.host}`}, within an hour, oldest first.
-        {hasTies && " Those that share a time are sorted by their fields, and may have been written in another order."}
         {data.isCut && " Too many share one time to show all of its neighbours."}
       </p>
       <Caveats answers={data.answers} />

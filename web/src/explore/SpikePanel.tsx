@@ -1,7 +1,7 @@
 // The side panel about a selected stretch of time: who caused it, or how its rows differ.
 
 import type { Counts, Scope } from "../api/search";
-import { findSpikes } from "../overview/counts";
+import { allBars, findSpikes } from "../overview/counts";
 import { setRange } from "../overview/RangeTools";
 import { filtersOf, withFilter, writeFilters } from "../records/filters";
 import { clock, duration, period, timeZone } from "../time/format";
@@ -16,7 +16,7 @@ import { bandTerms, type Band } from "./heat";
 import { Suspects } from "./Suspects";
 
 interface Props {
-  /** The whole chart, which less the spike is the baseline. Undefined until its snapshot is known. */
+  /** The whole chart. Undefined until its snapshot is known. */
   scope?: Scope;
   counts?: Counts;
   spike: Range;
@@ -32,7 +32,11 @@ export function SpikePanel({ scope, counts, spike, band, showsSuspects, onNarrow
   const title = showsSuspects ? "Suspects" : "What is different?";
   const spikes = counts ? findSpikes(counts).sort((a, b) => a.fromMs - b.fromMs) : [];
   const name = ({ fromMs, toMs }: Interval) =>
-    counts!.step_ms < 300_000 ? `Spike at ${clock(fromMs, zone, 60_000)}` : period(fromMs, toMs, zone);
+    counts!.step_ms < 300_000
+      ? `Spike at ${clock(fromMs, zone, counts!.step_ms < 60_000 ? 1000 : 60_000)}`
+      : period(fromMs, toMs, zone);
+  const choices = spikes.map((it): [string, Interval] => [name(it), it]);
+  if (counts && showsSuspects) choices.push(["The whole range", allBars(counts)]);
   const zoom = (also?: Params) => setRange({ ...spike, snapshot: scope?.snapshot }, also);
   const showRows = (band: Band) =>
     zoom({ filters: writeFilters(withFilter(filtersOf(params), bandTerms(band))), as: undefined });
@@ -56,16 +60,16 @@ export function SpikePanel({ scope, counts, spike, band, showsSuspects, onNarrow
           </button>
         </div>
       )}
-      {spikes.length > 1 && !band && (
+      {choices.length > 1 && !band && (
         <div className="bar spikes" role="group" aria-label="Spikes">
-          {spikes.map((other) => (
+          {choices.map(([label, other]) => (
             <button
-              key={other.fromMs}
+              key={label}
               className="small"
               aria-pressed={writeRange(within(other, counts!)) === writeRange(spike)}
               onClick={() => onCompare(other)}
             >
-              {name(other)}
+              {label}
             </button>
           ))}
         </div>

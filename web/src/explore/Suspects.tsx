@@ -3,6 +3,7 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
 import { rowsRoute } from "../records/filters";
+import { period, timeZone } from "../time/format";
 import type { Range } from "../time/range";
 import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
@@ -12,20 +13,24 @@ import { Link, update } from "../url/navigation";
 import { traceRoute } from "../url/route";
 import { bandTerms, type Band } from "./heat";
 
+/** More can be compared with each other. */
+const TRACES_FEW = 100;
+
 const KINDS: Record<api.Evidence["kind"], string> = {
   slow_call: "Slow calls",
   slow_operation: "Slow operation",
   repeated_call: "Repeated calls",
   error: "New error",
   stopped: "Something stopped",
+  crash: "Crash",
   release: "Release",
   host: "One host",
 };
 
-/** `scope` is the whole chart, which less the spike is the baseline. With a `band`, only such spans' traces are selected. */
+/** `scope` is the whole chart. The server chooses the baseline. With a `band`, only such spans' traces are selected. */
 export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Range; band?: Band }) {
   const request = scope && {
-    ...api.compared(scope, spike),
+    ...{ ...scope, ...spike, round: undefined },
     ...(band && { filters: [...(scope.filters ?? []), bandTerms(band)], only_matching: true }),
   };
   const { data, error } = useQuery({
@@ -82,10 +87,12 @@ export function Suspects({ scope, spike, band }: { scope?: api.Scope; spike: Ran
 }
 
 function Evidence({ service, evidence, scope }: { service: string; evidence: api.Evidence; scope: api.Scope }) {
-  const { reason, query, signal, trace_id, span_id } = evidence;
+  const { reason, query, signal, from, to, trace_id, span_id } = evidence;
+  const zone = timeZone.use();
   return (
     <>
       <p>{reason}</p>
+      {from && to && <p className="muted">{period(Date.parse(from), Date.parse(to), zone)}</p>}
       <div className="actions">
         {trace_id && (
           <Link className="button small" to={traceRoute(trace_id, span_id, service)}>
@@ -109,11 +116,11 @@ function NoSuspects({ answer }: { answer: api.SuspectList }) {
     );
   if (answer.selection.traces === 0)
     return <Notice title="The selection is empty">Drag over some bars of the histogram.</Notice>;
-  if (answer.baseline.traces === 0)
-    return <Notice title="There is nothing to compare with">Zoom out, so that the chart has some healthy time.</Notice>;
+  if (answer.baseline.traces === 0 && answer.selection.traces < TRACES_FEW)
+    return <Notice title="There is nothing to compare with">Little is stored around this time.</Notice>;
   return (
     <Notice title="Nothing stands out">
-      <p>No call, operation or message is clearly worse here than around it. Try a tighter selection.</p>
+      <p>No call, operation or message is clearly worse here than around it.</p>
       <button onClick={() => update({ why: undefined, slow: undefined })}>Compare the rows' fields instead</button>
     </Notice>
   );

@@ -14,8 +14,8 @@ const rowsOf = (...sizes: number[]) =>
     }),
   );
 
-const around = (stored: Row[], row: Row) =>
-  readAround(row, async ({ from, to, order, limit }) => {
+const around = (stored: Row[], row: Row, twin = 0) =>
+  readAround(row, twin, async ({ from, to, order, limit }) => {
     const rows = stored.filter(({ time }) => time >= from! && time < to!);
     if (order === "newest") rows.reverse();
     return { rows: rows.slice(0, limit), next: rows.length > limit ? "more" : null } as Page;
@@ -37,4 +37,10 @@ test("a time with too many rows is left out, and that is said", async () => {
 test("a row that the node has yet to see has its neighbours", async () => {
   const all = rowsOf(2, 1, 2);
   expect(await around(all.toSpliced(2, 1), all[2]!)).toMatchObject({ rows: all, current: 2 });
+});
+
+test("of equal rows, the one that was chosen has its own neighbours", async () => {
+  const stored = rowsOf(5).map((row, at) => (at % 2 ? row : { ...row, body: "retry" }));
+  const places = await Promise.all([0, 1, -1].map(async (twin) => (await around(stored, stored[0]!, twin)).current));
+  expect(places).toEqual([0, 2, 4]);
 });

@@ -5,7 +5,7 @@
 
 import type { Page, Row, Scope } from "../api/search";
 import { only } from "../records/filters";
-import { findRow, rowKey } from "../records/row";
+import { fingerprint } from "../records/row";
 import { fromNanos, toNanos } from "../time/format";
 
 const ROWS_EACH_WAY = 40;
@@ -14,7 +14,8 @@ export const SAME_TIME_ROWS_MAX = 10_000;
 
 type Search = (request: Partial<Scope> & { limit: number; order: "newest" | "oldest" }) => Promise<Page>;
 
-export async function readAround(row: Row, search: Search) {
+/** `twin` says which it is of the rows that equal it, as an index of `Array.at` among the oldest first. */
+export async function readAround(row: Row, twin: number, search: Search) {
   const filters = [only("service", row.service), row.host === null ? "-host:*" : only("host", row.host)];
   const answers: Page[] = [];
   const read = async (from: bigint, to: bigint, order: "newest" | "oldest", limit: number) => {
@@ -26,7 +27,9 @@ export async function readAround(row: Row, search: Search) {
 
   const nanos = toNanos(row.time);
   const same = await read(nanos, nanos + 1n, "oldest", SAME_TIME_ROWS_MAX);
-  const found = findRow(same.rows, rowKey([row], 0));
+  const print = fingerprint(row);
+  const twins = [...same.rows.keys()].filter((at) => fingerprint(same.rows[at]!) === print);
+  const found = twins.at(twin) ?? twins[0] ?? -1;
   if (found < 0 && same.next) return { answers, rows: [row], current: 0, isCut: true };
   // A row that a tail has just brought may be newer than this node's snapshot.
   const place = found < 0 ? same.rows.length : found;

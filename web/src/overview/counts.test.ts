@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import type { Counts, Row } from "../api/search";
-import { advance, findSpikes, tally, totalOf } from "./counts";
+import { advance, findSpikes, findSurge, tally, totalOf } from "./counts";
 
 const histogram = (info: number[], errors: number[]): Counts => ({
   step_ms: 1000,
@@ -12,11 +12,14 @@ const histogram = (info: number[], errors: number[]): Counts => ({
 });
 
 test.each([
-  ["errors come before traffic", [900, 99, 99, 99, 99], [1, 1, 80, 90, 1], { fromMs: 2000, toMs: 4000 }],
-  ["a stray error does not", [900, 99, 99, 99, 99], [1, 1, 3, 1, 1], { fromMs: 0, toMs: 1000 }],
+  ["it is of errors", [900, 99, 99, 99, 99], [1, 1, 80, 90, 1], { fromMs: 2000, toMs: 4000 }],
+  ["a stray error is none", [900, 99, 99, 99, 99], [1, 1, 3, 1, 1], undefined],
   ["a dip does not split a spike", [0, 0, 0, 0, 0, 0], [0, 200, 50, 200, 0, 0], { fromMs: 1000, toMs: 4000 }],
   ["a flat line has none", [5, 5], [0, 0], undefined],
 ])("finding the spike: %s", (_, info, errors, spike) => expect(findSpikes(histogram(info, errors))[0]).toEqual(spike));
+
+test("a surge is of all records", () =>
+  expect(findSurge(histogram([900, 99, 99], [1, 1, 3]))).toEqual({ fromMs: 0, toMs: 1000 }));
 
 test("two incidents are two spikes", () => {
   const errors = Array.from({ length: 60 }, (_, at) =>

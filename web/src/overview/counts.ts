@@ -20,12 +20,9 @@ export const errorsOf = ({ counts }: Bucket) => (counts.ERROR ?? 0) + (counts.FA
 
 const SPIKES_MAX = 3;
 
-/**
- * The stretches most above the usual level, the largest first: in errors if that is more than chance, else the one in
- * all records.
- */
-export function findSpikes({ buckets, step_ms }: Counts): Interval[] {
-  const [errors, runs] = [buckets.map(errorsOf), []] as [number[], Run[]];
+/** The stretches in which errors are above their usual level by more than chance, the largest first. */
+export function findSpikes(counts: Counts): Interval[] {
+  const [errors, runs] = [counts.buckets.map(errorsOf), []] as [number[], Run[]];
   while (runs.length < SPIKES_MAX) {
     const run = highestRun(errors, runs);
     // A lesser spike must be clearer, since the noise around any large one has a highest run too.
@@ -33,12 +30,21 @@ export function findSpikes({ buckets, step_ms }: Counts): Interval[] {
     if (runs[0] && run.excess < runs[0].excess / 8) break;
     runs.push(run);
   }
-  const fallback = runs.length > 0 ? undefined : highestRun(buckets.map(totalOf), []);
-  return (fallback ? [fallback] : runs).map(({ first, last }) => ({
-    fromMs: Date.parse(buckets[first]!.time),
-    toMs: Date.parse(buckets[last]!.time) + step_ms,
-  }));
+  return runs.map((run) => timesOf(run, counts));
 }
+
+/** The stretch in which all records are most above their usual level. */
+export function findSurge(counts: Counts): Interval | undefined {
+  const run = highestRun(counts.buckets.map(totalOf), []);
+  return run && timesOf(run, counts);
+}
+
+export const allBars = (counts: Counts) => timesOf({ first: 0, last: counts.buckets.length - 1 }, counts);
+
+const timesOf = ({ first, last }: Pick<Run, "first" | "last">, { buckets, step_ms }: Counts): Interval => ({
+  fromMs: Date.parse(buckets[first]!.time),
+  toMs: Date.parse(buckets[last]!.time) + step_ms,
+});
 
 interface Run {
   first: number;

@@ -81,9 +81,11 @@ export function rowKey(rows: Row[], index: number): string {
   return [row.time, print, ...(twins ? [twins] : [])].join("_");
 }
 
+export const twinsBefore = (key: string) => Number(key.split("_")[2] ?? 0);
+
 export function findRow(rows: Row[], key: string): number {
-  const [time, print, twins] = key.split("_");
-  let skip = Number(twins ?? 0);
+  const [time, print] = key.split("_");
+  let skip = twinsBefore(key);
   return rows.findIndex((row) => row.time === time && fingerprint(row) === print && skip-- === 0);
 }
 

@@ -69,13 +69,17 @@ impl Baseline {
 
     /// The baseline is what of this is not selected.
     pub(super) fn around(&self, context: &SearchContext) -> Result<TimeRange, Failure> {
-        let TimeRange { min, max } = context.times;
+        let near = Self::near(context.times);
+        context.other_range(&self.around_from, &self.around_to, near)
+    }
+
+    /// The default range for a selection.
+    pub(super) fn near(TimeRange { min, max }: TimeRange) -> TimeRange {
         let reach = (max - min + 1).saturating_mul(REACH_DEFAULT);
-        let around = TimeRange {
+        TimeRange {
             min: (min - reach).max(0),
             max: max.saturating_add(reach),
-        };
-        context.other_range(&self.around_from, &self.around_to, around)
+        }
     }
 }
 

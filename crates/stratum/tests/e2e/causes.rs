@@ -504,7 +504,7 @@ async fn a_slow_dependency_is_the_suspect_and_its_evidence_shows_it() {
         answer["baseline"]["traces"],
         answer["sampled"]
     ]);
-    assert_eq!(sizes, json!([120, 720, false]));
+    assert_eq!(sizes, json!([120, 1080, false]));
     let evidence = json!({ "query": first["query"], "signal": first["signal"] });
     assert_eq!(ask(&bed, "/histogram", evidence).await["total"], 120);
     let printed = command(&bed, &["suspects", "--since", &from, "--until", &to]).await;

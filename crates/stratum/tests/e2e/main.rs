@@ -47,6 +47,7 @@ mod search_readings;
 mod shippers;
 mod sickness;
 mod sql;
+mod suspects;
 mod throttling;
 mod tokens;
 mod trainticket;

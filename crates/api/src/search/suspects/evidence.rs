@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Signal;
 use stratum_patterns::ANY_WORD;
-use stratum_search::{spell_pattern, spell_pattern_start, spell_value};
+use stratum_search::{format_time, spell_pattern, spell_pattern_start, spell_value};
 use stratum_suspects::{
     Cause, Change, ERROR_WORDS, Finding, MESSAGE_BYTES_MAX, Message, Origin, has_error_word,
 };
@@ -12,19 +12,22 @@ use stratum_suspects::{
 use super::rows::UNNAMED;
 
 #[derive(Serialize, JsonSchema)]
-pub struct Evidence<'t> {
-    /// `slow_call`, `slow_operation`, `repeated_call`, `error`, `stopped`, `release` or `host`.
+pub struct Evidence {
+    /// `slow_call`, `slow_operation`, `repeated_call`, `error`, `stopped`, `crash`, `release` or `host`.
     kind: &'static str,
     reason: String,
     /// A search of `signal` that shows it.
     query: String,
     signal: &'static str,
+    /// If it is about only a part of the selection: its start, and its end, which is not included.
+    from: Option<String>,
+    to: Option<String>,
     /// A trace and a span that show it.
-    trace_id: Option<&'t str>,
-    span_id: Option<&'t str>,
+    trace_id: Option<String>,
+    span_id: Option<String>,
 }
 
-pub fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
+pub fn evidence(finding: &Finding) -> Evidence {
     let service = format!("service:{}", spell_value(finding.operation.service));
     let spans_of = |it: stratum_suspects::Operation| {
         let name = match it.name {
@@ -59,6 +62,7 @@ pub fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
         Change::Unanswered { .. } | Change::EndsAfter(_) => ("stopped", Signal::Spans, own_spans),
         Change::StopsLogging(message) => ("stopped", Signal::Logs, logs_of(message, false)),
         Change::StopsCalling(callee) => ("stopped", Signal::Spans, spans_of(*callee)),
+        Change::FallsSilent { .. } => ("crash", Signal::Logs, format!("{service} level:fatal")),
     };
     // What has stopped would not be found on the release or the host that stopped it.
     if let Some(cause) = finding.cause {
@@ -79,8 +83,10 @@ pub fn evidence<'t>(finding: &Finding<'t>) -> Evidence<'t> {
         reason: finding.to_string(),
         query,
         signal: signal.name(),
-        trace_id,
-        span_id,
+        from: finding.stretch.map(|it| format_time(it.min)),
+        to: finding.stretch.map(|it| format_time(it.max + 1)),
+        trace_id: trace_id.map(str::to_owned),
+        span_id: span_id.map(str::to_owned),
     }
 }
 

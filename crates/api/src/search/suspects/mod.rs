@@ -1,32 +1,43 @@
 //! `/suspects`: which services most likely caused what happened in the selected range.
 //!
-//! This module reads traces from the selection and from the baseline, as `sample` chooses them, and
-//! `stratum-suspects` judges them.
+//! 1. Unless the request names a baseline, it is as much of the time around as can be afforded.
+//! 2. If the selection has too many rows to read, `census` finds the incidents in it by counts.
+//! 3. `sample` reads traces of those and of the baseline, and `stratum-suspects` judges them. If that
+//!    names nobody, the same is done with the whole selection.
+//! 4. `crashes` adds the services that have died.
 
+mod census;
+mod crashes;
 mod evidence;
 mod pieces;
 mod rows;
 mod sample;
 
+use std::sync::Arc;
+
 use arrow::array::AsArray;
 use axum::response::Response;
+use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_model::{HOUR, Nanos, SECOND, TimeRange};
+use stratum_model::{DAY, HOUR, Nanos, SECOND, TimeRange};
 use stratum_plan::Predicate;
 use stratum_search::{GROUPS_MAX, Search};
 use stratum_suspects::Focus;
 use tokio::sync::Semaphore;
 
 use self::{
+    census::Sides,
+    crashes::Crashes,
     evidence::{Evidence, evidence},
-    sample::{Rows, Sample, count_in},
+    rows::count_in,
+    sample::{RETURNED_ROWS_MAX, Rows, Sample},
 };
 use super::{
-    context::{Route, SearchContext},
+    context::{Route, SearchContext, on_own_thread},
     samples::Baseline,
 };
-use crate::failure::Failure;
+use crate::{failure::Failure, trace_sample::SCANNED_ROWS_MAX};
 
 /// Exporters send in batches, so a newer trace may still lack spans, and would seem broken.
 const IN_FLIGHT: Nanos = 15 * SECOND;
@@ -34,8 +45,13 @@ const IN_FLIGHT: Nanos = 15 * SECOND;
 const FOCUS_SERVICES_MAX: usize = 20;
 /// Of more than that, if only the matching traces are selected and not all services can be read.
 const MATCHING_SERVICES_READ: usize = 3;
-/// How much further the default baseline reaches if it has fewer rows than half the selection.
-const FURTHER: Nanos = HOUR;
+/// What the default baseline is widened to hold. More would thin the selection's sample.
+const BASELINE_ROWS: f64 = 3.0 * RETURNED_ROWS_MAX;
+/// How far to each side it looks for those rows, and then how much further.
+const REACHES: [Nanos; 2] = [HOUR, DAY];
+/// How far it reaches where rows are many, so that a selection within an incident is not compared
+/// with that incident alone.
+const BUSY_REACH: Nanos = HOUR;
 
 /// Each holds up to 200 MB and a core for about a second, so further ones wait.
 static COMPARISONS: Semaphore = Semaphore::const_new(3);
@@ -49,17 +65,17 @@ pub(super) struct SuspectsRequest {
 }
 
 #[derive(Serialize, JsonSchema)]
-pub(super) struct SuspectsReply<'t> {
+pub(super) struct SuspectsReply {
     /// Best first. Empty if nothing stands out.
-    suspects: Vec<SuspectReply<'t>>,
+    suspects: Vec<SuspectReply>,
     selection: Compared,
     baseline: Compared,
     /// Only some of the traces were compared, each of them whole.
     sampled: bool,
     /// If not empty, only the traces that pass through these were compared.
-    services: Vec<&'t str>,
+    services: Vec<String>,
     /// If there were too many services to read: those that were. They changed most, by their counts.
-    shortlist: Option<&'t [String]>,
+    shortlist: Option<Vec<String>>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -69,16 +85,16 @@ struct Compared {
 }
 
 #[derive(Serialize, JsonSchema)]
-struct SuspectReply<'t> {
-    service: &'t str,
+struct SuspectReply {
+    service: String,
     #[serde(flatten)]
-    strongest: Evidence<'t>,
+    strongest: Evidence,
     /// Weaker evidence against the same service.
-    more: Vec<Evidence<'t>>,
+    more: Vec<Evidence>,
 }
 
 impl Route for SuspectsRequest {
-    type Reply = SuspectsReply<'static>;
+    type Reply = SuspectsReply;
     const PATH: &str = "/api/v1/search/suspects";
     const SUMMARY: &str =
         "The services that most likely caused what happened in the range, by whole traces";
@@ -122,79 +138,181 @@ impl Route for SuspectsRequest {
             false => focus.clone(),
         };
 
-        let now = context.now.end;
-        let mut sample =
-            Sample::choose(&mut context, &sides(selected, around, now), &wanted).await?;
-        if self.baseline.is_default() && sample.rows[1] < sample.rows[0] / 2.0 {
-            let further = TimeRange {
-                min: (around.min - FURTHER).max(0),
-                max: around.max.saturating_add(FURTHER),
-            };
-            sample = Sample::choose(&mut context, &sides(selected, further, now), &wanted).await?;
+        let mut question = Question {
+            asked: selected,
+            given: (!self.baseline.is_default()).then_some(around),
+            settled: context.now.end - IN_FLIGHT,
+            matching_rows: only_matching.then(|| count_in(&matches)),
+            focus,
+            crashes: Crashes::default(),
+        };
+        let sides = question.sides(&mut context, &[selected]).await?;
+        if !context.is_preview() {
+            let around = sides[1].iter().copied().fold(selected, TimeRange::hull);
+            let settled = question.settled;
+            question.crashes = Crashes::find(&mut context, selected, around, settled).await?;
         }
-        sample.add_traces_through(&mut context, &focus).await?;
-        if only_matching {
-            sample
-                .list_matching(&mut context, count_in(&matches))
-                .await?;
-        }
-
-        // Traces that are half read would look broken, so a preview names nobody.
-        let (tables, permit) = match context.is_preview() || sample.windows.is_empty() {
-            true => (Rows::default(), None),
-            false => {
-                let permit = COMPARISONS.acquire().await;
-                sample.count_storms(&mut context).await?;
-                (sample.read(&mut context).await?, Some(permit))
+        let question = Arc::new(question);
+        if !only_matching
+            && census::rows_in(&mut context, &sides[0]).await? > RETURNED_ROWS_MAX
+            && let Some((times, changed)) =
+                census::incidents(&mut context, &sides, &question.focus).await?
+        {
+            let narrow = question.sides(&mut context, &times).await?;
+            let wanted = Vec::from_iter(wanted.iter().cloned().chain(changed).unique());
+            let reply = compare(&mut context, &question, &narrow, &wanted).await?;
+            if !reply.suspects.is_empty() || context.is_preview() {
+                let sampled = true;
+                return context.respond(SuspectsReply { sampled, ..reply });
             }
-        };
-        let work = move |context: SearchContext| {
-            let _permit = permit;
-            context.respond(compare(&tables, &sample, selected, &focus))
-        };
-        context.respond_after(work).await
+        }
+        let reply = compare(&mut context, &question, &sides, &wanted).await?;
+        context.respond(reply)
     }
 }
 
-/// The times of the selection and of the baseline.
-fn sides(selected: TimeRange, around: TimeRange, now: Nanos) -> [Vec<TimeRange>; 2] {
-    let settled = TimeRange::until(now - IN_FLIGHT);
-    [&[selected][..], &around.without(selected)].map(|ranges| {
-        let ranges = ranges.iter().map(|it| it.intersection(settled));
-        ranges.filter(|it| !it.is_empty()).collect()
-    })
+/// What stays the same, whichever times are compared.
+struct Question {
+    /// The whole selection.
+    asked: TimeRange,
+    /// The range of the baseline, if the request has one.
+    given: Option<TimeRange>,
+    /// Later traces may still be arriving.
+    settled: Nanos,
+    /// If there are any, only the traces that pass through one of these services count.
+    focus: Vec<String>,
+    /// How many rows match, if only their traces are selected.
+    matching_rows: Option<f64>,
+    crashes: Crashes,
 }
 
-fn compare<'t>(
-    tables: &'t Rows,
-    sample: &'t Sample,
-    selected: TimeRange,
-    focus: &'t [String],
-) -> SuspectsReply<'t> {
-    let borrowed = |texts: &'t [String]| Vec::from_iter(texts.iter().map(String::as_str));
-    let (services, matching) = (borrowed(focus), sample.matching.as_deref().map(borrowed));
-    let focus = Focus {
-        services: &services,
-        selected: matching.as_deref(),
+impl Question {
+    /// The sides for a selection of these times, which are in order.
+    async fn sides(
+        &self,
+        context: &mut SearchContext,
+        selection: &[TimeRange],
+    ) -> Result<Sides, Failure> {
+        let hull = selection
+            .iter()
+            .copied()
+            .fold(selection[0], TimeRange::hull);
+        let around = match self.given {
+            Some(given) => given,
+            None => self.usual_times(context, hull).await?,
+        };
+        Ok([self.settled(selection), self.settled(&around.without(hull))])
+    }
+
+    /// The default range of the baseline.
+    async fn usual_times(
+        &self,
+        context: &mut SearchContext,
+        selected: TimeRange,
+    ) -> Result<TimeRange, Failure> {
+        let near = Baseline::near(selected);
+        let rows = census::rows_in(context, &self.settled(&near.without(selected))).await?;
+        // Only windows are read then, which cost no more for lying further apart.
+        if rows > SCANNED_ROWS_MAX {
+            return Ok(near.hull(padded(selected, BUSY_REACH)));
+        }
+        let (mut around, mut room) = (near, BASELINE_ROWS - rows);
+        for reach in REACHES {
+            let further = self.settled(&padded(selected, reach).without(around));
+            if room > 0.0 && !further.is_empty() {
+                let minutes = census::rows_by_minute(context, &further).await?;
+                around = stratum_suspects::widened(around, &minutes, room);
+                room -= minutes.iter().map(|it| it.1).sum::<f64>();
+            }
+        }
+        Ok(around)
+    }
+
+    fn settled(&self, times: &[TimeRange]) -> Vec<TimeRange> {
+        let times = (times.iter()).map(|it| it.intersection(TimeRange::until(self.settled)));
+        times.filter(|it| !it.is_empty()).collect()
+    }
+
+    fn judge(&self, tables: &Rows, sample: Sample, selected: TimeRange) -> SuspectsReply {
+        fn borrowed(texts: &[String]) -> Vec<&str> {
+            texts.iter().map(String::as_str).collect()
+        }
+        let (services, matching) = (
+            borrowed(&self.focus),
+            sample.matching.as_deref().map(borrowed),
+        );
+        let focus = Focus {
+            services: &services,
+            selected: matching.as_deref(),
+            trusts_baseline: self.given.is_some(),
+        };
+        let spans: Vec<_> = tables.spans.iter().flat_map(rows::spans).collect();
+        let lines = sample.lines(&tables.logs);
+        let mut verdict = stratum_suspects::find(&spans, &lines, &sample.windows, selected, focus);
+        if self.settled(&[self.asked]) != [selected] {
+            for finding in verdict.suspects.iter_mut().flat_map(|it| &mut it.findings) {
+                finding.stretch.get_or_insert(selected);
+            }
+        }
+        for crash in self.crashes.latest_first() {
+            let is_asked = services.is_empty() || services.contains(&crash.line.origin.service);
+            if is_asked || verdict.suspects.iter().any(|it| crash.explains(it)) {
+                crash.add_to(&mut verdict.suspects);
+            }
+        }
+        let suspects = verdict.suspects.iter().map(|suspect| SuspectReply {
+            service: suspect.service.to_owned(),
+            strongest: evidence(&suspect.findings[0]),
+            more: suspect.findings[1..].iter().map(evidence).collect(),
+        });
+        SuspectsReply {
+            suspects: suspects.collect(),
+            selection: Compared {
+                traces: verdict.selected,
+            },
+            baseline: Compared {
+                traces: verdict.baseline,
+            },
+            sampled: sample.is_partial,
+            services: self.focus.clone(),
+            shortlist: sample.services.clone(),
+        }
+    }
+}
+
+fn padded(times: TimeRange, reach: Nanos) -> TimeRange {
+    TimeRange {
+        min: (times.min - reach).max(0),
+        max: times.max.saturating_add(reach),
+    }
+}
+
+/// Reads and judges the traces of `sides`. If only some services can be read, `wanted` are among them.
+async fn compare(
+    context: &mut SearchContext,
+    question: &Arc<Question>,
+    sides: &Sides,
+    wanted: &[String],
+) -> Result<SuspectsReply, Failure> {
+    let mut sample = Sample::choose(context, sides, wanted).await?;
+    sample.add_traces_through(context, &question.focus).await?;
+    if let Some(rows) = question.matching_rows {
+        sample.list_matching(context, rows).await?;
+    }
+    // Traces that are half read would look broken, so a preview names nobody.
+    let (tables, permit) = match context.is_preview() || sample.windows.is_empty() {
+        true => (Rows::default(), None),
+        false => {
+            let permit = COMPARISONS.acquire().await;
+            sample.count_storms(context).await?;
+            (sample.read(context).await?, Some(permit))
+        }
     };
-    let spans: Vec<_> = tables.spans.iter().flat_map(rows::spans).collect();
-    let lines = sample.lines(&tables.logs);
-    let verdict = stratum_suspects::find(&spans, &lines, &sample.windows, selected, focus);
-    let suspects = verdict.suspects.iter().map(|suspect| SuspectReply {
-        service: suspect.service,
-        strongest: evidence(&suspect.findings[0]),
-        more: suspect.findings[1..].iter().map(evidence).collect(),
-    });
-    SuspectsReply {
-        suspects: suspects.collect(),
-        selection: Compared {
-            traces: verdict.selected,
-        },
-        baseline: Compared {
-            traces: verdict.baseline,
-        },
-        sampled: sample.is_partial,
-        services,
-        shortlist: sample.services.as_deref(),
-    }
+    let selected = sides[0].iter().copied().reduce(TimeRange::hull);
+    let (question, selected) = (question.clone(), selected.unwrap_or(TimeRange::EMPTY));
+    let work = move || {
+        let _permit = permit;
+        question.judge(&tables, sample, selected)
+    };
+    Ok(on_own_thread(work).await?)
 }

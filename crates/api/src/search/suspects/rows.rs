@@ -1,11 +1,11 @@
-//! The columns that a comparison reads, and its rows as `stratum-suspects` takes them.
+//! What a comparison asks of rows, and the answers as `stratum-suspects` takes them.
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use stratum_model::Signal;
-use stratum_plan::{AttributeMap, Extraction, Fixed, Predicate, Scalar};
+use stratum_plan::{AttributeMap, Extraction, Fixed, Measure, Output, Predicate, Scalar};
 use stratum_suspects::{Line, Origin, Span};
 
 pub use crate::search::samples::text;
@@ -89,4 +89,35 @@ fn is_true(table: &RecordBatch, column: usize, row: usize) -> bool {
     let tests = table.columns().get(column);
     let tests = tests.and_then(|it| it.as_boolean_opt());
     tests.is_some_and(|it| it.is_valid(row) && it.value(row))
+}
+
+/// `None` stands for all.
+pub fn of_services(services: Option<&[String]>) -> Predicate {
+    match services {
+        None => Predicate::TRUE,
+        Some([]) => Predicate::FALSE,
+        Some(names) => Predicate::In(
+            Fixed::Service.into(),
+            names.iter().map(|it| it.as_str().into()).collect(),
+        ),
+    }
+}
+
+/// The rows of each group.
+pub fn count(keys: impl IntoIterator<Item = Scalar>) -> Output {
+    Output::Groups {
+        keys: keys.into_iter().collect(),
+        measures: vec![Measure::CountRows],
+    }
+}
+
+/// Of the answer to a [`count`].
+pub fn counts_in(table: &RecordBatch) -> &[i64] {
+    let counts = table.column(table.num_columns() - 1);
+    counts.as_primitive::<Int64Type>().values()
+}
+
+/// Their sum.
+pub fn count_in(table: &RecordBatch) -> f64 {
+    counts_in(table).iter().sum::<i64>() as f64
 }

@@ -10,26 +10,27 @@
 
 use std::{
     cmp::Reverse,
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     iter::{repeat_n, zip},
 };
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch},
+    array::{AsArray, RecordBatch},
     compute::filter_record_batch,
-    datatypes::{Int64Type, TimestampNanosecondType},
+    datatypes::TimestampNanosecondType,
 };
 use itertools::Itertools;
-use stratum_model::{SECOND, Signal, TimeRange};
+use stratum_model::{Signal, TimeRange};
 use stratum_plan::{
-    Extraction, Fixed, LOTS, Literal, Measure, Output, Predicate, Scalar, ScanRequest, SortKey,
+    Extraction, Fixed, LOTS, Literal, Output, Predicate, Scalar, ScanRequest, SortKey,
 };
 use stratum_search::{Search, in_traces_by_reading};
-use stratum_suspects::{Counts, Line};
+use stratum_suspects::Line;
 
 use super::{
+    census::{Sides, shortlist},
     pieces::scan_in_pieces,
-    rows::{self, text},
+    rows::{self, count, count_in, counts_in, of_services},
 };
 use crate::{
     failure::Failure,
@@ -38,11 +39,9 @@ use crate::{
 };
 
 /// Of the selection. The baseline may have three times as many.
-const RETURNED_ROWS_MAX: f64 = 120e3;
+pub const RETURNED_ROWS_MAX: f64 = 120e3;
 /// Likewise, where only windows are read. Their scan then takes most of the time that there is.
 const RETURNED_OF_WINDOWS_MAX: f64 = 50e3;
-/// Beyond this many, rows that cannot all be read are read only of a shortlist.
-const SERVICES_MAX: usize = 40;
 /// About as many as the rows allow, at 30 to a trace.
 const LISTED_TRACES_MAX: f64 = 2000.0;
 /// Of the times that most logs share, and of the lots that most lines fall in.
@@ -62,8 +61,6 @@ pub struct Rows {
 pub struct Sample {
     /// In order, and apart from each other.
     pub windows: Vec<TimeRange>,
-    /// Of the selection and of the baseline, before any is left out.
-    pub rows: [f64; 2],
     /// If only some services are read.
     pub services: Option<Vec<String>>,
     /// If only the selection's traces that match the search count.
@@ -82,14 +79,13 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// `sides` are the times of the selection and of the baseline. A shortlist has those of `focus`.
+    /// A shortlist has the services of `focus`.
     pub async fn choose(
         context: &mut SearchContext,
-        sides: &[Vec<TimeRange>; 2],
+        sides: &Sides,
         focus: &[String],
     ) -> Result<Self, Failure> {
         let mut windows = windows_of(context, sides, None).await?;
-        let rows = windows.each_ref().map(|it| it.rows / it.share);
         let mut services = None;
         if windows.iter().any(|it| it.share < 1.0) {
             services = shortlist(context, sides, focus).await?;
@@ -109,7 +105,6 @@ impl Sample {
         Ok(Self {
             windows: trace_sample::joined([selection.times, baseline.times].concat()),
             is_partial: is_cut || share < 1.0 || services.is_some(),
-            rows,
             services,
             share,
             ..Self::default()
@@ -129,7 +124,7 @@ impl Sample {
         }
         let (times, among) = self.bounds(Some(focus));
         for signal in Signal::ALL {
-            let request = ScanRequest::new(signal, times, among.clone(), count());
+            let request = ScanRequest::new(signal, times, among.clone(), count([]));
             let rows = count_in(&context.scan(request.clone()).await?);
             if rows == 0.0 || rows * self.share >= LISTED_TRACES_MAX {
                 continue;
@@ -159,7 +154,7 @@ impl Sample {
             .sum();
         let share = LISTED_TRACES_MAX / (rows * read / length(times));
         let request = move |search: &Search| {
-            let mut request = search.request(times, count());
+            let mut request = search.request(times, count([]));
             request.predicate = Predicate::all([among.clone(), request.predicate]);
             a_share_of(request, share)
         };
@@ -183,14 +178,8 @@ impl Sample {
         }
         let (times, among) = self.bounds(services);
         let count = |times, keys: Vec<Scalar>, only: Predicate| {
-            let measures = vec![Measure::CountRows];
             let among = Predicate::all([among.clone(), is_untraced(), only]);
-            ScanRequest::new(
-                Signal::Logs,
-                times,
-                among,
-                Output::Groups { keys, measures },
-            )
+            ScanRequest::new(Signal::Logs, times, among, count(keys))
         };
         let storm_rows = STORM_ROWS_MIN / share;
 
@@ -280,7 +269,7 @@ impl Sample {
 
 async fn windows_of(
     context: &mut SearchContext,
-    sides: &[Vec<TimeRange>; 2],
+    sides: &Sides,
     services: Option<&[String]>,
 ) -> Result<[Windows; 2], Failure> {
     let (among, [selection, baseline]) = (of_services(services), sides);
@@ -296,108 +285,8 @@ impl Counter for SearchContext {
     }
 }
 
-/// `None` if the services are few enough to read them all.
-async fn shortlist(
-    context: &mut SearchContext,
-    sides: &[Vec<TimeRange>; 2],
-    focus: &[String],
-) -> Result<Option<Vec<String>>, Failure> {
-    // The longest stretch of each side, cut to times that counts are kept by.
-    let stretches = sides.each_ref().map(|side| {
-        let longest = side.iter().copied().max_by_key(|it| it.max - it.min);
-        let longest = longest.unwrap_or(TimeRange::EMPTY);
-        let whole = [10 * SECOND, SECOND].map(|period| longest.whole_windows(period));
-        whole
-            .into_iter()
-            .find(|it| !it.is_empty())
-            .unwrap_or(longest)
-    });
-    let count = |signal: Signal, side: usize, by: Option<Scalar>| {
-        let keys = [Fixed::Service, Fixed::severity(signal)].map(Scalar::from);
-        let output = Output::Groups {
-            keys: keys.into_iter().chain(by).collect(),
-            measures: vec![Measure::CountRows],
-        };
-        ScanRequest::new(signal, stretches[side], Predicate::TRUE, output)
-    };
-    let requests = [(Signal::Logs, 0), (Signal::Logs, 1), (Signal::Spans, 0)];
-    let mut tables = context
-        .scan_all(
-            requests
-                .map(|(signal, side)| count(signal, side, None))
-                .into(),
-        )
-        .await?;
-    if counts_by_service(&tables).len() <= SERVICES_MAX {
-        return Ok(None);
-    }
-    let by_duration = |side| {
-        count(
-            Signal::Spans,
-            side,
-            Some(Scalar::RoundedDown(Box::new(Fixed::Duration.into()))),
-        )
-    };
-    tables.truncate(2);
-    tables.extend(context.scan_all([0, 1].map(by_duration).into()).await?);
-    let changed = stratum_suspects::shortlist(&Vec::from_iter(counts_by_service(&tables)));
-    let changed = changed
-        .into_iter()
-        .filter(|it| !focus.iter().any(|named| named == it));
-    Ok(Some(
-        focus
-            .iter()
-            .cloned()
-            .chain(changed.map(str::to_owned))
-            .collect(),
-    ))
-}
-
-/// The tables are of the selection and of the baseline by turns.
-fn counts_by_service(tables: &[RecordBatch]) -> HashMap<&str, [Counts; 2]> {
-    let mut services = HashMap::<&str, [Counts; 2]>::new();
-    for (number, table) in tables.iter().enumerate() {
-        let numbers = |column: usize| table.column(column).as_primitive::<Int64Type>();
-        let durations = (table.num_columns() > 3).then(|| numbers(2));
-        for (row, &rows) in numbers(table.num_columns() - 1).values().iter().enumerate() {
-            let are_errors = matches!(text(table, 1, row), Some("ERROR" | "FATAL"));
-            let duration = durations
-                .filter(|it| it.is_valid(row))
-                .map(|it| it.value(row));
-            let counts = services
-                .entry(text(table, 0, row).unwrap_or_default())
-                .or_default();
-            counts[number % 2].add(rows, are_errors, duration);
-        }
-    }
-    services
-}
-
-fn of_services(services: Option<&[String]>) -> Predicate {
-    match services {
-        None => Predicate::TRUE,
-        Some([]) => Predicate::FALSE,
-        Some(names) => Predicate::In(
-            Fixed::Service.into(),
-            names.iter().map(|it| it.as_str().into()).collect(),
-        ),
-    }
-}
-
 fn is_untraced() -> Predicate {
     Predicate::Not(Predicate::Exists(Fixed::TraceId.into()).into())
-}
-
-fn count() -> Output {
-    Output::Groups {
-        keys: Vec::new(),
-        measures: vec![Measure::CountRows],
-    }
-}
-
-/// The sum of a table's last column.
-pub fn count_in(table: &RecordBatch) -> f64 {
-    counts_in(table).iter().sum::<i64>() as f64
 }
 
 /// The groups of a table that have so many rows.
@@ -406,19 +295,11 @@ fn with_at_least(table: &RecordBatch, rows: f64) -> Result<RecordBatch, Failure>
     filter_record_batch(table, &has.collect()).map_err(unreadable)
 }
 
-fn counts_in(table: &RecordBatch) -> &[i64] {
-    let counts = table.column(table.num_columns() - 1);
-    counts.as_primitive::<Int64Type>().values()
-}
-
 /// Asks for the ids of a share of the request's traces.
 fn a_share_of(mut request: ScanRequest, share: f64) -> ScanRequest {
     let sampled = trace_sample::share_of_traces(Signal::Spans, share);
     request.predicate = Predicate::all([request.predicate, sampled]);
-    request.output = Output::Groups {
-        keys: vec![Fixed::TraceId.into()],
-        measures: vec![Measure::CountRows],
-    };
+    request.output = count([Fixed::TraceId.into()]);
     // The share was worked out as if the rows were spread evenly.
     request.limited_to(4 * LISTED_TRACES_MAX as usize)
 }

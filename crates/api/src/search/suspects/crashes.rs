@@ -1,0 +1,119 @@
+//! Finds the services that logged a fatal error and fell silent, in all the rows and not in a sample.
+
+use std::collections::HashMap;
+
+use arrow::{
+    array::{AsArray, RecordBatch},
+    datatypes::TimestampNanosecondType,
+};
+use itertools::Itertools;
+use stratum_model::{Nanos, Signal, TimeRange};
+use stratum_plan::{Fixed, Output, Predicate, ScanRequest, SortKey};
+use stratum_suspects::{CRASH_DELAY_MAX, Crash};
+
+use super::rows::{self, count, count_in, counts_in, of_services, text};
+use crate::{failure::Failure, search::context::SearchContext};
+
+/// Each takes five small scans. Those with the fewest fatal lines come first.
+const SERVICES_MAX: usize = 10;
+/// A service that has so many times more fatal lines around the selection always logs them.
+const HABIT: i64 = 10;
+
+/// Each has a table of its fatal line, and the end of its silence.
+#[derive(Default)]
+pub struct Crashes(Vec<(RecordBatch, Nanos)>);
+
+impl Crashes {
+    /// Those whose silence reaches into `selected`. No row from after `settled` is counted on.
+    pub async fn find(
+        context: &mut SearchContext,
+        selected: TimeRange,
+        around: TimeRange,
+        settled: Nanos,
+    ) -> Result<Self, Failure> {
+        // People select the callers' errors, which begin after the crash.
+        let times = TimeRange {
+            min: (selected.min - CRASH_DELAY_MAX).max(0),
+            max: selected.max.min(settled),
+        };
+        let services = with_rare_fatal_lines(context, times, around.hull(times)).await?;
+        let last_lines = services.iter().map(|service| {
+            let fatal = Predicate::all([of_service(service), is_fatal()]);
+            let line = Output::Rows(rows::columns(Signal::Logs, None));
+            let request = ScanRequest::new(Signal::Logs, times, fatal, line);
+            request.ordered_by([SortKey::descending(0)]).limited_to(1)
+        });
+        let mut found = Self::default();
+        for table in context.scan_all(last_lines.collect()).await? {
+            let Some(line) = rows::lines(&table).next() else {
+                continue;
+            };
+            let own = |signal, times, output| {
+                ScanRequest::new(signal, times, of_service(line.origin.service), output)
+            };
+            let next = Signal::ALL.map(|signal| {
+                let time = Output::Rows(vec![Fixed::Time.into()]);
+                let request = own(signal, Crash::aftermath(line.origin.time), time);
+                request.ordered_by([SortKey::ascending(0)]).limited_to(1)
+            });
+            let next = context.scan_all(next.into()).await?;
+            let next = next.iter().map(|it| it.column(0));
+            let next = next.flat_map(|it| it.as_primitive::<TimestampNanosecondType>().values());
+            let silent_until = next.copied().fold(settled, Nanos::min);
+            let crash = Crash { line, silent_until };
+            let before = Signal::ALL.map(|signal| own(signal, crash.before(), count([])));
+            let before = context.scan_all(before.into()).await?;
+            if silent_until > selected.min && crash.is_sure(before.iter().map(count_in).sum()) {
+                found.0.push((table.clone(), silent_until));
+            }
+        }
+        Ok(found)
+    }
+
+    /// The last first, so that one which has caused others is added after them, and ranked before.
+    pub fn latest_first(&self) -> impl Iterator<Item = Crash<'_>> {
+        let crashes = self.0.iter().flat_map(|&(ref table, silent_until)| {
+            rows::lines(table).map(move |line| Crash { line, silent_until })
+        });
+        crashes.sorted_by_key(|it| it.line.origin.time).rev()
+    }
+}
+
+/// The services that have fatal lines in `times`, and not many more in `all`.
+async fn with_rare_fatal_lines(
+    context: &mut SearchContext,
+    times: TimeRange,
+    all: TimeRange,
+) -> Result<Vec<String>, Failure> {
+    let request = |times| {
+        ScanRequest::new(
+            Signal::Logs,
+            times,
+            is_fatal(),
+            count([Fixed::Service.into()]),
+        )
+    };
+    let within = context.scan(request(times)).await?;
+    if within.num_rows() == 0 {
+        return Ok(Vec::new());
+    }
+    let all = context.scan(request(all)).await?;
+    let all: HashMap<_, _> = by_service(&all).collect();
+    let rare =
+        by_service(&within).filter(|it| all.get(it.0).is_none_or(|all| *all <= HABIT * it.1));
+    let fewest = rare.k_smallest_by_key(SERVICES_MAX, |&(service, lines)| (lines, service));
+    Ok(fewest.map(|it| it.0.to_owned()).collect())
+}
+
+fn by_service(table: &RecordBatch) -> impl Iterator<Item = (&str, i64)> {
+    let counts = counts_in(table).iter().enumerate();
+    counts.map(|(row, &count)| (text(table, 0, row).unwrap_or_default(), count))
+}
+
+fn of_service(service: &str) -> Predicate {
+    of_services(Some(&[service.to_owned()]))
+}
+
+fn is_fatal() -> Predicate {
+    Predicate::In(Fixed::Level.into(), vec!["FATAL".into()])
+}
