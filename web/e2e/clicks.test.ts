@@ -135,3 +135,35 @@ test.each([5, 100])("a row is shown among its neighbours, though %i share each t
     .toEqual(numbers(81).map((number) => name(72 + number)));
   expect(await page.locator(".lines [aria-current=true] .grow").innerText()).toBe("step 112");
 });
+
+test("a click filters by a member of a map or a list, an event's name, or a span's event", async () => {
+  const text = (stringValue: string) => ({ stringValue });
+  const line = (plan: string, ...roles: string[]) => ({
+    ...{ ms: START_MS, body: "signed in", eventName: `user.${plan}` },
+    attributes: {
+      user: { kvlistValue: { values: [{ key: "plan", value: text(plan) }] } },
+      roles: { arrayValue: { values: roles.map(text) } },
+    },
+  });
+  await cluster.send(
+    "/v1/logs",
+    logs({ "service.name": "nested" }, [line("gold", "a", "b"), line("tin", "b"), line("tin")]),
+  );
+  const span = (number: number, type: string) => ({
+    ...{ ms: START_MS, lastsMs: 1, name: type, traceId: traceId(700 + number), spanId: spanId(0) },
+    events: [{ name: "exception", attributes: [{ key: "exception.type", value: text(type) }] }],
+  });
+  await cluster.send("/v1/traces", spans({ "service.name": "nested" }, [span(0, "Timeout"), span(1, "Refused")]));
+  for (const [path, row, key, total] of [
+    ["/logs", "user.gold", "user.plan", "1 log"],
+    ["/logs", "user.gold", "roles[1]", "2 logs"],
+    ["/logs", "user.tin", "event_name", "2 logs"],
+    ["/spans", "Timeout", "exception.type", "1 span"],
+  ] as const) {
+    const page = await open(address(path, { q: "service:nested", ...RANGE }));
+    await results(page).filter({ hasText: row }).first().click();
+    await page.locator(".properties").getByText(key, { exact: true }).hover();
+    await page.getByRole("button", { name: `Only this ${key}`, exact: true }).click();
+    await expectTotal(page, total);
+  }
+});

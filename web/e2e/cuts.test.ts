@@ -117,3 +117,12 @@ test("the filters and the export of patterns have the rare ones too", async () =
   await page.getByRole("button", { name: "Errors 50" }).click();
   await expect.poll(() => page.locator(".pattern").count()).toBe(50);
 });
+
+test("a measure says how many values it left out, and an empty search leads to the attribute that has its word", async () => {
+  await Promise.all(["7", "unknown"].map((took) => sendLine("skips", "done", { attributes: { took } })));
+  const page = await open(address("/logs", { q: "service:skips | stats sum(took)" }));
+  await page.getByRole("note").getByText("leaves out 1 value").waitFor();
+  await search(page, "service:skips /unkn.wn/");
+  await page.getByRole("link", { name: "*:" }).click();
+  await expect.poll(() => results(page).count()).toBe(1);
+});

@@ -11,6 +11,7 @@ interface Common {
 export interface Line extends Common {
   body: string;
   level?: string;
+  eventName?: string;
 }
 
 export interface Span extends Common {
@@ -19,6 +20,8 @@ export interface Span extends Common {
   parentSpanId?: string;
   kind?: number;
   failed?: boolean;
+  /** As OTLP has them. */
+  events?: object[];
 }
 
 type Resource = Record<string, string>;

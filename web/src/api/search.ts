@@ -45,6 +45,11 @@ export interface Row {
   status?: string;
   duration_ns?: number;
   parent_span_id?: string | null;
+  event_name?: string | null;
+  status_message?: string | null;
+  /** Each is a list, as JSON text. */
+  events?: string | null;
+  links?: string | null;
 }
 
 export interface Page extends SearchAnswer {
@@ -136,7 +141,13 @@ export interface Shape {
   all_groups: boolean;
 }
 
-export type StatsTable = SearchAnswer & Table & Shape & { more: boolean };
+export type StatsTable = SearchAnswer &
+  Table &
+  Shape & {
+    more: boolean;
+    /** For each column, how many values its measure left out for being no numbers. */
+    skipped: (number | null)[];
+  };
 
 export interface Hint {
   reason: string;

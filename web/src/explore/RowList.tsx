@@ -116,7 +116,9 @@ const Cells = memo(function Cells(props: {
         </span>
       ))}
       <span className="grow clip text">
+        {row.event_name && <span className="event-name">{row.event_name}</span>}
         {parts.map((part, index) => (index % 2 ? <mark key={index}>{part}</mark> : part))}
+        {row.status_message && <span className="muted"> {row.status_message.slice(0, TEXT_SHOWN_MAX)}</span>}
       </span>
       {row.duration_ns !== undefined && (
         <span className="duration">

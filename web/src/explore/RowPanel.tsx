@@ -1,10 +1,12 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import * as api from "../api/search";
 import { Lines } from "../records/Lines";
+import { parseNested } from "../records/members";
 import { Properties, type FieldActions } from "../records/Properties";
 import {
   columnsOf,
   findRow,
+  itemProperties,
   parsedOf,
   propertiesOf,
   rowKey as keyOf,
@@ -80,7 +82,9 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
       {row ? (
         <>
           <pre className={/\n\s/.test(row.body ?? "") ? "body stack-trace" : "body"}>
-            {row.duration_ns === undefined ? row.body : `${row.name}  ·  ${duration(row.duration_ns)}`}
+            {row.duration_ns === undefined
+              ? (row.body ?? row.event_name)
+              : `${row.name}  ·  ${duration(row.duration_ns)}`}
           </pre>
           <Choice look="tabs" label="Details" value={tab} options={tabs} onChange={(tab) => amend({ tab })} />
           {tab === "around" && <Around signal={scope.signal} row={row} twin={twin} />}
@@ -90,6 +94,8 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
               <Properties title="Record" properties={columnsOf(row)} {...actions} />
               <Properties title="Parsed" properties={parsedOf(row)} {...actions} />
               <Properties title="Attributes" properties={propertiesOf("attributes", row.attributes)} {...actions} />
+              <Items title="Event" list="events" row={row} {...actions} />
+              <Items title="Link" list="links" row={row} {...actions} />
               <Properties title="Resource" properties={propertiesOf("resource", row.resource)} {...actions} />
             </div>
           )}
@@ -103,6 +109,19 @@ export function RowPanel({ scope, rowKey, loaded, ...actions }: Props) {
       )}
     </aside>
   );
+}
+
+/** A span's events or links. */
+function Items({
+  title,
+  list,
+  row,
+  ...actions
+}: { title: string; list: "events" | "links"; row: api.Row } & FieldActions) {
+  const items = (parseNested(row[list] ?? "") ?? []) as object[];
+  return items.map((item, index) => (
+    <Properties key={index} title={`${title} ${index + 1}`} properties={itemProperties(list, item)} {...actions} />
+  ));
 }
 
 /** What the same process wrote just before and after, whatever the search. */

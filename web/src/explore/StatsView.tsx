@@ -15,7 +15,7 @@ import { absolute, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { Caveats, SoFar } from "../ui/Cost";
 import { Loading, Notice } from "../ui/Notice";
-import { whole } from "../ui/numbers";
+import { plural, whole } from "../ui/numbers";
 import { amend, editSearch, useRoute } from "../url/navigation";
 import { allRows } from "./export";
 import { Refusal } from "./Refusal";
@@ -102,6 +102,14 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
         />
       </div>
       {remark && <p className="aside">{remark}</p>}
+      {now.data?.skipped.map(
+        (count, at) =>
+          Boolean(count) && (
+            <p key={at} className="aside" role="note">
+              <code>{now.data!.columns[at]}</code> leaves out {plural(count!, "value")} that it cannot read as a number.
+            </p>
+          ),
+      )}
       {error ? (
         <Refusal query={query} error={error} />
       ) : !table || (now.preview && table.rows.length === 0) ? (

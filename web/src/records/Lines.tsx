@@ -37,6 +37,7 @@ export function Lines({
             <Severity of={severityOf(row)} />
             <span className={text.includes("\n") ? "multiline" : "grow"}>
               {showsService && <span className="muted">{row.service} </span>}
+              {row.event_name && <span className="event-name">{row.event_name}</span>}
               {text.length > TEXT_SHOWN_MAX ? `${text.slice(0, TEXT_SHOWN_MAX)}…` : text}
             </span>
           </li>

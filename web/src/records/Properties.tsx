@@ -1,8 +1,14 @@
 import "./records.css";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
+import { plural } from "../ui/numbers";
 import { only, onlyParsed, opposite } from "./filters";
+import { membersOf, parseNested } from "./members";
+import { spellName, unquote } from "./query";
 import type { Property } from "./row";
+
+/** Of one map or list. */
+const MEMBERS_MAX = 50;
 
 export interface FieldActions {
   columns: string[];
@@ -15,49 +21,83 @@ interface Props extends Partial<FieldActions> {
   properties: Property[];
 }
 
-const filterOf = ({ key, name, value, isParsed }: Property) => (isParsed ? onlyParsed(key, value) : only(name, value));
-
-export function Properties({ title, properties, columns, onNarrow, onToggleColumn }: Props) {
+export function Properties({ title, properties, ...actions }: Props) {
   if (properties.length === 0) return null;
   return (
     <>
       {title && <h3>{title}</h3>}
       <dl className="properties mono">
-        {properties.map(({ key, name, value, isParsed }) => (
-          <div key={key} className={value.includes("\n") ? "multiline" : undefined}>
-            <dt>{key}</dt>
-            <dd>{value.replace(/^\n/, "")}</dd>
-            <dd className="on-hover">
-              {onNarrow && (
-                <IconButton
-                  className="quiet small"
-                  icon="plus"
-                  label={`Only this ${key}`}
-                  onClick={() => onNarrow(filterOf({ key, name, value, isParsed }))}
-                />
-              )}
-              {onNarrow && (
-                <IconButton
-                  className="quiet small"
-                  icon="minus"
-                  label={`Leave out this ${key}`}
-                  onClick={() => onNarrow(opposite(filterOf({ key, name, value, isParsed })))}
-                />
-              )}
-              {onToggleColumn && (
-                <IconButton
-                  className="quiet small"
-                  icon="column"
-                  label={`Show ${key} as a column`}
-                  aria-pressed={columns?.includes(name)}
-                  onClick={() => onToggleColumn(name)}
-                />
-              )}
-              <CopyButton label={`Copy ${key}`} text={() => value} />
-            </dd>
-          </div>
+        {properties.map((property, index) => (
+          <WithMembers key={index} property={property} {...actions} />
         ))}
       </dl>
     </>
+  );
+}
+
+type LineProps = { property: Property } & Partial<FieldActions>;
+
+/** A map or a list is followed by its members, each of which a click can filter by. */
+function WithMembers({ property, ...actions }: LineProps) {
+  const { key, name, value, isParsed } = property;
+  const members = name && !isParsed ? membersOf(parseNested(value)) : [];
+  // A search of an event's list tries its items, and so never finds the list as a whole.
+  const whole = property.isMember && members.length > 0 ? { key, value } : property;
+  return (
+    <>
+      <Line property={whole} {...actions} />
+      {members.slice(0, MEMBERS_MAX).map(({ path, place, value }) => (
+        <Line
+          key={place}
+          className="member"
+          property={{ key: key + place, name: spellName(unquote(name!) + path), value, isMember: true }}
+          {...actions}
+        />
+      ))}
+      {members.length > MEMBERS_MAX && (
+        <div className="member">
+          <dt>and {plural(members.length - MEMBERS_MAX, "more member")}</dt>
+        </div>
+      )}
+    </>
+  );
+}
+
+function Line({ property, className, columns, onNarrow, onToggleColumn }: LineProps & { className?: string }) {
+  const { key, name, value, isParsed, isMember } = property;
+  const filter = name && (isParsed ? onlyParsed(key, value) : only(name, value));
+  return (
+    <div className={value.includes("\n") ? "multiline" : className}>
+      <dt>{key}</dt>
+      <dd>{value.replace(/^\n/, "")}</dd>
+      <dd className="on-hover">
+        {onNarrow && filter && (
+          <>
+            <IconButton
+              className="quiet small"
+              icon="plus"
+              label={`Only this ${key}`}
+              onClick={() => onNarrow(filter)}
+            />
+            <IconButton
+              className="quiet small"
+              icon="minus"
+              label={`Leave out this ${key}`}
+              onClick={() => onNarrow(opposite(filter))}
+            />
+          </>
+        )}
+        {onToggleColumn && name && !isMember && (
+          <IconButton
+            className="quiet small"
+            icon="column"
+            label={`Show ${key} as a column`}
+            aria-pressed={columns?.includes(name)}
+            onClick={() => onToggleColumn(name)}
+          />
+        )}
+        <CopyButton label={`Copy ${key}`} text={() => value} />
+      </dd>
+    </div>
   );
 }

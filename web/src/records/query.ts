@@ -62,6 +62,7 @@ export const term = (name: string, value: string) =>
 export function highlighter(query: string): (text: string) => string[] {
   const terms = splitTerms(splitSteps(query)[0]!);
   const words = terms
+    .map((it) => it.replace(/^\*:/, ""))
     .filter((it, index) => terms[index - 1] !== "NOT" && !KEYWORD.test(it))
     .filter((it) => /^"(?:\\.|[^"\\])+"$/.test(it) || /^[^-/("][^:<>="]*$/.test(it))
     .flatMap((it) => (it.startsWith('"') ? unquote(it) : it.split("*")))

@@ -16,8 +16,8 @@ test("a key finds its row among others of the same time, and among its twins", (
 test("every attribute is read back by the name that it is given", () => {
   const attributes = { service: "1", "a b": "2", "resource.zone": "3", plain: "4" };
   for (const { name, value } of propertiesOf("attributes", attributes))
-    expect(valueOf(row("", attributes), name)).toBe(value);
-  expect(["service", "zone", "constructor"].map((name) => valueOf(row("", attributes), name))).toEqual([
+    expect(valueOf(row("", attributes), name!)).toBe(value);
+  expect(["service", "zone", "constructor"].map((name) => valueOf(row("", attributes), name!))).toEqual([
     "shop",
     "b",
     undefined,

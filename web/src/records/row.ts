@@ -6,17 +6,13 @@ import type { Route } from "../url/route";
 import { nameIn } from "./filters";
 import { spellName, term, unquote } from "./query";
 
-const COLUMNS = [
-  "service",
-  "host",
-  "level",
-  "name",
-  "kind",
-  "status",
-  "trace_id",
-  "span_id",
-  "parent_span_id",
-] as const;
+/** The columns that are shown elsewhere than among a row's properties. */
+const SHOWN_APART = ["time", "body", "duration_ns", "attributes", "resource", "events", "links"];
+/** Of the others, those that come first. */
+const FIRST = [
+  ...["service", "host", "level", "event_name", "name", "kind", "status", "status_message"],
+  ...["trace_id", "span_id", "parent_span_id"],
+];
 
 /** Begins the name of a field that a `parse` step has given a row. */
 const PARSED = "parsed.";
@@ -24,13 +20,32 @@ const PARSED = "parsed.";
 export interface Property {
   key: string;
   value: string;
-  /** What a search calls it. */
-  name: string;
+  /** What a search calls it, if it can. */
+  name?: string;
   isParsed?: boolean;
+  /** Of a map or a list. */
+  isMember?: boolean;
 }
 
-export function columnsOf(row: Partial<Row>): Property[] {
-  return COLUMNS.flatMap((key) => (row[key] ? [{ key, name: key, value: row[key] }] : []));
+export function columnsOf(row: Row): Property[] {
+  const shown = Object.entries(row).filter(
+    ([key, value]) => value && !SHOWN_APART.includes(key) && !key.startsWith(PARSED),
+  );
+  const place = (key: string) => FIRST.indexOf(key) + 1 || Infinity;
+  return shown
+    .map(([key, value]) => ({ key, value: String(value), name: key }))
+    .sort((a, b) => place(a.key) - place(b.key) || 0);
+}
+
+/** An event or a link of a span. */
+export function itemProperties(list: "events" | "links", item: object): Property[] {
+  const { attributes = {}, ...own } = item as { attributes?: object };
+  const described = (prefix: string, values: object) =>
+    Object.entries(values).map(([key, value]) => ({
+      ...{ key, name: spellName(`${prefix}.${key}`), isMember: true },
+      value: typeof value === "string" ? value : JSON.stringify(value),
+    }));
+  return [...described(list, own), ...described(`${list}.attributes`, attributes)];
 }
 
 export function propertiesOf(source: "attributes" | "resource", values: Record<string, string>): Property[] {

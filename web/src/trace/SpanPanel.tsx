@@ -4,7 +4,7 @@ import { writeFilters } from "../records/filters";
 import { Lines } from "../records/Lines";
 import { Properties } from "../records/Properties";
 import { term } from "../records/query";
-import { propertiesOf } from "../records/row";
+import { itemProperties, propertiesOf } from "../records/row";
 import { duration } from "../time/format";
 import { absolute } from "../time/range";
 import { Caveats } from "../ui/Cost";
@@ -88,7 +88,10 @@ export function SpanPanel({
                 <span className="muted">at {duration(Number(BigInt(event.timeUnixNano) - trace.startNanos))}</span>
               )}
             </p>
-            <Properties properties={attributes(event.attributes)} />
+            <Properties
+              properties={itemProperties("events", { attributes: attributeTexts(event.attributes) })}
+              onNarrow={onNarrow}
+            />
           </section>
         ))}
         {raw.links && <h3>Links</h3>}
