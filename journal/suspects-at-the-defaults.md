@@ -49,7 +49,7 @@ A range with several incidents lists them all, by strength. It cannot know which
 |---|---|
 | Zoom in the browser, on a finer histogram | Sees only errors, and does nothing for the CLI or the API |
 | Sample more windows | A five-minute incident is 0.3% of a day, whatever the windows |
-| **Count by service and step, and read the steps that changed** | First 30 steps of all services, then 300 of the shortlist. If those name nobody, the whole is sampled as before |
+| **Count by service and step, and read the steps that changed** | First 30 steps of all services, then 300 of the 40 that changed most. If those name nobody, the whole is sampled as before |
 
 Counts cannot see a message that goes missing, so such a fault in a range too large to read is still found only by chance. The census has not been timed among 3,000 busy services.
 

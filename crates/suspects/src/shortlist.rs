@@ -10,7 +10,7 @@
 //! always works in bursts does not stand out.
 
 use std::{
-    iter::repeat_with,
+    iter::from_fn,
     ops::{Add, Range, Sub},
 };
 
@@ -19,7 +19,6 @@ use stratum_model::Nanos;
 
 use crate::stretch::BOUTS_MAX;
 
-const SERVICES_MAX: usize = 12;
 /// A change counts as this many standard errors less than it was measured.
 const CAUTION: f64 = 3.0;
 /// Likewise for a run of steps, which is the worst of many.
@@ -99,6 +98,13 @@ pub struct History {
 #[derive(Clone, Debug)]
 pub struct Changed<'a> {
     pub service: &'a str,
+    /// The worst first.
+    runs: Vec<Run>,
+}
+
+/// Steps in a row.
+#[derive(Clone, Debug)]
+struct Run {
     /// The logarithm of the factor.
     change: f64,
     steps: Range<usize>,
@@ -156,32 +162,35 @@ impl Sums {
         (tails.map(f64::ln_1p)).fold(slower.max(failing).max(quiet), f64::max)
     }
 
-    /// The change of the worst run of `width` steps, and the steps around it that have half as much.
-    fn worst_run(&self, all: &Self, width: usize) -> (f64, Range<usize>) {
+    /// The worst runs of `width` steps, with the steps around each that have half its change.
+    fn worst_runs(&self, all: &Self, width: usize) -> Vec<Run> {
         let starts = 0..=self.steps() - width;
         let changes = starts.map(|at| self.change(all, &(at..at + width), CAUTION_OF_RUNS));
         let mut changes = changes.collect_vec();
-        let (change, run) = take_worst(&mut changes);
-        let others = repeat_with(|| take_worst(&mut changes).0);
-        let habit = others.take(BOUTS_MAX + 1).last().unwrap_or_default();
-        // An incident begins and ends within a step, which may have too little of it to show.
-        let steps = run.start.saturating_sub(1)..(run.end + width).min(self.steps());
-        (change - habit, steps)
+        let taken = from_fn(|| take_worst(&mut changes, width));
+        let mut runs = taken.take(BOUTS_MAX + 2).collect_vec();
+        let habit = runs.get(BOUTS_MAX + 1).map_or(0.0, |it| it.change);
+        for Run { change, steps } in &mut runs {
+            *change -= habit;
+            // An incident begins and ends within a step, which may have too little of it to show.
+            *steps = steps.start.saturating_sub(1)..(steps.end + width).min(self.steps());
+        }
+        runs
     }
 }
 
-/// The largest change, or 0, and the places around it that have half as much. Those are left at 0.
-fn take_worst(changes: &mut [f64]) -> (f64, Range<usize>) {
-    let worst = changes.iter().copied().position_max_by(f64::total_cmp);
-    let Some(worst) = worst.filter(|&it| changes[it] > 0.0) else {
-        return (0.0, 0..0);
-    };
-    let change = changes[worst];
+/// The largest change, and the places around it that have half as much. Those are left at 0, as are
+/// the places whose `width` steps overlap theirs.
+fn take_worst(changes: &mut [f64], width: usize) -> Option<Run> {
+    let worst = changes.iter().copied().position_max_by(f64::total_cmp)?;
+    let change = Some(changes[worst]).filter(|&it| it > 0.0)?;
     let is_part = |it: &&f64| **it >= change / 2.0;
     let start = worst - changes[..worst].iter().rev().take_while(is_part).count();
     let end = worst + changes[worst..].iter().take_while(is_part).count();
-    changes[start..end].fill(0.0);
-    (change, start..end)
+    let overlapping = start.saturating_sub(width)..(end + width).min(changes.len());
+    changes[overlapping].fill(0.0);
+    let steps = start..end;
+    Some(Run { change, steps })
 }
 
 /// The services that have changed, the most changed first. Their histories have the same steps.
@@ -200,27 +209,31 @@ pub fn shortlist(services: &[(impl AsRef<str>, History)]) -> Vec<Changed<'_>> {
         let widths = (0..)
             .map(|it| 1 << it)
             .take_while(|it| 4 * it < all.steps());
-        let runs = widths.map(|width| sums.worst_run(&all, width));
-        let runs = runs.chain([(sums.change(&all, &whole, CAUTION), whole)]);
-        let (change, steps) = runs.max_by(|a, b| a.0.total_cmp(&b.0))?;
-        (change >= CHANGE_MIN).then_some(Changed {
-            service: service.as_ref(),
-            change,
-            steps,
-        })
+        let whole = Run {
+            change: sums.change(&all, &whole, CAUTION),
+            steps: whole,
+        };
+        let by_width = widths.map(|width| sums.worst_runs(&all, width));
+        let by_width = by_width.chain([vec![whole]]).filter(|it| !it.is_empty());
+        let runs = by_width.max_by(|a, b| a[0].change.total_cmp(&b[0].change))?;
+        let service = service.as_ref();
+        (runs[0].change >= CHANGE_MIN).then_some(Changed { service, runs })
     });
-    let order =
-        |a: &Changed, b: &Changed| b.change.total_cmp(&a.change).then(a.service.cmp(b.service));
-    changed.sorted_by(order).take(SERVICES_MAX).collect()
+    // The sort is stable, so equal changes stay in the order of the services.
+    (changed.sorted_by(|a, b| b.runs[0].change.total_cmp(&a.runs[0].change))).collect()
 }
 
 /// The runs of steps in which a [`shortlist`]'s largest changes lie, in order. There are none if
 /// the largest of all fills over half of the selection's `steps`.
 pub fn incidents(shortlist: &[Changed], steps: usize) -> Vec<Range<usize>> {
     let mut runs = Vec::<Range<usize>>::new();
-    let is_large = |it: &&Changed| it.change >= INCIDENT_CHANGE.min(shortlist[0].change / 2.0);
-    for changed in shortlist.iter().filter(is_large) {
-        let more = runs.iter().chain([&changed.steps]).cloned();
+    let worst = shortlist.iter().flat_map(|it| &it.runs);
+    let worst = worst
+        .sorted_by(|a, b| b.change.total_cmp(&a.change))
+        .collect_vec();
+    let is_large = |it: &&&Run| it.change >= INCIDENT_CHANGE.min(worst[0].change / 2.0);
+    for run in worst.iter().filter(is_large) {
+        let more = runs.iter().chain([&run.steps]).cloned();
         let more = more
             .sorted_by_key(|it| it.start)
             .coalesce(|a, b| match b.start <= a.end {
@@ -296,11 +309,17 @@ mod tests {
                 "slow",
                 history(|it| it == 100, spans(950, 10, 10) + spans(50, 0, 800)),
             ),
-            ("failing", history(|it| it / 2 == 10, spans(1000, 300, 10))),
+            (
+                "failing",
+                history(|it| it / 2 == 10 || it == 60, spans(1000, 300, 10)),
+            ),
             ("in bursts", history(|it| it % 6 > 0, spans(0, 0, 10))),
         ];
         let found = shortlist(&services);
         assert_eq!(names(&found), ["failing", "slow"]);
-        assert_eq!(incidents(&found, 144), [18..24, 99..102]);
+        let incidents = incidents(&found, 144);
+        for (run, step) in incidents.iter().zip_eq([20, 60, 100]) {
+            assert!(run.contains(&step) && run.len() <= 6, "{incidents:?}");
+        }
     }
 }

@@ -15,6 +15,7 @@ test.each([
   ["it is of errors", [900, 99, 99, 99, 99], [1, 1, 80, 90, 1], { fromMs: 2000, toMs: 4000 }],
   ["a stray error is none", [900, 99, 99, 99, 99], [1, 1, 3, 1, 1], undefined],
   ["a dip does not split a spike", [0, 0, 0, 0, 0, 0], [0, 200, 50, 200, 0, 0], { fromMs: 1000, toMs: 4000 }],
+  ["noise does not lengthen it", [0, 0, 0, 0, 0, 0, 0], [90, 90, 90, 90, 90, 115, 200], { fromMs: 6000, toMs: 7000 }],
   ["a flat line has none", [5, 5], [0, 0], undefined],
 ])("finding the spike: %s", (_, info, errors, spike) => expect(findSpikes(histogram(info, errors))[0]).toEqual(spike));
 

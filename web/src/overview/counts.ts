@@ -58,15 +58,19 @@ function highestRun(values: number[], taken: Run[]): Run | undefined {
   const isFree = (at: number) => !taken.some(({ first, last }) => at >= first && at <= last);
   const free = values.filter((_, at) => isFree(at));
   const [mean, gapMax] = [sum(free) / free.length, Math.max(2, values.length / 20)];
-  let best: Run | undefined;
-  let [first, excess, peak, peakAt] = [0, 0, 0, 0];
+  // Bars that are above the mean by chance must not lengthen a run.
+  const level = mean + Math.sqrt(mean);
+  let best: Pick<Run, "first" | "last"> | undefined;
+  let [first, excess, peak, peakAt, most] = [0, 0, 0, 0, 0];
   for (const [last, value] of values.entries()) {
     if (excess <= 0 || last - peakAt > gapMax) [first, excess, peak] = [last, 0, 0];
-    excess = isFree(last) ? excess + value - mean : 0;
+    excess = isFree(last) ? excess + value - level : 0;
     if (excess >= peak) [peak, peakAt] = [excess, last];
-    if (excess > (best?.excess ?? 0)) best = { first, last, excess, expected: mean * (last - first + 1) };
+    if (excess > most) [most, best] = [excess, { first, last }];
   }
-  return best;
+  if (!best) return undefined;
+  const expected = mean * (best.last - best.first + 1);
+  return { ...best, expected, excess: sum(values.slice(best.first, best.last + 1)) - expected };
 }
 
 /** Rows of a live tail, counted by the start of their bucket and then by severity. */

@@ -21,6 +21,7 @@ pub type Sides = [Vec<TimeRange>; 2];
 
 /// Beyond this many, rows that cannot all be read are read only of a shortlist.
 const SERVICES_MAX: usize = 40;
+const SHORTLISTED: usize = 12;
 /// Of a long selection, when every service is counted.
 const COARSE_STEPS: usize = 30;
 /// Likewise, when only a few are.
@@ -64,6 +65,16 @@ pub async fn shortlist(
     sides: &Sides,
     focus: &[String],
 ) -> Result<Option<Vec<String>>, Failure> {
+    let changed = changed_services(context, sides, SHORTLISTED).await?;
+    Ok(changed.map(|it| focus.iter().cloned().chain(it).unique().collect()))
+}
+
+/// Up to `count_max`, the most changed first. `None` if the services are few.
+async fn changed_services(
+    context: &mut SearchContext,
+    sides: &Sides,
+    count_max: usize,
+) -> Result<Option<Vec<String>>, Failure> {
     let requests = sides.iter().flatten().cartesian_product(Signal::ALL);
     let requests = requests.map(|(&times, signal)| {
         let services = count([Fixed::Service.into()]);
@@ -78,9 +89,7 @@ pub async fn shortlist(
     let census = Census::take(context, sides, COARSE_STEPS, None, services).await?;
     let changed = stratum_suspects::shortlist(&census.histories);
     let changed = changed.iter().map(|it| it.service.to_owned());
-    Ok(Some(
-        focus.iter().cloned().chain(changed).unique().collect(),
-    ))
+    Ok(Some(changed.take(count_max).collect()))
 }
 
 /// The parts of a long selection in which services changed most, with those services. There are
@@ -94,7 +103,7 @@ pub async fn incidents(
         return Ok(None);
     }
     let services = match focus {
-        [] => shortlist(context, sides, &[]).await?,
+        [] => changed_services(context, sides, SERVICES_MAX).await?,
         _ => Some(focus.to_vec()),
     };
     let census = Census::take(
@@ -106,7 +115,8 @@ pub async fn incidents(
     )
     .await?;
     let changed = stratum_suspects::shortlist(&census.histories);
-    let runs = stratum_suspects::incidents(&changed, census.steps.len());
+    let changed = &changed[..changed.len().min(SHORTLISTED)];
+    let runs = stratum_suspects::incidents(changed, census.steps.len());
     let times = (runs.iter()).map(|run| census.steps[run.start].hull(census.steps[run.end - 1]));
     let services = changed.iter().map(|it| it.service.to_owned());
     Ok((!runs.is_empty()).then(|| (times.collect(), services.collect())))
