@@ -15,9 +15,10 @@ use itertools::Itertools;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
-    Setup, batches,
+    batches,
     file_identity::{self, Context, Identified, Verdict},
     request::Encoder,
+    setup::{Setup, raise_open_files_limit, state_failure},
     source::{Lines, Source},
     stop,
     upload::{Export, REQUESTS_IN_FLIGHT_MAX, Retries, Totals, compress},
@@ -58,13 +59,13 @@ pub async fn run(paths: &[PathBuf], setup: Setup) -> Result<()> {
         totals: Totals::default(),
     };
     // Each file is open until it is loaded.
-    let files_at_once = super::raise_open_files_limit().saturating_sub(64).max(1);
+    let files_at_once = raise_open_files_limit().saturating_sub(64).max(1);
     let mut unread = 0;
     for paths in paths.chunks(files_at_once) {
         let are_pipes = paths.iter().map(|path| is_pipe(path)).collect_vec();
         let named = paths.iter().zip(&are_pipes).filter(|it| !it.1);
         let named = named.map(|it| it.0.as_path()).collect_vec();
-        let mut files = (identify(&named, &load.setup).map_err(super::state_failure)?).into_iter();
+        let mut files = (identify(&named, &load.setup).map_err(state_failure)?).into_iter();
         for (path, is_pipe) in paths.iter().zip(are_pipes) {
             let outcome = match (!is_pipe).then(|| files.next()).flatten() {
                 None => load.pipe(path).await?,

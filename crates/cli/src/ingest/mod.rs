@@ -20,29 +20,17 @@ mod load;
 mod noise;
 mod parsing;
 mod request;
+mod setup;
 mod source;
 mod stop;
 mod unpack;
 mod upload;
 mod writers;
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-    time::{Duration, SystemTime},
-};
+use std::path::PathBuf;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
-
-use self::{
-    file_identity::{KnownFile, LoadState, Owner, Uids},
-    kubelet::Container,
-    request::Encoder,
-};
-use crate::{
-    client::{Client, Connection},
-    failure::{Failure, Result},
-};
+use self::{file_identity::Owner, setup::Setup};
+use crate::{client::Connection, failure::Result};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -69,14 +57,6 @@ pub struct Args {
     connection: Connection,
 }
 
-/// What holds for all inputs of a run.
-struct Setup {
-    client: Client,
-    owner: Owner,
-    parsing: parsing::Options,
-    state_dir: Option<PathBuf>,
-}
-
 pub async fn run(args: Args) -> Result<()> {
     let setup = Setup {
         client: args.connection.open()?,
@@ -91,46 +71,4 @@ pub async fn run(args: Args) -> Result<()> {
         true => follow::run(&args.files, setup).await,
         false => load::run(&args.files, setup).await,
     }
-}
-
-impl Setup {
-    /// For the lines of a file that was last `written` then. The node accepts logs up to `age_max` old.
-    fn encoder_of(
-        &self,
-        file: &KnownFile,
-        written: Option<SystemTime>,
-        age_max: Duration,
-    ) -> Encoder {
-        let (owner, container) = (&self.owner, Container::of(Path::new(&file.seen.folder)));
-        let name = container.as_ref().map_or(&*file.label.name, |it| it.name);
-        let mut encoder = Encoder::new(
-            owner.service_of_lines(name),
-            owner.host.clone(),
-            self.parsing.calendar(written),
-            age_max,
-            Some(Uids::new(&file.label, owner)),
-        );
-        encoder.resource = container.map(|it| it.attributes()).unwrap_or_default();
-        encoder
-    }
-
-    fn load_state(&self) -> io::Result<LoadState> {
-        let folder = (self.state_dir.clone()).map_or_else(file_identity::default_folder, Ok)?;
-        Ok(LoadState::new(&folder, &self.owner))
-    }
-}
-
-fn state_failure(error: io::Error) -> Failure {
-    Failure::Other(format!(
-        "cannot keep the load state, without which files would be stored again: {error}. \
-         Give another --state-dir"
-    ))
-}
-
-/// Returns the new limit.
-fn raise_open_files_limit() -> usize {
-    let limits = || getrlimit(Resource::RLIMIT_NOFILE).unwrap_or((256, 256));
-    let (_, most) = limits();
-    setrlimit(Resource::RLIMIT_NOFILE, most, most).ok();
-    limits().0 as usize
 }

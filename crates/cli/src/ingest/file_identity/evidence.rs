@@ -19,9 +19,9 @@ use stratum_model::{Nanos, SECOND};
 
 use super::{
     fingerprint::{Fingerprint, Overlap, Prefix},
+    known_file::KnownFile,
     names,
     observation::{self, FileObservation, name_of},
-    state::KnownFile,
 };
 use crate::ingest::source::Source;
 

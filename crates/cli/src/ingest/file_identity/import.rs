@@ -11,8 +11,8 @@ use stratum_model::Nanos;
 
 use super::{
     fingerprint::{Fingerprint, Prefix},
+    known_file::KnownFile,
     observation::{FileObservation, changed_at, name_of, nanos},
-    state::KnownFile,
     uid::{ImportedScopes, Label},
 };
 

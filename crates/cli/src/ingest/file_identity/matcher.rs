@@ -5,24 +5,34 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::Path,
+    time::Duration,
 };
 
 use itertools::Itertools;
 use stratum_model::{Nanos, SECOND};
 
 use super::{
-    Context,
     evidence::Candidate,
     fingerprint::{Fingerprint, Overlap},
-    machine_name, names,
-    observation::{FileObservation, now},
-    state::{FileId, KnownFile, Transaction},
+    known_file::{FileId, KnownFile},
+    names,
+    observation::{FileObservation, machine_name, now},
+    state::Transaction,
     uid::Label,
 };
 use crate::ingest::source::Source;
 
 /// No rotation takes so long to copy or pack a file that it is worth waiting for.
 const COPYING_MAX: Nanos = 60 * SECOND;
+
+/// What the caller knows beside the files.
+#[derive(Default)]
+pub struct Context {
+    /// A file that rotation may be making is judged once it has stood still for so long.
+    pub settling: Duration,
+    /// The files that the caller has open, and will see leave.
+    pub watched: HashSet<FileId>,
+}
 
 pub enum Decision {
     Known(Box<KnownFile>, Option<u64>),

@@ -14,18 +14,19 @@
 mod evidence;
 mod fingerprint;
 mod import;
+mod known_file;
 mod matcher;
 mod names;
 mod observation;
+mod owner;
 mod state;
 mod times;
 mod uid;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     io,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use itertools::Itertools;
@@ -36,18 +37,15 @@ use self::{
 };
 pub use self::{
     fingerprint::FingerprintBuilder,
-    observation::{FileObservation, is_touched, now, written_at},
-    state::{FileId, KnownFile, LoadState, Transaction, default_folder},
+    known_file::KnownFile,
+    matcher::Context,
+    observation::{FileObservation, is_touched, machine_name, now, written_at},
+    owner::Owner,
+    state::{LoadState, Transaction, default_folder},
     uid::{Uid, Uids},
 };
 use super::source::Source;
 use crate::output::counted;
-
-/// The flags that say whose lines these are.
-pub struct Owner {
-    pub service: Option<String>,
-    pub host: Option<String>,
-}
 
 pub enum Verdict {
     Identified(Box<Identified>),
@@ -65,31 +63,6 @@ pub struct Identified {
     repeated_lines: Option<u64>,
 }
 
-/// What the caller knows beside the files.
-#[derive(Default)]
-pub struct Context {
-    /// A file that rotation may be making is judged once it has stood still for so long.
-    pub settling: Duration,
-    /// The files that the caller has open, and will see leave.
-    pub watched: HashSet<FileId>,
-}
-
-impl Owner {
-    /// Of the lines in a file of this name that name none.
-    pub fn service_of_lines(&self, name: &str) -> String {
-        self.service_of(&names::without_leading_date(name))
-    }
-
-    /// The one that their uids cover.
-    fn service_of(&self, name: &str) -> String {
-        self.service.clone().unwrap_or_else(|| names::service(name))
-    }
-
-    fn host(&self) -> &str {
-        self.host.as_deref().unwrap_or_default()
-    }
-}
-
 impl Identified {
     pub fn tell_if_repeated(&self, given: &Path) {
         if let Some(lines) = self.repeated_lines {
@@ -101,11 +74,6 @@ impl Identified {
             );
         }
     }
-}
-
-pub fn machine_name() -> Option<String> {
-    let system = nix::sys::utsname::uname().ok()?;
-    Some(system.nodename().to_string_lossy().into())
 }
 
 /// The name of a file, without what rotation adds.

@@ -60,6 +60,11 @@ pub fn is_touched(file: &Metadata) -> bool {
     read == written && written == changed
 }
 
+pub fn machine_name() -> Option<String> {
+    let system = nix::sys::utsname::uname().ok()?;
+    Some(system.nodename().to_string_lossy().into())
+}
+
 pub fn name_of(path: &Path) -> String {
     let name = path.file_name().unwrap_or_default();
     name.to_string_lossy().into()

@@ -16,15 +16,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde::{Deserialize, Serialize};
 use stratum_model::{DAY, Nanos};
 
 use super::{
-    Owner,
-    fingerprint::Fingerprint,
     import,
-    observation::{FileObservation, now, written_at},
-    uid::{Label, hash_of},
+    known_file::{FileId, KnownFile},
+    observation::{now, written_at},
+    owner::Owner,
+    uid::hash_of,
 };
 
 const JOURNAL: &str = "journal";
@@ -34,23 +33,6 @@ const GONE_AGE_MAX: Nanos = 400 * DAY;
 const GONE_FILES_MAX: usize = 10_000;
 /// A journal is compacted after so many new files, or outdated lines beyond one for each file.
 const COMPACTION_STEP: usize = 1000;
-
-pub type FileId = u64;
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct KnownFile {
-    /// It stays with the text, through renaming and packing.
-    pub id: FileId,
-    pub label: Label,
-    pub seen: FileObservation,
-    pub text: Fingerprint,
-    /// Its inode was since seen without that text.
-    pub is_emptied: bool,
-    /// When a follower saw it be emptied, or leave its path.
-    pub left_at: Option<Nanos>,
-    /// How many lines followers have had acknowledged, by a hash of where they send.
-    pub sent_lines: BTreeMap<String, u64>,
-}
 
 pub struct LoadState {
     folder: PathBuf,
@@ -73,13 +55,6 @@ pub fn default_folder() -> io::Result<PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty());
     let state = (state.map(PathBuf::from)).or_else(|| Some(env::home_dir()?.join(".local/state")));
     (state.map(|it| it.join("stratum"))).ok_or_else(|| io::Error::other("there is no home folder"))
-}
-
-impl KnownFile {
-    /// Whether its path no longer has it.
-    pub fn is_gone(&self) -> bool {
-        self.is_emptied || !self.seen.is_in_place()
-    }
 }
 
 impl LoadState {

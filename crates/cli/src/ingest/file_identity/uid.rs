@@ -19,7 +19,7 @@ use opentelemetry_proto::tonic::{
 use serde::{Deserialize, Serialize};
 use stratum_logparse::LINE_BYTES_MAX;
 
-use super::{Owner, fingerprint::FingerprintBuilder, names};
+use super::{fingerprint::FingerprintBuilder, names, owner::Owner};
 use crate::ingest::source::without_break;
 
 const UID_KEY: &str = "log.record.uid";

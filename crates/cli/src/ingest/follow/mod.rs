@@ -41,7 +41,12 @@ use self::{
     reader::Batch,
     tail::Tail,
 };
-use super::{Setup, file_identity::machine_name, request::Encoder, upload::compress};
+use super::{
+    file_identity::machine_name,
+    request::Encoder,
+    setup::{Setup, raise_open_files_limit, state_failure},
+    upload::compress,
+};
 use crate::{
     failure::{Failure, Result},
     output::counted,
@@ -73,7 +78,7 @@ struct Follower {
 
 pub async fn run(patterns: &[PathBuf], setup: Setup) -> Result<()> {
     let patterns = Patterns::new(patterns)?;
-    super::raise_open_files_limit();
+    raise_open_files_limit();
     let listen =
         |kind| signal(kind).map_err(|it| Failure::Other(format!("cannot take signals: {it}")));
     let (mut interrupt, mut terminate) = (
@@ -116,7 +121,7 @@ impl Follower {
         let files = (setup.load_state()).and_then(|it| Files::new(patterns, it, destination));
         Ok(Self {
             host: setup.owner.host.clone().or_else(machine_name),
-            files: files.map_err(super::state_failure)?,
+            files: files.map_err(state_failure)?,
             setup,
             shared,
             outbox,
