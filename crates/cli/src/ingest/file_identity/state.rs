@@ -167,8 +167,8 @@ impl Transaction<'_> {
     }
 
     /// When a follower first ran with these `patterns` and this `destination`.
-    pub fn first_start(&self, destination: &str, patterns: &[String]) -> io::Result<Nanos> {
-        let name = hash_of([destination, &patterns.join("\0")]).to_hex();
+    pub fn first_start(&self, destination: &str, patterns: &str) -> io::Result<Nanos> {
+        let name = hash_of([destination, patterns]).to_hex();
         let path = self.state.folder.join(format!("started-{}", &name[..32]));
         // An empty file, whose time is of the same clock as the logs' are.
         let marker = File::options().create(true).append(true).open(path)?;

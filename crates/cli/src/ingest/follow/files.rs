@@ -107,7 +107,7 @@ impl Files {
         destination: String,
     ) -> io::Result<Self> {
         let transaction = state.begin()?;
-        patterns.since = transaction.first_start(&destination, patterns.texts())?;
+        patterns.since = transaction.first_start(&destination, &patterns.text)?;
         let followed = transaction.files().values();
         let followed = followed.filter(|it| it.sent_lines.contains_key(&destination));
         patterns.followed_writes = followed.map(|it| it.seen.written).collect();

@@ -10,8 +10,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use itertools::Itertools;
 use stratum_model::Nanos;
 
+use super::pattern::Pattern;
 use crate::{
     failure::{Failure, Result},
     ingest::file_identity::written_at,
@@ -21,7 +23,9 @@ use crate::{
 pub type Inode = (u64, u64);
 
 pub struct Patterns {
-    patterns: Vec<String>,
+    patterns: Vec<Pattern>,
+    /// Of them all.
+    pub text: String,
     /// A rotated file that matches no pattern is left alone if it was last written before this,
     pub since: Nanos,
     /// unless it has the last write of one that was followed.
@@ -34,32 +38,13 @@ pub fn inode_of(file: &Metadata) -> Inode {
 
 impl Patterns {
     pub fn new(patterns: &[PathBuf]) -> Result<Self> {
-        let check = |pattern: &PathBuf| {
-            let mistake = |why: &str| Failure::Mistake(format!("{}: {why}", pattern.display()));
-            let text = pattern
-                .to_str()
-                .ok_or_else(|| mistake("this is no UTF-8"))?;
-            match glob::Pattern::new(text) {
-                _ if text == "-" => Err(Failure::Mistake(
-                    "--follow needs patterns of files. A pipe is read to its end without it".into(),
-                )),
-                _ if pattern.is_dir() => Err(mistake(&format!("this is a folder; try '{text}/*'"))),
-                _ if text.contains('{') && text.contains(',') && !pattern.exists() => {
-                    Err(mistake("braces are not expanded; give several patterns"))
-                }
-                Ok(_) => Ok(text.to_owned()),
-                Err(error) => Err(mistake(error.msg)),
-            }
-        };
+        let parse = |it: &PathBuf| Pattern::new(it).map_err(Failure::Mistake);
         Ok(Self {
-            patterns: patterns.iter().map(check).collect::<Result<_>>()?,
+            patterns: patterns.iter().map(parse).collect::<Result<_>>()?,
+            text: patterns.iter().map(|it| it.display()).join("\0"),
             since: 0,
             followed_writes: HashSet::new(),
         })
-    }
-
-    pub fn texts(&self) -> &[String] {
-        &self.patterns
     }
 
     /// Each file with the first path that leads to it. `is_open` says which are being followed.
@@ -69,17 +54,8 @@ impl Patterns {
         is_open: impl Fn(&Inode) -> bool,
         mut complain: impl FnMut(&Path, &std::io::Error),
     ) -> HashMap<Inode, PathBuf> {
-        // As in a shell, so that half-made files such as rsync's `.app.log.x7Gh2k` do not match `*`.
-        let options = glob::MatchOptions {
-            require_literal_leading_dot: true,
-            ..glob::MatchOptions::new()
-        };
-        let matches = (self.patterns.iter()).flat_map(|it| glob::glob_with(it, options));
         let (mut files, mut names) = (HashMap::new(), BTreeMap::<_, HashSet<_>>::new());
-        for path in matches.flatten() {
-            let Ok(path) = path.inspect_err(|it| complain(it.path(), it.error())) else {
-                continue;
-            };
+        for path in self.patterns.iter().flat_map(|it| it.expand(&mut complain)) {
             let Some(file) = path.metadata().ok().filter(Metadata::is_file) else {
                 continue;
             };

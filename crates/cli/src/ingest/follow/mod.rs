@@ -18,6 +18,7 @@
 mod files;
 mod listing;
 mod outbox;
+mod pattern;
 mod reader;
 mod tail;
 
