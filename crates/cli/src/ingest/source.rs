@@ -21,6 +21,7 @@ use std::{
 };
 
 use indicatif::ProgressBar;
+use nix::unistd::{Whence, lseek};
 use stratum_logparse::LINE_BYTES_MAX;
 
 use super::{
@@ -90,8 +91,7 @@ impl Source {
         written.and_then(|it| it.elapsed().ok()).unwrap_or_default()
     }
 
-    /// A write sets the time before the length, and must not pass for a rewrite of equal text. So this
-    /// waits for a tick to pass since the last.
+    /// Waits for a tick to pass since the last write, so that any later one gives it another time.
     pub fn once_settled(file: Arc<File>, path: PathBuf) -> io::Result<Self> {
         let age = file.metadata()?.modified()?.elapsed();
         thread::sleep(age.map_or(Duration::ZERO, |it| TICK.saturating_sub(it)));
@@ -99,7 +99,7 @@ impl Source {
     }
 
     fn of(file: Arc<File>, path: PathBuf) -> io::Result<Self> {
-        let metadata = file.metadata()?;
+        let metadata = metadata_between_writes(&file)?;
         let hides_length = || -> io::Result<bool> {
             Ok(file.read_at(&mut [0], 0)? > 0 && file.metadata()?.len() == 0)
         };
@@ -232,6 +232,20 @@ impl Source {
             position: 0,
         }
     }
+}
+
+/// A write sets the time before the length, and must not pass for a rewrite of equal text. It holds the
+/// inode's lock between the two, for which XFS makes a read wait, and ext4, btrfs and tmpfs this seek.
+fn metadata_between_writes(file: &File) -> io::Result<Metadata> {
+    let before = file.metadata()?;
+    lseek(file, 0, Whence::SeekData).ok();
+    file.read_at(&mut [0], 0)?;
+    let after = file.metadata()?;
+    Ok(if after.len() > before.len() {
+        after
+    } else {
+        before
+    })
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -407,6 +421,22 @@ mod tests {
             assert!(read([&whole, cut]).0.starts_with(&text));
         }
         assert_eq!(read([&whole, &[0; 4096]]), (text, true));
+    }
+
+    #[test]
+    fn a_file_that_is_appended_to_never_seems_to_be_written_over() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut source = Source::open(file.path()).unwrap();
+        thread::scope(|scope| {
+            let append = |_| io::Write::write_all(&mut file.as_file(), &[b'x'; 5000]).unwrap();
+            let writer = scope.spawn(move || (0..20_000).for_each(append));
+            while !writer.is_finished() {
+                let new = source.again().unwrap();
+                let times = [&source, &new].map(|it| it.metadata.modified().unwrap());
+                assert!(new.length > source.length || times[0] == times[1]);
+                source = new;
+            }
+        });
     }
 
     #[test]

@@ -15,7 +15,9 @@ use std::{
 
 use super::reader::{Batch, Reader};
 use crate::ingest::{
-    file_identity::{FileObservation, Identified, KnownFile, Transaction, is_touched, now},
+    file_identity::{
+        FileObservation, Identified, KnownFile, Transaction, is_touched, now, written_at,
+    },
     request::Encoder,
     source::Source,
 };
@@ -24,9 +26,9 @@ use crate::ingest::{
 pub const LINGER: Duration = Duration::from_secs(60);
 /// A last line waits so long for its line break. Then the file's reader is dropped until it changes.
 const UNFINISHED_LINE_WAIT: Duration = Duration::from_secs(3600);
-/// A write sets the time before the length. With a new time and its old length after so long, a file
-/// was written over.
-const WRITING_MAX: Duration = Duration::from_secs(2);
+/// With a new time and its old length after so long, a file was written over. It is a poll's worth of
+/// caution for file systems that show a write before its end.
+const WRITING_MAX: Duration = Duration::from_millis(100);
 
 pub struct Tail {
     pub known: KnownFile,
@@ -110,7 +112,7 @@ impl Tail {
     /// Returns whether it was emptied, or fails with a change if so.
     fn look_at_text(&mut self, metadata: &Metadata) -> io::Result<bool> {
         let old = &self.source;
-        let has_new_time = metadata.modified()? != old.metadata.modified()?;
+        let has_new_time = written_at(metadata) != written_at(&old.metadata);
         let has_new_length = metadata.len() != old.metadata.len();
         // A program that has allocated ahead writes through memory, and changes neither.
         let has_room = old.has_room();
@@ -123,17 +125,13 @@ impl Tail {
         if seen.has_moved_from(&self.known.seen) {
             return Ok(true);
         }
-        let is_harmless = has_room
-            || new.has_room()
-            || (is_touched(metadata) && self.known.text.timed_lines.is_some());
+        let is_touched = is_touched(&new.metadata) && self.known.text.timed_lines.is_some();
+        let is_harmless = has_room || new.has_room() || is_touched;
         if new.length > old.length {
             (self.active_at, self.is_finished) = (Instant::now(), false);
-        } else if has_new_time && !is_harmless {
+        } else if seen.written != written_at(&old.metadata) && !is_harmless {
             let since = self.new_time_since.get_or_insert_with(Instant::now);
             return Ok(since.elapsed() >= WRITING_MAX);
-        } else if new.metadata.modified()? != metadata.modified()? {
-            // It was written to just now, so only the next look can tell.
-            return Ok(false);
         }
         // Also while nothing is read, since its archive is known by its last write.
         let known = &mut self.known.seen;
