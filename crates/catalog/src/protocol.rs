@@ -315,6 +315,8 @@ pub enum Change {
         /// `None` if every row under the ids is in earlier files.
         entry: Option<Arc<Entry>>,
         ids: Arc<Ids>,
+        /// Whether a new leader would commit the file again, were this commit rolled back.
+        is_adoptable: bool,
     },
     Swap {
         remove: Vec<Arc<Entry>>,
@@ -330,7 +332,7 @@ pub enum Change {
     RaiseLevel(Level),
 }
 oneof!(Change {
-    1 Commit { 1 entry, 3 ids },
+    1 Commit { 1 entry, 3 ids, 4 is_adoptable },
     2 Swap { 1 remove, 2 add },
     3 SetRetention(retention),
     4 Rederive(object),

@@ -73,10 +73,6 @@ pub trait Bucket: Send + Sync {
     async fn has(&self, object: &ObjectName) -> Result<bool>;
     /// The same, of a control object.
     async fn has_path(&self, path: &str) -> Result<bool>;
-    /// When an object came to be in the bucket, by its clock, as far as it tells. A copy does not keep that.
-    async fn arrival(&self, _path: &str) -> Result<Option<Nanos>> {
-        Ok(None)
-    }
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
     /// The same, each with its length where the bucket tells it.

@@ -343,6 +343,30 @@ impl FileIds {
         }
     }
 
+    /// Becomes that of the file without its rows that lie under `stored` ids, as if its requests had come
+    /// after those. It must have all their rows. Returns, for each, whether it is left out.
+    pub fn leave_out(&mut self, stored: &Ids) -> Vec<bool> {
+        let mut held = HeldRows::of_ids_in(std::slice::from_ref(self), Nanos::MIN);
+        for request in &self.requests {
+            let mut twins = Twins::default();
+            for part in (request.strong_ids()).filter(|it| stored[it.kind].contains(it.id)) {
+                let of_id = held.by_id.entry((part.kind, part.id)).or_default();
+                for (_, place) in request.places(part, &mut twins) {
+                    of_id.resize(of_id.len().max(place + 1), true);
+                }
+            }
+        }
+        let mut repeats = Vec::new();
+        for request in &mut self.requests {
+            let left_out = held.held_of(request);
+            if left_out.contains(&true) {
+                request.kept = left_out.iter().map(|it| !it).collect();
+            }
+            repeats.extend(left_out);
+        }
+        repeats
+    }
+
     /// For each of the file's rows, whether its request has no id at all.
     pub fn rows_without_ids(&self) -> impl Iterator<Item = bool> {
         self.requests.iter().flat_map(|request| {

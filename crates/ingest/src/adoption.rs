@@ -1,123 +1,157 @@
 //! Commits the uploads that a store's last leader left undecided.
 //!
-//! Mostly their ingester died before its commit. But if all except `data/` has been put back from a
+//! Mostly their ingester died before its commit. But if all except the data files has been put back from a
 //! backup that lacks the last commits, the bucket has the same bytes, and their records were acknowledged.
 //! A commit is right in both cases, provided that a retry would be recognised: a sender that got no
-//! answer must reckon with its records being stored.
+//! answer must reckon with its records being stored. So it is as if those requests arrived only now, and
+//! rows that another try has stored meanwhile are left out.
 //!
-//! An upload with any other row is committed only if the catalog is seen to have been put back, and nothing
-//! shows that the upload was given up. A recovery would keep it too: a double does less harm than a loss.
+//! No other upload is ever adopted. Its commit would have left a copy in `data/commits/`.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
 use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_dedup::FileIds;
-use stratum_model::{Entry, ObjectName};
-use stratum_store::Store;
+use stratum_dedup::{FileIds, IdKind, Ids};
+use stratum_format::FormatError;
+use stratum_model::{Entry, Kind, Lineage, ObjectName, Version};
+use stratum_store::{Store, StoreError};
+use tokio::time::sleep;
 
 use crate::flush::ASK_TIMEOUT;
 
-/// Larger ones are merged files, which hold no row of their own.
-const FILE_BYTES_MAX: u64 = 32 << 20;
-const READS_AT_ONCE_MAX: usize = 4;
+/// Larger ones are not read, since nearly all are merged files.
+pub(crate) const FILE_BYTES_MAX: u64 = 32 << 20;
+/// Between two attempts, and two looks at whether this node leads.
+const PAUSE: Duration = Duration::from_secs(1);
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
 
-/// A sound file that an ingester has uploaded.
+/// A sound file that an ingester has uploaded, all of whose rows have an identity.
 struct Flush {
     entry: Entry,
+    whole: Bytes,
     ids: FileIds,
-    /// Earlier uploads of its requests, which were not committed.
-    replaces: Vec<ObjectName>,
 }
 
-/// For a node that has just started. It does nothing unless that leads.
+/// For a node that has just started. It does so once that node leads, since the first leader after a
+/// restore may not last. It gives up when those uploads can be committed no longer.
 pub async fn adopt_uploads(catalog: Catalog, store: Store) {
-    if let Err(error) = adopt_all(&catalog, &store).await {
-        tracing::warn!(%error, "could not look for uploads that were never committed");
-    }
-}
-
-async fn adopt_all(catalog: &Catalog, store: &Store) -> Result<(), Error> {
-    let committed = catalog.recent_flushes();
-    let (mut others, mut replaced) = (Vec::new(), HashSet::new());
-    for file in catalog.undecided_uploads().await? {
-        let Some(mut flush) = read_if_sound(store, &file).await else {
-            continue;
-        };
-        replaced.extend(flush.replaces.drain(..));
-        match flush.ids.stands_alone() {
-            true => adopt(catalog, flush).await,
-            false => others.push(file),
+    let (named_by, mut pause) = (catalog.history().map(|it| it.version), PAUSE);
+    loop {
+        match adopt_all(&catalog, &store, named_by.unwrap_or_default()).await {
+            Ok(true) => return,
+            Ok(false) => pause = PAUSE,
+            Err(error) => {
+                tracing::warn!(%error, "could not commit the uploads that the last leader left");
+                pause += PAUSE;
+            }
         }
-    }
-
-    let others = catalog.possibly_committed(&others).await?;
-    if others.iter().all(|it| replaced.contains(it)) {
-        return Ok(());
-    }
-    let mut committed = stream::iter(committed)
-        .map(|file| async move { read(store, &file).await })
-        .buffer_unordered(READS_AT_ONCE_MAX);
-    while let Some(flush) = committed.try_next().await? {
-        replaced.extend(flush.into_iter().flat_map(|it| it.replaces));
-    }
-    for file in others.iter().filter(|it| !replaced.contains(it)) {
-        if let Some(mut flush) = read_if_sound(store, file).await {
-            flush.ids.forget_shared();
-            adopt(catalog, flush).await;
-        }
-    }
-    Ok(())
-}
-
-async fn read_if_sound(store: &Store, file: &ObjectName) -> Option<Flush> {
-    let note = |error: &Error| tracing::debug!(%file, %error, "could not read an upload");
-    read(store, file).await.inspect_err(note).ok()?
-}
-
-/// `None` if it is a merged file.
-async fn read(store: &Store, file: &ObjectName) -> Result<Option<Flush>, Error> {
-    let bytes = store.head(file).await?.bytes;
-    if bytes > FILE_BYTES_MAX {
-        return Ok(None);
-    }
-    let whole = store.get(file, bytes).await?;
-    let described = stratum_format::describe(file, &whole)?;
-    let (entry, lineage) = (described.entry, described.lineage);
-    let ids: FileIds = stratum_wire::decode(&lineage.ids)?;
-    if !lineage.inputs.is_empty() || !ids.fits(entry.rows) {
-        return Ok(None);
-    }
-    stratum_format::verify_checksums(&entry, &whole)?;
-    Ok(Some(Flush {
-        entry,
-        ids,
-        replaces: lineage.replaces,
-    }))
-}
-
-async fn adopt(catalog: &Catalog, flush: Flush) {
-    let file = flush.entry.object.clone();
-    match commit_if_new(catalog, flush).await {
-        Ok(true) => tracing::warn!(%file, "committed an upload that the catalog lacked"),
-        Ok(false) => {}
-        Err(error) => tracing::debug!(%file, %error, "could not commit an upload"),
+        sleep(pause).await;
     }
 }
 
-async fn commit_if_new(catalog: &Catalog, Flush { entry, ids, .. }: Flush) -> Result<bool, Error> {
-    // A refusal would have the file deleted without its grace.
-    let (ids, holder) = (
-        Arc::new(ids.to_ids()),
-        catalog.new_holder().of(&entry.object.tenant),
-    );
-    let known = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await?;
-    if !known.stored.is_empty() {
+/// Returns false if this node does not lead yet. One upload that fails does not stop the others.
+async fn adopt_all(catalog: &Catalog, store: &Store, named_by: Version) -> Result<bool, Error> {
+    let Some(files) = catalog.undecided_uploads(named_by).await? else {
         return Ok(false);
+    };
+    let mut outcome = Ok(true);
+    for file in files {
+        match adopt(catalog, store, &file).await {
+            Ok(true) => tracing::warn!(%file, "committed an upload that the catalog lacked"),
+            Ok(false) => {}
+            Err(error) => outcome = Err(error),
+        }
     }
-    // Its ingester may be alive. The leader takes both their commits for one.
-    let outcome = catalog.commit(entry, ids).await?;
-    Ok(matches!(outcome, CommitOutcome::Committed(_)))
+    outcome
+}
+
+/// Returns whether it has stored any of the file's rows.
+async fn adopt(catalog: &Catalog, store: &Store, file: &ObjectName) -> Result<bool, Error> {
+    let Some(flush) = read(store, file).await? else {
+        return Ok(false);
+    };
+    let (ids, holder) = (
+        Arc::new(flush.ids.to_ids()),
+        catalog.new_holder().of(&file.tenant),
+    );
+    // Before the question, as any flush is named.
+    let name = catalog.new_object(&file.tenant, Kind::Data)?;
+    let stored = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await?.stored;
+    let outcome = if stored.is_empty() {
+        // Its ingester may be alive. The leader takes both their commits for one.
+        catalog.commit(flush.entry, ids).await?
+    } else if let Some(rest) = upload_rest(catalog, store, flush, &stored, name).await? {
+        let is_new = |kind: IdKind| {
+            ids[kind]
+                .iter()
+                .filter(|it| !stored[kind].contains(it.0))
+                .collect()
+        };
+        let ids = Arc::new(Ids::from_fn(is_new));
+        catalog.commit_unless(rest, ids, false, || false).await?
+    } else {
+        return Ok(false);
+    };
+    match outcome {
+        CommitOutcome::Committed(_) => Ok(true),
+        CommitOutcome::AlreadyStored => Err("some of its records were stored meanwhile".into()),
+        CommitOutcome::BelowFloor | CommitOutcome::Backlogged | CommitOutcome::Withdrawn => {
+            Ok(false)
+        }
+    }
+}
+
+/// Uploads under this `name` the rows of a `flush` that lie under no `stored` id, if there are any.
+async fn upload_rest(
+    catalog: &Catalog,
+    store: &Store,
+    Flush {
+        entry,
+        whole,
+        mut ids,
+    }: Flush,
+    stored: &Ids,
+    name: ObjectName,
+) -> Result<Option<Entry>, Error> {
+    let repeats = ids.leave_out(stored);
+    if !repeats.contains(&false) {
+        return Ok(None);
+    }
+    (ids.asked_after, ids.uploaded_as) = (Some(name.began), Some(name.unique));
+    let lineage = Lineage {
+        ids: stratum_wire::encode(&ids).into(),
+        ..Lineage::default()
+    };
+    let encode = move || stratum_format::flush_without_repeats(&entry, &whole, &repeats, &lineage);
+    let file = tokio::task::spawn_blocking(encode).await??;
+    catalog.check_name(&name).await?;
+    let rest = file.entry(name);
+    store.put(&rest.object, file.bytes).await?;
+    Ok(Some(rest))
+}
+
+/// `None` unless it is such a file. An error says nothing about it.
+async fn read(store: &Store, file: &ObjectName) -> Result<Option<Flush>, Error> {
+    let bytes = match store.head(file).await {
+        Ok(found) if found.bytes <= FILE_BYTES_MAX => found.bytes,
+        Ok(_) | Err(StoreError::Missing(_)) => return Ok(None),
+        Err(error) => return Err(error.into()),
+    };
+    let whole = store.get(file, bytes).await?;
+    let described = stratum_format::describe(file, &whole)
+        .and_then(|it| stratum_format::verify_checksums(&it.entry, &whole).map(|_| it));
+    let described = match described {
+        Err(FormatError::Damaged { .. }) if store.confirms_damage(file, whole.clone()).await? => {
+            return Ok(None);
+        }
+        described => described?,
+    };
+    let (entry, ids) = (
+        described.entry,
+        stratum_wire::decode::<FileIds>(&described.lineage.ids)?,
+    );
+    let is_adoptable = ids.fits(entry.rows) && ids.stands_alone();
+    Ok(is_adoptable.then_some(Flush { entry, whole, ids }))
 }

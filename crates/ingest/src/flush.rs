@@ -40,7 +40,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{Instrument, Span};
 
 use crate::{
-    Ack, WriteError,
+    Ack, WriteError, adoption,
     audit::{Auditor, Claim},
     copies::Promise,
     cpu_pool::CpuPool,
@@ -255,6 +255,7 @@ impl Flusher {
         let duplicates = Vec::from_iter(duplicates);
         let mut ids = FileIds::of(&identities(&members), &selection, Some(object.began));
         ids.uploaded_as = Some(object.unique);
+        let stands_alone = ids.stands_alone();
         let time_check = TimeCheck::begin(&self.catalog, members.iter().map(|it| &it.request));
         let file = match self
             .encode(
@@ -293,7 +294,9 @@ impl Flusher {
                     if let Some(stalls) = &flush.stalls {
                         stalls.settle().await;
                     }
-                    self.commit(entry, flush, &members, selection.ids).await
+                    let is_adoptable = stands_alone && entry.bytes <= adoption::FILE_BYTES_MAX;
+                    self.commit(entry, is_adoptable, flush, &members, selection.ids)
+                        .await
                 }
                 Err(error) => Err(error),
             },
@@ -379,6 +382,7 @@ impl Flusher {
     async fn commit(
         &self,
         entry: Entry,
+        is_adoptable: bool,
         flush: &mut Flush,
         members: &[Member],
         ids: Arc<Ids>,
@@ -392,7 +396,7 @@ impl Flusher {
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
         let outcome = self
             .catalog
-            .commit_unless(entry, ids, is_unwanted)
+            .commit_unless(entry, ids, is_adoptable, is_unwanted)
             .instrument(span!("commit"))
             .await
             .map_err(WriteError::unavailable)?;

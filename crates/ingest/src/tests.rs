@@ -59,7 +59,10 @@ impl Cluster {
             new_store,
             ..Default::default()
         };
-        let catalog_bucket = Arc::<FaultyStore>::default();
+        Self::on(Arc::default(), config).await
+    }
+
+    async fn on(catalog_bucket: Arc<FaultyStore>, config: stratum_catalog::Config) -> Self {
         let store = Store::from_object_store(catalog_bucket.clone());
         let catalog = Catalog::start(store, config, Default::default())
             .await

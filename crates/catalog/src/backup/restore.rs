@@ -122,5 +122,5 @@ async fn write_evidence(
         epochs: history.epochs.last().copied().into_iter().collect(),
         ..CommitCopy::of(head, around.settings, now)
     };
-    CopyName::of(head).write(bucket, &copy).await
+    (CopyName::new(head.version, head.epoch).write(bucket, &copy)).await
 }

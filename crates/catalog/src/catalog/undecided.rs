@@ -1,68 +1,43 @@
-//! The data files that were on their way to a commit when the last leader stopped.
+//! The data files that were on their way to a commit when an earlier leader stopped.
 
 use std::collections::HashSet;
 
 use futures::TryStreamExt;
-use itertools::Itertools;
-use stratum_model::{Kind, ObjectName};
+use stratum_model::{Kind, ObjectName, Version};
 
 use super::handle::Catalog;
-use crate::{
-    error::Result, leader::is_put_back, provenance::has_file, rebuild::Markers, state::Position,
-};
+use crate::{error::Result, provenance::has_file, state::Position};
 
 impl Catalog {
-    /// Those that were named under an earlier leader of this history, that the catalog does not know, and
-    /// that could still be committed, oldest first. None unless this node leads. It lists the bucket.
-    pub async fn undecided_uploads(&self) -> Result<Vec<ObjectName>> {
+    /// Those that were `named_by` that version under an earlier leader of this history, that the catalog does
+    /// not know, and that could still be committed, oldest first. `None` if there may be some, but this
+    /// node does not lead yet. Otherwise it lists the bucket.
+    ///
+    /// Mostly their ingester died. But after a restore that spared `data/`, they may have been acknowledged.
+    pub async fn undecided_uploads(&self, named_by: Version) -> Result<Option<Vec<ObjectName>>> {
         let around = &self.link.around;
-        let (Some(leader), Some(state)) = (self.link.leader(), around.replica.get()) else {
-            return Ok(Vec::new());
+        let Some(state) = around.replica.get().filter(|_| around.config.may_lead) else {
+            return Ok((!around.config.may_lead).then(Vec::new));
         };
         let floor = state.head().timeline.commit_floor;
+        let Some(leader) = self.link.leader() else {
+            return Ok((floor > named_by).then(Vec::new));
+        };
         let mut epochs = leader.epochs.since(floor, state.version());
         epochs.retain(|it| it.has_tags && it.id != leader.epochs.own_id);
         if epochs.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Some(Vec::new()));
         }
         let recent = state.records_from(Position::after(floor));
         let known: HashSet<_> = recent.map(|it| &it.entry.object).collect();
         let (mut listing, mut uploads) = (around.bucket.objects(), Vec::new());
         while let Some(file) = listing.try_next().await? {
-            let is_recent = file.kind == Kind::Data && file.began >= floor;
+            let is_recent = file.kind == Kind::Data && (floor..=named_by).contains(&file.began);
             if is_recent && has_file(&epochs, &file) && !known.contains(&file) {
                 uploads.push(file);
             }
         }
         uploads.sort_by_key(|it| it.began);
-        Ok(uploads)
-    }
-
-    /// Those of the undecided `uploads` whose commits this catalog may lack. None unless it is seen to have been
-    /// put back from a backup, and none that its ingester gave up.
-    pub async fn possibly_committed(&self, uploads: &[ObjectName]) -> Result<Vec<ObjectName>> {
-        let bucket = &*self.link.around.bucket;
-        let copy = self.link.leader().and_then(|it| it.found_copy);
-        for upload in uploads {
-            if is_put_back(bucket, copy, upload).await? {
-                let markers = Markers::list(bucket).await?;
-                let wanted = uploads.iter().filter(|it| !markers.is_abandoned(it));
-                return Ok(wanted.cloned().collect());
-            }
-        }
-        Ok(Vec::new())
-    }
-
-    /// The flushed files that were committed since any upload that is undecided was named. They are all still in the bucket.
-    pub fn recent_flushes(&self) -> Vec<ObjectName> {
-        let Some(state) = self.link.around.replica.get() else {
-            return Vec::new();
-        };
-        let recent = state.records_from(Position::after(state.head().timeline.commit_floor));
-        let recent = recent
-            .filter(|it| it.added > state.head().timeline.commit_floor)
-            .map(|it| &it.entry);
-        let flushes = recent.filter(|it| it.object.kind == Kind::Data && it.merges == 0);
-        flushes.map(|it| it.object.clone()).unique().collect()
+        Ok(Some(uploads))
     }
 }

@@ -88,17 +88,19 @@ impl Catalog {
             .map_or(0.0, |heard| heard.heartbeat.commits_per_second)
     }
 
-    /// Adds an uploaded file and the ids of its rows, unless any of those is stored already.
+    /// Adds an uploaded file and the ids of its rows, unless any of those is stored already. It must be
+    /// one that a new leader would adopt: see [`Self::undecided_uploads`].
     pub async fn commit(&self, entry: Entry, ids: Arc<Ids>) -> Result<CommitOutcome> {
-        self.commit_unless(entry, ids, || false).await
+        self.commit_unless(entry, ids, true, || false).await
     }
 
-    /// As [`Self::commit`], but no attempt is repeated once the commit `is_unwanted`. The leader is
+    /// As [`Self::commit`], for any file. No attempt is repeated once the commit `is_unwanted`. The leader is
     /// then asked to withdraw it, and tells whether an earlier attempt was applied.
     pub async fn commit_unless(
         &self,
         entry: Entry,
         ids: Arc<Ids>,
+        is_adoptable: bool,
         is_unwanted: impl Fn() -> bool,
     ) -> Result<CommitOutcome> {
         require(!entry.times.ranges().is_empty(), "an entry has no times")?;
@@ -109,7 +111,12 @@ impl Catalog {
         let object = entry.object.clone();
         let withdrawal = || is_unwanted().then(|| Change::Withdraw(object.clone()));
         let entry = Some(Arc::new(entry));
-        let outcome = self.apply_or(id, Change::Commit { entry, ids }, withdrawal);
+        let commit = Change::Commit {
+            entry,
+            ids,
+            is_adoptable,
+        };
+        let outcome = self.apply_or(id, commit, withdrawal);
         CommitOutcome::of(outcome.await?)
     }
 
@@ -123,7 +130,11 @@ impl Catalog {
     /// catalog that has been recovered since may lack their rows, and refuses it as it would that file.
     pub async fn commit_ids_as(&self, file: &ObjectName, ids: Arc<Ids>) -> Result<CommitOutcome> {
         let &ObjectName { began, unique, .. } = file;
-        let change = Change::Commit { entry: None, ids };
+        let change = Change::Commit {
+            entry: None,
+            ids,
+            is_adoptable: false,
+        };
         CommitOutcome::of(self.apply(OperationId { began, unique }, change).await?)
     }
 

@@ -36,7 +36,7 @@ use parking_lot::Mutex;
 use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
 
 use super::{
-    clocks::Clocks, commit_copy::CommitCopies, epochs::Epochs, ids::StoredIds,
+    clocks::Clocks, commit_copies::CommitCopies, epochs::Epochs, ids::StoredIds,
     leadership::Leadership, surroundings::Surroundings,
 };
 use crate::{

@@ -10,6 +10,12 @@
 //! not: it applies the operations again. If they were not acknowledged, their senders were told that
 //! they may yet be applied.
 //!
+//! If a version adds a file that no leader could adopt, its copy goes to `data/commits/` instead. That is
+//! for a restore which rolls back all but `data/`. Mostly the names of later files give that away, but
+//! the last few commits leave just what a crash before them would have. A new leader then commits
+//! again the uploads whose retries would be recognised. Of any other file, only the copy can tell
+//! that it was acknowledged. It stays until that file has been merged, whose output has a later name.
+//!
 //! Beside each write the leader also looks for the copy before it. So it acknowledges nothing into a
 //! replica of the store that lacks that one, should its endpoint be pointed there.
 //!
@@ -21,44 +27,30 @@
 //! earlier copy that it refers to. When a copy has named many files, it is kept until the next
 //! checkpoint, and later ones refer to it in place of those files.
 
-use std::{
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use futures::future::{Either, join_all, select_ok};
-use parking_lot::Mutex;
-use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
+use futures::future::try_join_all;
+use itertools::Itertools;
+use stratum_model::{Nanos, ObjectName, Version};
 use stratum_wire::message;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{epochs::Epochs, surroundings::Surroundings};
 use crate::{
     checksummed,
-    error::{CatalogError, Result},
+    error::Result,
     protocol::Operation,
     provenance::{Epoch, Loss},
     settings::Settings,
-    state::{Head, Level, Position, State},
-    watched::Watched,
+    state::{Head, Level, Revision},
     world::{Bucket, Condition, transfer_time, within},
 };
 
-const FOLDER: &str = "commits";
+/// Without the data, and with it.
+const FOLDERS: [&str; 2] = ["commits", "data/commits"];
 /// Of the first attempt. Each further one may take that much longer.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPTS_MAX: u32 = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// Half a minute of flushes, or 16 kB of a copy. Compaction takes them within ten seconds.
-const FILES_MAX: usize = if cfg!(test) { 8 } else { 512 };
-/// Of a copy. A checkpoint comes every few minutes, and has all.
-const EPOCHS_MAX: usize = 64;
-/// Superseded copies that wait for their removal. Any others are left to the next sweep.
-const SUPERSEDED_MAX: usize = 32;
 
 /// One version, as its leader proposed it.
 #[derive(Clone, Debug)]
@@ -132,40 +124,65 @@ impl CommitCopy {
 pub struct CopyName {
     pub version: Version,
     pub epoch: u64,
+    /// Whether it is in `data/commits/`.
+    pub is_with_data: bool,
 }
-message!(CopyName { 1 version, 2 epoch });
+message!(CopyName { 1 version, 2 epoch, 3 is_with_data });
 
 impl CopyName {
-    pub fn of(head: &Head) -> Self {
-        let Head { version, epoch, .. } = *head;
-        Self { version, epoch }
+    /// In `commits/`.
+    pub fn new(version: Version, epoch: u64) -> Self {
+        Self {
+            version,
+            epoch,
+            is_with_data: false,
+        }
+    }
+
+    pub fn revision(self) -> Revision {
+        let Self { version, epoch, .. } = self;
+        Revision { version, epoch }
     }
 
     /// Lowest first.
     pub async fn list(bucket: &dyn Bucket) -> Result<Vec<Self>> {
-        let paths = bucket.list(FOLDER).await?;
-        Ok(paths.iter().filter_map(|path| Self::parse(path)).collect())
+        Self::parse_all(FOLDERS.map(|folder| bucket.list(folder))).await
     }
 
     /// Those of `version` and above. The others pile up while the bucket refuses deletes.
     pub async fn list_from(bucket: &dyn Bucket, version: Version) -> Result<Vec<Self>> {
-        let paths = bucket
-            .list_after(FOLDER, &format!("{FOLDER}/{:020}", version.0))
-            .await?;
-        Ok(paths.iter().filter_map(|path| Self::parse(path)).collect())
+        let list = |folder| async move {
+            let after = format!("{folder}/{:020}", version.0);
+            bucket.list_after(folder, &after).await
+        };
+        Self::parse_all(FOLDERS.map(list)).await
+    }
+
+    async fn parse_all(
+        listings: [impl Future<Output = Result<Vec<String>>>; 2],
+    ) -> Result<Vec<Self>> {
+        let paths = try_join_all(listings).await?.concat();
+        Ok(paths
+            .iter()
+            .filter_map(|it| Self::parse(it))
+            .sorted()
+            .collect())
     }
 
     pub fn parse(path: &str) -> Option<Self> {
-        let (version, epoch) = path.split_once('/')?.1.split_once('-')?;
+        let (folder, name) = path.rsplit_once('/')?;
+        let (version, epoch) = name.split_once('-')?;
         let name = Self {
             version: Version(version.parse().ok()?),
             epoch: u64::from_str_radix(epoch, 16).ok()?,
+            is_with_data: folder != FOLDERS[0],
         };
         (name.path() == path).then_some(name)
     }
 
     pub fn path(self) -> String {
-        format!("{FOLDER}/{:020}-{:016x}", self.version.0, self.epoch)
+        let folder = FOLDERS[usize::from(self.is_with_data)];
+        format!("{folder}/{:020}-{:016x}", self.version.0, self.epoch)
     }
 
     pub async fn write(self, bucket: &dyn Bucket, copy: &CommitCopy) -> Result<()> {
@@ -182,7 +199,11 @@ impl CopyName {
     }
 }
 
-async fn with_retries<T, F>(what: &str, bytes: usize, request: impl Fn() -> F) -> Result<T>
+pub(super) async fn with_retries<T, F>(
+    what: &str,
+    bytes: usize,
+    request: impl Fn() -> F,
+) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
@@ -194,227 +215,4 @@ where
         sleep(RETRY_PAUSE * attempt).await;
     }
     within(limit(ATTEMPTS_MAX), what, request()).await
-}
-
-/// Like [`with_retries`], but a first request that is slow may still answer. Giving up on one after
-/// another would use up a commit's time on a bucket whose every read takes some seconds.
-async fn with_hedging<T, F>(what: &str, request: impl Fn() -> F) -> Result<T>
-where
-    F: Future<Output = Result<T>>,
-{
-    let (mut first, others) = (pin!(request()), pin!(with_retries(what, 0, &request)));
-    match timeout(REQUEST_TIMEOUT, &mut first).await {
-        Ok(Ok(reply)) => Ok(reply),
-        Ok(Err(_)) => others.await,
-        Err(_) => select_ok([Either::Left(first), Either::Right(others)])
-            .await
-            .map(|(reply, _)| reply),
-    }
-}
-
-/// One leader's copies.
-pub struct CommitCopies {
-    around: Surroundings,
-    epochs: Epochs,
-    opened: Nanos,
-    /// Lowest first. All but the last are superseded.
-    stored: Watched<Vec<CopyName>>,
-    /// Whether the bucket may hold others, which only a listing will find.
-    has_leftovers: AtomicBool,
-    named: Mutex<Named>,
-}
-
-/// What names the data files that are live at a version. See [`CommitCopy::files`].
-#[derive(Default)]
-struct Named {
-    through: Option<Version>,
-    /// Each with the version that added it.
-    files: Vec<(Version, Arc<Entry>)>,
-    earlier: Vec<CopyName>,
-    checkpoint: Option<Version>,
-}
-
-impl CommitCopies {
-    /// `found` are the highest in the bucket, lowest first, and `checkpoint` is its newest.
-    pub fn new(
-        around: Surroundings,
-        epochs: Epochs,
-        opened: Nanos,
-        found: &[CopyName],
-        checkpoint: Option<Version>,
-    ) -> Self {
-        let stored = Watched::<Vec<_>>::default();
-        stored.update(|it| it.extend(found.rchunks(SUPERSEDED_MAX).next().unwrap_or_default()));
-        Self {
-            around,
-            epochs,
-            opened,
-            stored,
-            named: Mutex::new(Named {
-                checkpoint,
-                ..Named::default()
-            }),
-            has_leftovers: (!found.is_empty()).into(),
-        }
-    }
-
-    /// Whether the copy that tidying spares is that of the ledger's last version, by the leader that
-    /// wrote it. A deposed leader's copy of the same version tells of another retention and other files.
-    pub fn end_at(&self, head: &Head) -> bool {
-        let (version, epoch) = (head.version, head.epoch);
-        self.stored.read(|it| it.last().copied()) == Some(CopyName { version, epoch })
-    }
-
-    /// Fails unless the bucket still has the copy of the ledger's `last` version. Otherwise this node's
-    /// endpoint may now lead to a replica that lags, where no later version could ever be read.
-    pub async fn check_last_is_there(&self, last: &Head) -> Result<()> {
-        let (version, epoch) = (last.version, last.epoch);
-        let path = CopyName { version, epoch }.path();
-        let look = || self.around.bucket.has_path(&path);
-        if !self.end_at(last) || with_hedging("looking for the last commit", look).await? {
-            return Ok(());
-        }
-        Err(CatalogError::Unavailable(format!(
-            "{path} is gone: it was deleted, or the store was restored, or is now another copy"
-        )))
-    }
-
-    /// Fails if this node's endpoint now leads to a copy that lags in nothing. What it acknowledged there
-    /// would be missing from the original.
-    pub async fn check_bucket_is_no_copy(&self) -> Result<()> {
-        let look = || async {
-            match self.around.bucket.check_is_no_copy().await {
-                Err(error) if error.is_retryable() => Err(error),
-                verdict => Ok(verdict),
-            }
-        };
-        with_hedging("reading the anchor", look).await?
-    }
-
-    /// The operations of the version after the ledger's `last`, if that has a copy. They were decided
-    /// on the same state, so they need no second look. Of several leaders only the latest can have
-    /// had its write acknowledged.
-    pub async fn to_apply_again(&self, last: Version) -> Result<Vec<Arc<Operation>>> {
-        let mut copies = Vec::new();
-        for name in self.stored.read(Clone::clone) {
-            if name.version > last {
-                copies.push(name.read(&*self.around.bucket).await?.ok_or_else(|| {
-                    CatalogError::Unusable(format!(
-                        "catalog/ lacks the version of {}, which is damaged. Nothing has been \
-                         deleted. Stop every node, and run `stratum recover`",
-                        name.path()
-                    ))
-                })?);
-            }
-        }
-        let latest = copies.into_iter().max_by_key(|it| it.opened);
-        Ok(latest.map(|it| it.operations).unwrap_or_default())
-    }
-
-    /// `state` is what the `operations` lead to.
-    pub async fn write(&self, state: &State, operations: Vec<Arc<Operation>>) -> Result<()> {
-        let head = state.head();
-        let mut copy = CommitCopy {
-            operations,
-            names_all_files: true,
-            ..CommitCopy::of(head, self.around.settings, self.opened)
-        };
-        self.name_files(state, &mut copy);
-        copy.epochs = (self.epochs).since(copy.checkpoint.unwrap_or_default(), head.version);
-        (copy.epochs).drain(..copy.epochs.len().saturating_sub(EPOCHS_MAX));
-        self.name(head).write(&*self.around.bucket, &copy).await
-    }
-
-    fn name_files(&self, state: &State, copy: &mut CommitCopy) {
-        let named = &mut *self.named.lock();
-        let since = named.through.replace(state.version()).max(named.checkpoint);
-        let added = state.records_from(since.map_or(Position::FIRST, Position::after));
-        let added = added.filter(|it| it.removed.is_none() && it.entry.object.kind == Kind::Data);
-        let files = &mut named.files;
-        files.retain(|(_, entry)| state.file_index().find(entry).is_some());
-        files.extend(added.map(|it| (it.added, it.entry.clone())));
-        copy.files = files.iter().map(|it| it.1.object.clone()).collect();
-        (copy.earlier, copy.checkpoint) = (named.earlier.clone(), named.checkpoint);
-        if files.len() >= FILES_MAX {
-            files.clear();
-            named.earlier.push(self.name(state.head()));
-        }
-    }
-
-    /// Once a checkpoint of `version` is in the bucket.
-    pub fn rely_on_checkpoint(&self, version: Version) {
-        let named = &mut *self.named.lock();
-        named.checkpoint = Some(version);
-        named.files.retain(|(added, _)| *added > version);
-        let released = named.earlier.extract_if(.., |it| it.version <= version);
-        self.has_leftovers.fetch_or(released.count() > 0, Relaxed);
-    }
-
-    /// Once the version of `head` is durable too.
-    pub fn supersede_before(&self, head: &Head) {
-        self.stored.update(|stored| {
-            self.has_leftovers
-                .fetch_or(stored.len() > SUPERSEDED_MAX, Relaxed);
-            stored.truncate(SUPERSEDED_MAX);
-            stored.push(self.name(head));
-        });
-    }
-
-    fn name(&self, head: &Head) -> CopyName {
-        let (version, epoch) = (head.version, self.epochs.own_id);
-        CopyName { version, epoch }
-    }
-
-    /// Removes superseded copies, so that no ack waits for that. To be started once the leader has
-    /// published a version.
-    pub async fn keep_tidying(&self) {
-        let superseded = |stored: &mut Vec<_>| {
-            let count = stored.len().saturating_sub(1);
-            (count > 0).then(|| Vec::from_iter(stored.drain(..count)))
-        };
-        loop {
-            let mut names = self.stored.wait(superseded).await;
-            self.spare_needed(&mut names);
-            join_all(names.into_iter().map(|name| self.remove(name))).await;
-        }
-    }
-
-    /// Removes those that [`Self::keep_tidying`] has missed.
-    pub async fn sweep(&self) -> Result<()> {
-        if !self.has_leftovers.load(Relaxed) {
-            return Ok(());
-        }
-        // Its predecessor's last copy may refer to any of them.
-        let last = self.stored.read(|it| it.last().copied());
-        let Some(last) = last.filter(|it| it.epoch == self.epochs.own_id) else {
-            return Ok(());
-        };
-        // There is no such copy. But while deletes are refused, a listing would only take ever longer.
-        self.remove(CopyName {
-            version: Version(0),
-            ..last
-        })
-        .await?;
-        let mut names = CopyName::list(&*self.around.bucket).await?;
-        self.has_leftovers.store(false, Relaxed);
-        names.retain(|name| name.version < last.version);
-        self.spare_needed(&mut names);
-        for names in names.chunks(SUPERSEDED_MAX) {
-            let removals = join_all(names.iter().map(|name| self.remove(*name))).await;
-            removals.into_iter().collect::<Result<()>>()?;
-        }
-        Ok(())
-    }
-
-    fn spare_needed(&self, names: &mut Vec<CopyName>) {
-        let named = self.named.lock();
-        names.retain(|name| !named.earlier.contains(name));
-    }
-
-    async fn remove(&self, name: CopyName) -> Result<()> {
-        let path = name.path();
-        let removal = self.around.bucket.remove(&path);
-        let removed = within(REQUEST_TIMEOUT, "removing a commit's copy", removal).await;
-        removed.inspect_err(|_| self.has_leftovers.store(true, Relaxed))
-    }
 }

@@ -100,7 +100,7 @@ impl Intake {
             return Ok(Reply::Overloaded);
         };
         let mut admitted = None;
-        if let Change::Commit { entry, ids } = &operation.change {
+        if let Change::Commit { entry, ids, .. } = &operation.change {
             admitted = (self.ids).admit(entry.as_ref().map(|it| &it.object.tenant), ids);
             if admitted.is_none() || !self.ids.wait_for_room().await {
                 return Ok(Reply::Overloaded);

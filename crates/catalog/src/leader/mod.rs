@@ -1,10 +1,10 @@
 //! The leader. An operation passes through `service`, `intake`, `sequencer` and `transaction`, in
 //! that order.
 
-mod arrival;
 mod claims;
 mod clocks;
 mod collector;
+mod commit_copies;
 mod commit_copy;
 mod epochs;
 mod id_room;
@@ -24,7 +24,6 @@ mod term;
 mod transaction;
 mod watermark;
 
-pub use arrival::is_put_back;
 pub use clocks::SUSPENSION_IGNORED;
 pub use collector::UNKNOWN_PATH;
 pub use commit_copy::{CommitCopy, CopyName};

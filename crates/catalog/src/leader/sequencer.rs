@@ -14,7 +14,7 @@ use tokio::{sync::mpsc, time::timeout};
 use super::{
     clocks::Clocks,
     collector::Garbage,
-    commit_copy::CommitCopies,
+    commit_copies::CommitCopies,
     ids::StoredIds,
     intake::Prepared,
     leadership::Leadership,
@@ -122,7 +122,8 @@ impl Sequencer {
             // The copy is about as large.
             let bytes: usize = batch.values().flatten().map(|row| row.len()).sum();
             let limit = WRITE_TIMEOUT + transfer_time(2 * bytes);
-            let copy = self.copies.write(&state, applied);
+            let names = self.copies.names_for(state.head(), &applied);
+            let copy = self.copies.write(&names, &state, applied);
             // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
             let lease = self.leadership.until_seen_afresh().map(Ok);
             let last = self.copies.check_last_is_there(self.state.head());
@@ -138,7 +139,7 @@ impl Sequencer {
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
             self.leadership.until_valid().await?;
             self.garbage.add_refused(refused);
-            self.copies.supersede_before(state.head());
+            self.copies.supersede_with(&names);
             if state.head().clock.stamped_until != stamped_until {
                 self.clocks
                     .note_stamps_until(state.head().clock.stamped_until);

@@ -13,9 +13,8 @@ use stratum_model::{Entry, Kind, MovingRate, Nanos, nanos};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    arrival::FoundCopy, claims::Claims, clocks::Clocks, epochs::Epochs, ids::StoredIds,
-    intake::Intake, leadership::Leadership, membership::Membership, surroundings::Surroundings,
-    transaction,
+    claims::Claims, clocks::Clocks, epochs::Epochs, ids::StoredIds, intake::Intake,
+    leadership::Leadership, membership::Membership, surroundings::Surroundings, transaction,
 };
 use crate::{
     protocol::{
@@ -39,7 +38,6 @@ pub struct Leader {
     clocks: Arc<Clocks>,
     ids: Arc<StoredIds>,
     pub epochs: Epochs,
-    pub found_copy: Option<FoundCopy>,
     intake: Intake,
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
@@ -53,7 +51,6 @@ impl Leader {
         clocks: Arc<Clocks>,
         ids: Arc<StoredIds>,
         epochs: Epochs,
-        found_copy: Option<FoundCopy>,
         intake: Intake,
     ) -> Self {
         let membership = Mutex::new(Membership::new(
@@ -66,7 +63,6 @@ impl Leader {
             clocks,
             ids,
             epochs,
-            found_copy,
             intake,
             claims: Mutex::default(),
             membership,

@@ -12,10 +12,9 @@ use stratum_model::{Nanos, SECOND, Version};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    arrival::FoundCopy,
     clocks::{Clocks, Reading},
     collector::{Collector, Garbage},
-    commit_copy::CommitCopies,
+    commit_copies::CommitCopies,
     ids::StoredIds,
     intake::{Intake, Prepared},
     leadership::Leadership,
@@ -113,15 +112,9 @@ pub async fn lead(
         ));
         let is_copied = copies.end_at(state.head());
         let is_recovered = state.head().epoch == 0;
+        let owes_a_copy = !is_recovered && copies.take_over(&state);
         let may_be_restored = (is_cold || !was_following) && state.version() > Version(0);
         let (wall_clock, epoch) = (around.host.wall_clock(), watermark.epochs.own_id);
-        let last = state.head().revision();
-        let find_copy = async {
-            match may_be_restored {
-                true => Ok(FoundCopy::of(&*around.bucket, last).await),
-                false => Ok(None),
-            }
-        };
         let mut sequencer = Sequencer {
             skip: may_be_restored.then(|| Skip::new(clocks.bucket_now(), wall_clock, epoch)),
             state,
@@ -136,11 +129,11 @@ pub async fn lead(
             settings: around.settings,
             has_more_to_expire: false,
             // So that every file from now on is newer than a copy made while no node ran.
-            must_write: is_cold || !is_copied || is_recovered,
+            must_write: is_cold || !is_copied || is_recovered || owes_a_copy,
         };
         // Publishes the state.
         let again = again.into_iter().map(Prepared::again);
-        let (_, found_copy) = try_join(sequencer.step(again.collect()), find_copy).await?;
+        sequencer.step(again.collect()).await?;
 
         let (intake, queue) = Intake::new(ledger.clone(), ids.clone(), garbage.clone());
         announce(Arc::new(Leader::new(
@@ -149,7 +142,6 @@ pub async fn lead(
             clocks.clone(),
             ids.clone(),
             watermark.epochs.clone(),
-            found_copy,
             intake,
         )));
         let leading = leadership.clone();

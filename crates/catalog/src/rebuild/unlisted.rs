@@ -68,10 +68,6 @@ impl Markers {
         self.files.contains(file)
     }
 
-    pub fn is_abandoned(&self, file: &ObjectName) -> bool {
-        self.abandoned.contains(file)
-    }
-
     pub fn is_marker(path: &str) -> bool {
         Self::file_of(path.strip_suffix(ABANDONED_SUFFIX).unwrap_or(path)).is_some()
     }

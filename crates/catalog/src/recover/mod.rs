@@ -124,7 +124,7 @@ pub(crate) async fn recover_in(
             // So a second attempt does not trust it either.
             copy.checkpoint = Some(surviving.newest);
         }
-        CopyName { version, epoch }.write(bucket, &copy).await?;
+        CopyName::new(version, epoch).write(bucket, &copy).await?;
 
         let sources = Sources::of(&surviving, &rebuilt.valid_ids, &rebuilt.recovery, bucket).await;
         // In doubt, a flush loses its ids if it is not sound, or they also stand for other rows.

@@ -88,9 +88,7 @@ impl SurvivingObjects {
             .iter()
             .map(|&Mark { version, epoch }| Revision { version, epoch });
         let claimed = claimed_by_rivals(bucket, checkpoint, marks.clone(), &copies).await?;
-        let copied = copies
-            .iter()
-            .map(|&CopyName { version, epoch }| Revision { version, epoch });
+        let copied = copies.iter().map(|it| it.revision());
         let earlier = checkpoint.and_then(|it| it.history.as_ref());
         let earlier = earlier
             .into_iter()
@@ -339,8 +337,8 @@ async fn claimed_by_rivals(
         HashSet::new(),
     );
     if let Some(history) = history.filter(|history| marks.any(|it| history.excludes(it))) {
-        for &name @ CopyName { version, epoch } in copies {
-            if history.excludes(Revision { version, epoch }) {
+        for name in copies {
+            if history.excludes(name.revision()) {
                 claimed.extend(name.read(bucket).await?.into_iter().flat_map(|it| it.files));
             }
         }

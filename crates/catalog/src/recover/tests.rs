@@ -86,7 +86,7 @@ async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
 
         let (version, epoch) = (Version(version.0 + 1), 1);
         let copy = CommitCopy::of(&Head::default(), Settings::default(), 0);
-        (CopyName { version, epoch }.write(bucket, &copy).await).unwrap();
+        (CopyName::new(version, epoch).write(bucket, &copy).await).unwrap();
         let write = async |(path, bytes): (String, Bytes)| {
             bucket.write(&path, bytes, Condition::Always).await.unwrap();
         };
@@ -115,7 +115,7 @@ async fn skip_of_a_recovery(now: Nanos) -> u64 {
     head.numbering.skip(head.version, skip, Version(0));
     let (version, epoch) = (head.version, 1);
     let copy = CommitCopy::of(&head, Settings::default(), 0);
-    (CopyName { version, epoch }.write(bucket, &copy).await).unwrap();
+    (CopyName::new(version, epoch).write(bucket, &copy).await).unwrap();
     let recovery = recover(store, &files, InDoubt::KeepAll, &drop).await;
     recovery.unwrap().version.0.saturating_sub(head.number().0)
 }
@@ -176,7 +176,7 @@ async fn the_segments_of_killed_attempts_raise_no_alarm() {
         ..CommitCopy::of(&Head::default(), Settings::default(), 0)
     };
     let (version, epoch) = (Version(2), 1);
-    (CopyName { version, epoch }.write(&*bucket, &copy).await).unwrap();
+    (CopyName::new(version, epoch).write(&*bucket, &copy).await).unwrap();
     let mut left = Vec::new();
     for attempt in 0..3 {
         let around = without_memory(&store);

@@ -320,7 +320,7 @@ fn a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit() {
 fn a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on() {
     check(20, |cluster| async move {
         let before = count_files(&cluster, QUERY).await;
-        (cluster.universe.stored.lock().control).retain(|path, _| !path.starts_with("commits/"));
+        (cluster.universe.stored.lock().control).retain(|path, _| !path.contains("commits/"));
         let began = Instant::now();
         assert_eq!(commit(&cluster, INGEST).await, Ok(true));
         assert!(began.elapsed() < seconds(6));
@@ -334,7 +334,7 @@ fn a_lone_leader_goes_on_after_each_loss_of_its_commits_however_long_it_was_idle
         cluster.member(STANDBY).process.kill();
         let before = count_files(&cluster, QUERY).await;
         for idle in [0, 1, 300] {
-            (cluster.universe.stored.lock().control).retain(|it, _| !it.starts_with("commits/"));
+            (cluster.universe.stored.lock().control).retain(|it, _| !it.contains("commits/"));
             sleep(seconds(idle)).await;
             let began = Instant::now();
             assert_eq!(commit(&cluster, INGEST).await, Ok(true));

@@ -18,6 +18,7 @@ use crate::{
 };
 
 const CHECKPOINTS: [&str; 2] = ["checkpoints/", "spare/"];
+const COMMITS: [&str; 2] = ["commits/", "data/commits/"];
 
 /// Kills every node. Returns what was in the `folders`, which are lost with the catalog.
 async fn lose(cluster: &Cluster, folders: &[&str]) -> BTreeMap<String, Bytes> {
@@ -50,8 +51,8 @@ async fn put_back_a_checkpoint_of_a_lost_catalog(cluster: Cluster, also_lost: &[
     // Every file expires, and is deleted.
     sleep(seconds(90)).await;
     cluster.expect_service(LEADER, seconds(5)).await;
-    let mut old = lose(&cluster, &[CHECKPOINTS[0], CHECKPOINTS[1], "commits/"]).await;
-    old.retain(|path, _| !path.starts_with("commits/"));
+    let mut old = lose(&cluster, &[CHECKPOINTS, COMMITS].concat()).await;
+    old.retain(|path, _| !path.contains("commits/"));
     assert!(!old.is_empty(), "there is no checkpoint");
     recover_all(&cluster).await;
 
@@ -86,7 +87,7 @@ fn a_checkpoint_from_before_an_earlier_recovery_drops_no_row() {
         put_back_a_checkpoint_of_a_lost_catalog(cluster, &[])
     });
     check_with(settings, 5, |cluster| {
-        put_back_a_checkpoint_of_a_lost_catalog(cluster, &["commits/"])
+        put_back_a_checkpoint_of_a_lost_catalog(cluster, &COMMITS)
     });
 }
 

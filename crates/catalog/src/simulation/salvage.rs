@@ -150,7 +150,7 @@ impl Contents {
         let folders: [&[_]; 5] = [
             &["checkpoints/"],
             &["checkpoints/", "spare/"],
-            &["commits/"],
+            &["commits/", "data/commits/"],
             &["watermark/"],
             &["cluster/", "catalog/"],
         ];

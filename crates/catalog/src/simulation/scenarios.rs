@@ -434,7 +434,7 @@ fn copies_of_commits_that_could_not_be_deleted_do_not_slow_a_takeover() {
     check_with(soon_collected(), 2, |cluster| async move {
         let (stored, version) = (&cluster.universe.stored, Version(1));
         stored.lock().refuses_deletes = true;
-        let old = (0..2000).map(|epoch| (CopyName { version, epoch }.path(), Bytes::new()));
+        let old = (0..2000).map(|epoch| (CopyName::new(version, epoch).path(), Bytes::new()));
         stored.lock().control.extend(old);
         cluster.member(LEADER).process.kill();
         cluster.expect_service(INGEST, seconds(6)).await;

@@ -153,9 +153,10 @@ impl Worker {
     ) -> Result<(CommitOutcome, bool)> {
         let identities: Vec<_> = requests.iter().map(|it| &it.0).collect();
         let selection = select(requests, stored);
+        let file_ids = FileIds::of(&identities, &selection, asked_after);
         let lineage = Lineage {
             replaces: refused.clone(),
-            ids: stratum_wire::encode(&FileIds::of(&identities, &selection, asked_after)).into(),
+            ids: stratum_wire::encode(&file_ids).into(),
             ..Lineage::default()
         };
         let Selection { ids, kept_rows, .. } = selection;
@@ -182,7 +183,9 @@ impl Worker {
         let entry = self.upload_as(name, rows, lineage).await?;
         // Now and then the last request's client has gone by the time that an attempt fails.
         let is_unwanted = || entry.object.unique.is_multiple_of(3);
-        let outcome = self.catalog.commit_unless(entry.clone(), ids, is_unwanted);
+        let outcome =
+            self.catalog
+                .commit_unless(entry.clone(), ids, file_ids.stands_alone(), is_unwanted);
         let outcome = outcome.await?;
         let is_added = matches!(outcome, CommitOutcome::Committed(_));
         self.universe.oracle.lock().told(&entry.object, is_added);

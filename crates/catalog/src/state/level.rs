@@ -24,7 +24,7 @@ pub struct Level(u32);
 impl Level {
     /// That of a store from before there were levels.
     pub const BASE: Self = Self(0);
-    /// The last commit is copied to `data/commits/`, and no longer to `commits/`.
+    /// A commit that is copied to `data/commits/` is no longer copied to `commits/` as well.
     pub const COMMITS_WITH_DATA: Self = Self(1);
     /// Data files keep the order of logs of one time, in columns of their own.
     pub const ARRIVAL_ORDER: Self = Self(1);

@@ -1,10 +1,6 @@
 //! The store, as the catalog's bucket.
 
-use std::{
-    path::Path,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,7 +10,7 @@ use futures::{
 };
 use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 use stratum_dedup::{SegmentName, SegmentStore};
-use stratum_model::{Kind, Nanos, ObjectName, Version, nanos};
+use stratum_model::{Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
 
 use super::{
@@ -29,12 +25,13 @@ use crate::{
     world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
-const CONTROL_FOLDERS: [&str; 10] = [
+const CONTROL_FOLDERS: [&str; 11] = [
     backup::FOLDER,
     "catalog",
     "checkpoints",
     "cluster",
     "commits",
+    "data/commits",
     "ids",
     "id-copies",
     "spare",
@@ -126,20 +123,6 @@ impl Bucket for StoreBucket {
             Err(Error::NotFound { .. }) => Ok(false),
             Err(error) => Err(CatalogError::unavailable(error)),
         }
-    }
-
-    async fn arrival(&self, path: &str) -> Result<Option<Nanos>> {
-        let modified = match self.store.raw().head(&path.into()).await {
-            Err(Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(CatalogError::unavailable)?.last_modified,
-        };
-        // `cp -a`, `rsync -a` and `tar` keep a file's time of modification, but not that of its birth.
-        let born = match self.folder() {
-            Some(folder) => tokio::fs::metadata(folder.join(path)).await.ok(),
-            None => None,
-        };
-        let born = born.and_then(|it| it.created().ok()?.duration_since(UNIX_EPOCH).ok());
-        Ok(born.map(nanos).or(modified.timestamp_nanos_opt()))
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {

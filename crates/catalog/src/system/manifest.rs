@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use stratum_model::Nanos;
 
 use crate::{
     error::{CatalogError, Result},
@@ -37,9 +36,6 @@ pub struct ClusterManifest {
     /// Whoever can read the bucket is a peer.
     pub secret: String,
     pub settings: Settings,
-    /// The bucket's time just before the store wrote this copy again. Only the one under `catalog/` says so.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    written_again: Option<Nanos>,
 }
 
 impl ClusterManifest {
@@ -49,7 +45,6 @@ impl ClusterManifest {
             id: format!("{:016x}", rand::random::<u64>()),
             secret: format!("{:032x}", rand::random::<u128>()),
             settings,
-            written_again: None,
         }
     }
 
@@ -167,28 +162,11 @@ impl ClusterManifest {
             return Err(identity::mixed(PATH, other));
         }
         for (path, is_there) in [(PATH, main.is_some()), (&copy_path, copy.is_some())] {
-            if !is_there && self.dated(bucket, path).await.create(bucket, path).await? {
+            if !is_there && self.create(bucket, path).await? {
                 tracing::warn!(path, "wrote the cluster's manifest again: it was not there");
             }
         }
         Ok(())
-    }
-
-    /// To be written again at `path`. A copy that arrives late without saying why is taken for part of a backup.
-    async fn dated(&self, bucket: &dyn Bucket, path: &str) -> Self {
-        Self {
-            written_again: match path {
-                PATH => None,
-                _ => bucket.now().await.ok(),
-            },
-            ..self.clone()
-        }
-    }
-
-    /// When the store itself began to write the copy at `path`, unless that was as it was created, or it
-    /// cannot be read.
-    pub async fn written_again(bucket: &dyn Bucket, path: &str) -> Option<Nanos> {
-        Self::read(bucket, path).await.ok()??.written_again
     }
 
     /// Whether it is too old for this release to lead, even at the base level.
@@ -218,9 +196,7 @@ impl ClusterManifest {
             if (Self::read(bucket, path).await?).is_some_and(|found| found.format >= format) {
                 continue;
             }
-            let dated = raised.dated(bucket, path).await;
-            let bytes = serde_json::to_vec_pretty(&dated).expect("plain data always encodes");
-            (bucket.write(path, bytes.into(), Condition::Always)).await?;
+            raised.write(bucket, path, Condition::Always).await?;
             tracing::warn!(
                 path,
                 format,
@@ -238,8 +214,7 @@ impl ClusterManifest {
     /// Writes both copies to a backup, over any that are there.
     pub async fn copy_to(&self, backup: &dyn Bucket) -> Result<()> {
         for path in [&self.copy_path(), PATH] {
-            let bytes = serde_json::to_vec_pretty(self).expect("plain data always encodes");
-            backup.write(path, bytes.into(), Condition::Always).await?;
+            self.write(backup, path, Condition::Always).await?;
         }
         Ok(())
     }
@@ -249,11 +224,13 @@ impl ClusterManifest {
     }
 
     async fn create(&self, bucket: &dyn Bucket, path: &str) -> Result<bool> {
+        self.write(bucket, path, Condition::Absent).await
+    }
+
+    /// Returns whether the `condition` held.
+    async fn write(&self, bucket: &dyn Bucket, path: &str, condition: Condition) -> Result<bool> {
         let bytes = serde_json::to_vec_pretty(self).expect("plain data always encodes");
-        Ok(bucket
-            .write(path, bytes.into(), Condition::Absent)
-            .await?
-            .is_some())
+        Ok(bucket.write(path, bytes.into(), condition).await?.is_some())
     }
 
     async fn read(bucket: &dyn Bucket, path: &str) -> Result<Option<Self>> {

@@ -53,5 +53,5 @@ pub use footer::{Footer, Group, Segment};
 pub use lineage::{Described, describe, lineage_in};
 pub use merge::{MergeOptions, merge_files, rows_by_service, sample_times, visit_file};
 pub use reader::GroupReader;
-pub use repeats::{EqualRows, RowHashes, visit_rows, without_repeats};
+pub use repeats::{EqualRows, RowHashes, flush_without_repeats, visit_rows, without_repeats};
 pub use whole_file::{check_file, verify_checksums};

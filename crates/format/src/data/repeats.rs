@@ -118,19 +118,52 @@ pub fn without_repeats(
     whole: &Bytes,
     repeats: &[bool],
 ) -> Result<EncodedFile, FormatError> {
+    let writer = write_rest(entry, whole, repeats, drop)?;
+    let lineage = Lineage::of_merge([entry]);
+    writer.finish(&lineage::seal(&lineage, 0, std::iter::empty())?)
+}
+
+/// The same of a flushed file, as a flush with this `lineage`, whose ids are those of the rows that are left.
+pub fn flush_without_repeats(
+    entry: &Entry,
+    whole: &Bytes,
+    repeats: &[bool],
+    lineage: &Lineage,
+) -> Result<EncodedFile, FormatError> {
+    let kept = Vec::from_iter((0..repeats.len()).filter(|&at| !repeats[at]));
+    let mut positions = Vec::new();
+    let note = |given| positions.push(kept.partition_point(|&it| it < given) as u32);
+    let writer = write_rest(entry, whole, repeats, note)?;
+    writer.finish(&lineage::seal(
+        lineage,
+        kept.len() as u64,
+        positions.into_iter(),
+    )?)
+}
+
+/// `note` is told the place among the `repeats` of each row that is written, in order.
+fn write_rest(
+    entry: &Entry,
+    whole: &Bytes,
+    repeats: &[bool],
+    mut note: impl FnMut(usize),
+) -> Result<FileWriter, FormatError> {
     let mut positions = positions(entry, whole)?;
     let file = WholeFile::open(entry, whole)?;
     let schema = schema_of(entry.signal, std::slice::from_ref(&file))?;
     let mut writer = FileWriter::new(schema.clone(), Purpose::Flush);
     for group in 0..file.footer.groups().len() {
         let rows = file.whole_rows(group)?;
-        let is_kept = |_| positions.next().and_then(|at| repeats.get(at)) != Some(&true);
-        let kept: Vec<_> = (0..rows.len()).map(is_kept).collect();
+        let mut given = Vec::from_iter(positions.by_ref().take(rows.len()));
+        let is_kept = |at: &usize| repeats.get(*at) != Some(&true);
+        let kept: Vec<_> = given.iter().map(is_kept).collect();
+        given.retain(is_kept);
         if !kept.contains(&true) {
             continue;
         }
         let source = Source::new(rows.select(&kept), |map, key| schema.layout.slot(map, key));
         let places = sorted(&[(source.table(), 0..source.table().len())]);
+        places.iter().for_each(|it| note(given[it.row as usize]));
         let mut rest = &places[..];
         while !rest.is_empty() {
             rest = writer.append(&[&source], rest)?;
@@ -138,8 +171,7 @@ pub fn without_repeats(
         // A merge may have copied the next group, which is then out of order with this one.
         writer.close_group()?;
     }
-    let lineage = Lineage::of_merge([entry]);
-    writer.finish(&lineage::seal(&lineage, 0, std::iter::empty())?)
+    Ok(writer)
 }
 
 /// Visits each row of a file, in its order.

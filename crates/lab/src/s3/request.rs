@@ -61,7 +61,7 @@ pub(super) fn locate(path: &str) -> (Family, &str) {
     let mut start = folder_ends.next().unwrap_or(0);
     while let Some(end) = folder_ends.next() {
         let family = match &path[start..end] {
-            "data/" => Family::Data,
+            "data/" if !path[end..].starts_with("commits/") => Family::Data,
             "index/" => Family::Index,
             "rollup/" => Family::Rollup,
             "summary/" => Family::Summary,

@@ -84,7 +84,7 @@ impl Bucket {
         format!("s3://{}/{}", self.name, self.prefix)
     }
 
-    /// The objects under the store's folders of these names.
+    /// The objects under the store's folders of these names, but for the copies of commits.
     pub async fn list(&self, folders: &[&str]) -> anyhow::Result<Vec<ObjectMeta>> {
         let mut objects = Vec::new();
         for folder in folders {
@@ -92,6 +92,8 @@ impl Bucket {
             objects
                 .extend(insist(|| self.client.list(Some(&folder)).try_collect::<Vec<_>>()).await?);
         }
+        let commits = Path::from(format!("{}/data/commits", self.prefix));
+        objects.retain(|object| !object.location.prefix_matches(&commits));
         Ok(objects)
     }
 

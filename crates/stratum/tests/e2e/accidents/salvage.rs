@@ -604,7 +604,7 @@ async fn a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over() {
     tokio::join!(check(&one, 10), check(&all, 0));
 }
 
-/// All but `data/` is put back from a backup that lacks the commit of `last`. Its file gets the name that
+/// All but the data files is put back from a backup that lacks the commit of `last`. Its file gets the name that
 /// it would have had if the node had not been stopped for the backup.
 async fn started_without_the_commit_of(last: &Export) -> Bed {
     let mut bed = Bed::start([node(UNMERGING)]).await;
@@ -616,8 +616,6 @@ async fn started_without_the_commit_of(last: &Export) -> Bed {
     bed.store(last).await;
     let mut newer = without(&copy_of(&bed, "data/").await, &[&first]);
     store.insert(renamed(&first), newer.pop_first().unwrap().1);
-    // S3 tells times in whole seconds.
-    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
     let mut bed = holding(&store).await;
     bed.cluster.start_stopped().await.unwrap();
     bed
@@ -647,9 +645,23 @@ async fn so_is_one_of_a_request_with_a_key() {
     assert_eq!(bed.count("logs").await, 11);
 }
 
+/// No leader adopts its file, so the copy of its commit must show that the catalog is old.
 #[tokio::test]
-async fn so_is_one_of_a_log_with_neither() {
-    let bed = started_without_the_commit_of(&logs_of("shop", [LogRecord::default()])).await;
-    let count = async || bed.count("logs").await;
-    eventually("it is adopted", count, |it| *it == 11).await;
+async fn a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    stop(&mut bed).await;
+    let mut store = copy_of(&bed, "").await;
+    let first = copy_of(&bed, "data/").await.pop_first().unwrap().0;
+    bed.cluster.start_stopped().await.unwrap();
+    bed.store(&logs_of("shop", [LogRecord::default()])).await;
+    let copies = copy_of(&bed, "data/commits/").await;
+    let mut newer = without(&copy_of(&bed, "data/").await, &[&first, "data/commits/"]);
+    store.insert(renamed(&first), newer.pop_first().unwrap().1);
+    store.extend(copies);
+    let mut bed = holding(&store).await;
+    check_refusal(&mut bed, &["catalog/ is older", "data/commits/"]).await;
+    run(&bed, "recover", &["--keep-all"]).await;
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.count("logs").await, 11);
 }
