@@ -18,6 +18,8 @@ pub enum RecoveryWarning {
         "{0} is of another copy of the store, or was put back after a recovery: only equal rows can tell which of its records the store has"
     )]
     Foreign(ObjectName),
+    #[error("{0} holds a sound file that had another name")]
+    Misplaced(ObjectName),
     #[error("{0} is gone or damaged, so a second upload of its requests cannot be recognised")]
     Incomparable(ObjectName),
     #[error(

@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use stratum_model::{Entry, Kind, ObjectName};
+use stratum_model::{Entry, Kind, ObjectName, Tenant};
 
 use super::{
     data_files::{DataFiles, Equality},
@@ -45,8 +45,7 @@ impl Recovery {
         files: &dyn DataFiles,
     ) -> Result<()> {
         for (entry, mut repeats) in unlisted {
-            let mut others = self.live.clone();
-            others.retain(|it| it.object.kind == Kind::Data && may_share_rows(it, &entry));
+            let others = sharing_rows(&self.live, &entry);
             if !others.is_empty() {
                 let found = files.repeats(&entry, &others, Equality::OnlyName);
                 self.add_repeats(&mut repeats, found.await?);
@@ -92,8 +91,7 @@ impl Recovery {
         around: &Surroundings,
         files: &dyn DataFiles,
     ) -> Result<()> {
-        let mut own = self.live.clone();
-        own.retain(|it| it.object.kind == Kind::Data);
+        let own = self.live.clone();
         let stored = StoredBefore::ever(around, surviving);
         let history = surviving
             .checkpoint_of_files()
@@ -111,14 +109,11 @@ impl Recovery {
                 let found = files.repeats(&entry, &file.overlaps, Equality::Record);
                 self.add_repeats(&mut repeats, found.await?);
             }
-            let others = own
-                .iter()
-                .filter(|it| may_share_rows(it, &entry))
-                .cloned()
-                .collect_vec();
+            let is_same_file = |it: &&Upload| it.entry.object == entry.object;
+            let upload = surviving.foreign.uploads.iter().find(is_same_file);
+            let flush = upload.filter(|it| it.is_flushed());
+            let others = sharing_rows(&own, &entry);
             if !others.is_empty() {
-                let mut uploads = surviving.foreign.uploads.iter();
-                let flush = uploads.find(|it| it.is_flushed() && it.entry.object == entry.object);
                 let found = match flush {
                     None => files.repeats(&entry, &others, Equality::Name).await?,
                     Some(_) if was_replaced(&entry) => {
@@ -132,6 +127,38 @@ impl Recovery {
         }
         Ok(())
     }
+
+    /// The same for files that lie under another's name. They are written again under one of their own.
+    pub(super) async fn add_misplaced(
+        &mut self,
+        surviving: &SurvivingObjects,
+        around: &Surroundings,
+        files: &dyn DataFiles,
+    ) -> Result<()> {
+        let stored = StoredBefore::ever(around, surviving);
+        for (upload @ Upload { entry, .. }, tenant) in &surviving.misplaced {
+            let mut renamed = Entry::clone(entry);
+            renamed.object = new_name(tenant, surviving, around);
+            let (others, mut repeats) = (sharing_rows(&self.live, &renamed), Vec::new());
+            let found = match upload.is_flushed() {
+                true => repeats_of_flush(upload, &others, &stored, files).await?,
+                false => files.repeats(entry, &others, Equality::Name).await?,
+            };
+            self.add_repeats(&mut repeats, found);
+            if repeats.contains(&false) {
+                let rest = files.cut(entry, &repeats, renamed.object).await?;
+                self.keep(Some(Arc::new(rest)), true);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn sharing_rows(live: &[Arc<Entry>], file: &Entry) -> Vec<Arc<Entry>> {
+    let data = live.iter().filter(|it| it.object.kind == Kind::Data);
+    data.filter(|it| may_share_rows(it, file))
+        .cloned()
+        .collect()
 }
 
 /// For each row of a foreign file, whether one of the `others` has its record. An equal row shows that only
@@ -170,13 +197,18 @@ pub(super) async fn cut(
         (false, _) => Ok(Some(file)),
         (true, false) => Ok(None),
         (true, true) => {
-            // Below the new floor, so that no later recovery opens it.
-            let output = ObjectName {
-                began: surviving.newest,
-                unique: around.host.random(),
-                ..file.object.clone()
-            };
+            let output = new_name(&file.object.tenant, surviving, around);
             Ok(Some(Arc::new(files.cut(&file, repeats, output).await?)))
         }
+    }
+}
+
+/// It is below the new floor, so that no later recovery opens it.
+fn new_name(tenant: &Tenant, surviving: &SurvivingObjects, around: &Surroundings) -> ObjectName {
+    ObjectName {
+        tenant: tenant.clone(),
+        kind: Kind::Data,
+        began: surviving.newest,
+        unique: around.host.random(),
     }
 }

@@ -60,6 +60,11 @@ impl<'a> Rebuilt<'a> {
         let foreign = surviving.foreign.present.iter().sorted();
         plan.warnings
             .extend(foreign.cloned().map(RecoveryWarning::Foreign));
+        let misplaced = surviving
+            .misplaced
+            .iter()
+            .map(|it| it.0.entry.object.clone());
+        (plan.warnings).extend(misplaced.sorted().map(RecoveryWarning::Misplaced));
         if in_doubt != InDoubt::KeepAll && !plan.warnings.is_empty() {
             return Err(refusal(&plan.warnings));
         }
@@ -145,6 +150,7 @@ impl<'a> Rebuilt<'a> {
         recovery
             .add_foreign_files(foreign, &valid_ids, surviving, around, files)
             .await?;
+        recovery.add_misplaced(surviving, around, files).await?;
         if !recovery.warnings.is_empty() {
             flushed.keep_only_proven(inventory);
         }

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stratum_dedup::{Ids, Manifest};
-use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Tenant, Version};
 
 use super::{
     data_files::DataFiles,
@@ -40,6 +40,9 @@ pub(super) struct SurvivingObjects {
     pub inventory: FileInventory,
     /// The sound files that the newest checkpoint does not account for. `inventory` lacks their uploads.
     pub foreign: FileInventory,
+    /// Sound files that lie under the name of another, which counts as damaged. Each has the tenant that
+    /// it was written for.
+    pub misplaced: Vec<(Upload, Tenant)>,
     /// The files that a commit of another history names.
     claimed: HashSet<ObjectName>,
     pub segments: Manifest,
@@ -115,6 +118,7 @@ impl SurvivingObjects {
             is_checkpoint_overruled,
             present: present.clone(),
             foreign: FileInventory::default(),
+            misplaced: Vec::new(),
             claimed,
             seen,
             inventory: FileInventory {
@@ -143,9 +147,13 @@ impl SurvivingObjects {
         let present: HashSet<_> = self.present.iter().map(|it| it.unique).collect();
         let listed = self.checkpoints.iter().flat_map(|it| &it.live);
         let footers: HashMap<_, _> = listed.map(|it| (&it.object, it.footer)).collect();
+        // Such a one may be another file, and whole.
+        let short = (self.inventory.damaged.iter()).filter(|_| in_doubt == InDoubt::KeepAll);
+        let mut short = short.cloned().sorted().collect_vec();
         loop {
             let checkpoint = self.checkpoint_of_files();
             let mut to_open = files_to_open(checkpoint, &self.inventory);
+            to_open.append(&mut short);
             if let Some(accounts) = self.accounts().filter(|_| to_open.is_empty()) {
                 to_open = accounts.foreign_files_to_open(&self.inventory);
             }
@@ -174,14 +182,18 @@ impl SurvivingObjects {
                 let wanted = upload.as_mut().filter(|_| is_wanted);
                 let ids = wanted.map(Upload::take_ids).transpose()?;
                 // Another file under its name says nothing of it, however sound that is.
-                upload.take_if(|it| match footers.get(&file) {
+                let first_name = ids.and_then(|it| it.uploaded_as);
+                let misplaced = upload.take_if(|it| match footers.get(&file) {
                     Some(footer) => *footer != it.entry.footer,
                     None => {
-                        let first_name = ids.and_then(|it| it.uploaded_as);
                         first_name.is_some_and(|it| it != file.unique)
                             && self.inventory.committed.contains(&file)
                     }
                 });
+                if let Some(misplaced) = misplaced.filter(|_| !is_damaged) {
+                    let tenant = self.tenant_of(&misplaced, first_name);
+                    self.misplaced.push((misplaced, tenant));
+                }
                 if is_damaged || upload.is_none() {
                     self.inventory.damaged.insert(file);
                 }
@@ -196,6 +208,17 @@ impl SurvivingObjects {
                 progress(Progress::Reading { files: done, of });
             }
         }
+    }
+
+    /// By the name that a misplaced `file` was given, as far as anything tells. A flush knows the `unique` of that.
+    fn tenant_of(&self, file: &Upload, unique: Option<u64>) -> Tenant {
+        let mut listed = self.checkpoints.iter().flat_map(|it| &it.live);
+        let listed = listed.find(|it| it.footer == file.entry.footer);
+        let mut known = self.inventory.committed.iter().chain(&self.present);
+        let name = (listed.map(|it| &it.object))
+            .or(file.lineage.inputs.first())
+            .or_else(|| known.find(|it| Some(it.unique) == unique));
+        name.unwrap_or(&file.entry.object).tenant.clone()
     }
 
     /// Once they have been opened.

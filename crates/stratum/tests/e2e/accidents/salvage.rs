@@ -212,18 +212,36 @@ async fn a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_
 }
 
 #[tokio::test]
-#[should_panic(expected = "are left out")]
-async fn known_issue_files_that_have_swapped_their_names_are_left_out_by_the_first_recovery() {
+async fn a_file_that_lies_under_anothers_name_is_kept() {
     let mut bed = Bed::start([node(UNMERGING)]).await;
     store_batch(&bed, 0).await;
-    store_batch(&bed, 1).await;
+    // Longer, so that the listing finds the other file too short for its name.
+    bed.store(&numbered(now(), 10..100)).await;
     stop(&mut bed).await;
-    let files = copy_of(&bed, "data/").await;
-    let swapped = files.keys().cloned().zip(files.values().rev().cloned());
-    put_all(&bed, &swapped.collect()).await;
-    run(&bed, "recover", &["--keep-all"]).await;
-    let is_whole = census(bed).await == census_of(20);
-    assert!(is_whole, "their records are left out");
+    let without_checkpoint = copy_of(&bed, "").await;
+    recover(&bed).await;
+    let mut files = Vec::from_iter(copy_of(&bed, "data/").await);
+    files.sort_by_key(|(_, bytes)| bytes.len());
+    let [(short_name, short), (long_name, long)] = files.try_into().unwrap();
+    let check = async |store: &Objects, is_swapped: bool| {
+        let mut store = without(store, &[&short_name]);
+        store.insert(long_name.clone(), short.clone());
+        store.extend(is_swapped.then(|| (short_name.clone(), long.clone())));
+        let mut bed = holding(&store).await;
+        recover_in_doubt(&bed, &long_name).await;
+        let expected = census_of(if is_swapped { 100 } else { 10 });
+        for _ in 0..2 {
+            bed.cluster.start_stopped().await.unwrap();
+            assert_eq!(bed.rows(CENSUS).await, expected, "{is_swapped}");
+            stop(&mut bed).await;
+            run(&bed, "recover", &["--keep-all"]).await;
+        }
+    };
+    let stores = [without_checkpoint, copy_of(&bed, "").await];
+    let cases = stores
+        .iter()
+        .flat_map(|it| [check(it, true), check(it, false)]);
+    futures::future::join_all(cases).await;
 }
 
 #[tokio::test]
