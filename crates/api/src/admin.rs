@@ -61,6 +61,8 @@ pub struct Status {
     all_tenants: Option<Holdings>,
     /// Files that compaction would work on now, or is working on.
     compaction_backlog: usize,
+    /// Copies that `stratum recover` has made under `damaged/`. They go once their rows must have expired.
+    damaged_files: usize,
     nodes: Vec<Member>,
     /// The address of the node that leads the catalog.
     leader: Option<String>,
@@ -118,6 +120,7 @@ async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Status>, 
         own,
         all_tenants: grant.is_admin.then_some(all),
         compaction_backlog: status.backlog,
+        damaged_files: status.damaged_files,
         nodes: members
             .map(|node| Member {
                 address: node.address,

@@ -127,6 +127,7 @@ pub enum Reply {
         backlog: Option<usize>,
         /// Objects that compactors are working on.
         claimed: usize,
+        damaged_files: usize,
     },
     Done(bool),
     Claimed(Vec<ObjectName>),
@@ -156,7 +157,7 @@ pub enum Reply {
 oneof!(Reply {
     1 Outcome(outcome, epoch),
     2 Heartbeat(heartbeat, page),
-    3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed },
+    3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed, 6 damaged_files },
     4 Done(is_done),
     5 Claimed(objects),
     6 Overloaded,

@@ -54,6 +54,10 @@ pub async fn run(args: Args) -> Result<()> {
             counted(backlog, "file")
         )?,
     }
+    if let files @ 1.. = number("damaged_files") {
+        let files = counted(files, "damaged file");
+        writeln!(out, "{files} set aside under damaged/\n")?;
+    }
     let nodes = status["nodes"]
         .as_array()
         .into_iter()

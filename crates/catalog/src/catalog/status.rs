@@ -28,6 +28,8 @@ pub struct Status {
     pub totals: Totals,
     /// See [`Config::backlog`](crate::Config::backlog).
     pub backlog: usize,
+    /// Copies under `damaged/`, as of the leader's last sweep.
+    pub damaged_files: usize,
 }
 
 impl Catalog {
@@ -107,9 +109,11 @@ impl Catalog {
             nodes,
             backlog,
             claimed,
+            damaged_files,
         }) = reply
         {
             link.hear(heartbeat, asked);
+            status.damaged_files = damaged_files;
             // A merge may be under way that the policy would no longer start.
             (status.leader, status.nodes, status.backlog) =
                 (Some(leader), nodes, backlog.unwrap_or(0).max(claimed));

@@ -16,7 +16,7 @@
 //! found. Most are uploads whose writer died. The files that have its rows too may go much sooner, so
 //! it is given one of the [`Markers`] before any of them does. But a data file that this history does
 //! not account for (`provenance`) may hold records that the catalog lacks, and stays until they must
-//! have expired.
+//! have expired. So does a copy that a recovery has made of a damaged file, under `damaged/`.
 //!
 //! A file that was replaced has the last copy of its rows if what replaced it is missing or cut
 //! short. It then becomes unknown, and nothing unknown goes until all live files are whole.
@@ -52,6 +52,8 @@ use crate::{
 const DELETE_OBJECTS_MAX: usize = 2000;
 /// The unknown objects, each with the uptime at which it was found. Losing it restarts their wait.
 pub const UNKNOWN_PATH: &str = "cluster/unknown.json";
+/// Where a recovery copies the damaged data files that it leaves out, under their own paths.
+pub const DAMAGED_FOLDER: &str = "damaged";
 /// Ten megabytes of that list. Any others begin their wait when these have gone.
 const UNKNOWN_OBJECTS_MAX: usize = 100_000;
 /// Any others count as unknown.
@@ -63,6 +65,7 @@ pub struct Garbage {
     refused: Mutex<BTreeSet<ObjectName>>,
     collected: Mutex<Version>,
     wants_checkpoint: Mutex<bool>,
+    damaged_files: Mutex<usize>,
 }
 
 impl Garbage {
@@ -77,6 +80,11 @@ impl Garbage {
     /// Whether the next sweep is to save one, even if it deletes nothing.
     pub fn want_checkpoint(&self, is_wanted: bool) {
         *self.wants_checkpoint.lock() = is_wanted;
+    }
+
+    /// Those under `damaged/`, as of the last sweep.
+    pub fn damaged_files(&self) -> usize {
+        *self.damaged_files.lock()
     }
 
     /// The entries that were removed up to this version are needed no longer.
@@ -250,6 +258,7 @@ impl Collector {
             return Ok(());
         }
         let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
+        let damaged = self.list_damaged(head).await?;
         let before = match &mut self.unknown {
             Some(unknown) => unknown,
             unread => {
@@ -274,6 +283,14 @@ impl Collector {
                 due.push(object);
             }
         }
+        let mut expired = Vec::new();
+        for path in damaged {
+            let found = before.get(&path).copied().unwrap_or(self.clocks.uptime());
+            if found.saturating_add(grace) <= uptime && has_expired(found, head) {
+                expired.push(path.clone());
+            }
+            unknown.insert(path, found);
+        }
         if unknown != *before {
             let bytes = serde_json::to_vec(&unknown).expect("plain data always encodes");
             *before = unknown;
@@ -282,6 +299,14 @@ impl Collector {
                 .await?;
         }
 
+        for path in expired {
+            tracing::info!(
+                path,
+                "deleting the copy of a damaged file, whose rows have expired"
+            );
+            self.leadership.until_seen_afresh().await;
+            bucket.remove(&path).await?;
+        }
         if due.is_empty() {
             return Ok(());
         }
@@ -300,6 +325,18 @@ impl Collector {
             tracing::warn!(%object, "deleting an unknown object");
         }
         self.delete(&due).await
+    }
+
+    /// Only a store that has been recovered can have any.
+    async fn list_damaged(&self, head: &Head) -> Result<Vec<String>> {
+        let mut paths = match head.version.0 < Version::RECOVERY_GAP {
+            true => Vec::new(),
+            false => self.around.bucket.list(DAMAGED_FOLDER).await?,
+        };
+        let original = |path: &str| ObjectName::parse(path.split_once('/')?.1);
+        paths.retain(|path| original(path).is_some());
+        *self.garbage.damaged_files.lock() = paths.len();
+        Ok(paths)
     }
 
     /// The only way by which an object is deleted. It spares any that the catalog retains.

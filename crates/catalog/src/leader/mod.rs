@@ -25,7 +25,7 @@ mod transaction;
 mod watermark;
 
 pub use clocks::SUSPENSION_IGNORED;
-pub use collector::UNKNOWN_PATH;
+pub use collector::{DAMAGED_FOLDER, UNKNOWN_PATH};
 pub use commit_copy::{CommitCopy, CopyName};
 pub use leadership::{Confirmation, Leadership};
 pub use load::{Known, empty_state, inspect, load};

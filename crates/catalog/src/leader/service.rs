@@ -13,8 +13,9 @@ use stratum_model::{Entry, Kind, MovingRate, Nanos, nanos};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    claims::Claims, clocks::Clocks, epochs::Epochs, ids::StoredIds, intake::Intake,
-    leadership::Leadership, membership::Membership, surroundings::Surroundings, transaction,
+    claims::Claims, clocks::Clocks, collector::Garbage, epochs::Epochs, ids::StoredIds,
+    intake::Intake, leadership::Leadership, membership::Membership, surroundings::Surroundings,
+    transaction,
 };
 use crate::{
     protocol::{
@@ -38,6 +39,7 @@ pub struct Leader {
     clocks: Arc<Clocks>,
     ids: Arc<StoredIds>,
     pub epochs: Epochs,
+    garbage: Arc<Garbage>,
     intake: Intake,
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
@@ -51,6 +53,7 @@ impl Leader {
         clocks: Arc<Clocks>,
         ids: Arc<StoredIds>,
         epochs: Epochs,
+        garbage: Arc<Garbage>,
         intake: Intake,
     ) -> Self {
         let membership = Mutex::new(Membership::new(
@@ -63,6 +66,7 @@ impl Leader {
             clocks,
             ids,
             epochs,
+            garbage,
             intake,
             claims: Mutex::default(),
             membership,
@@ -210,6 +214,7 @@ impl Leader {
                     nodes,
                     backlog,
                     claimed,
+                    damaged_files: self.garbage.damaged_files(),
                 }
             }
             Request::Claim { id, entries } => {

@@ -142,6 +142,7 @@ pub async fn lead(
             clocks.clone(),
             ids.clone(),
             watermark.epochs.clone(),
+            garbage.clone(),
             intake,
         )));
         let leading = leadership.clone();

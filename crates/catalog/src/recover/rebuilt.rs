@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     error::{CatalogError, Result},
-    leader::{self, Surroundings},
+    leader::{self, DAMAGED_FOLDER, Surroundings},
     provenance::{self, Baseline, Epoch, ValidIds},
     rebuild::{Flushed, RecoveryWarning, rebuild, rebuild_foreign_files},
     settings::Settings,
@@ -31,8 +31,6 @@ use crate::{
 
 /// Ten years. It stands in for a retention that is not known, and so must hide nothing, now or later.
 const RETENTION_IF_UNKNOWN: Duration = Duration::from_hours(87_660);
-/// Where damaged data files are copied, since what the catalog does not list is deleted in the end.
-const DAMAGED_FOLDER: &str = "damaged";
 const WARNINGS_SHOWN_MAX: usize = 20;
 
 /// All that goes into the new catalog.

@@ -1,6 +1,6 @@
 //! Recoveries that follow one another in ways that the random story (`salvage`) seldom meets.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stratum_model::{HOUR, Kind, Lineage, Signal, Tenant, TimeRange};
@@ -130,5 +130,39 @@ fn a_second_attempt_names_the_damaged_files_that_the_first_gave_up() {
         oracle.lock().damaged.clear();
         let recovery = recover(&cluster, InDoubt::KeepAll).await.unwrap();
         assert_eq!(recovery.unreadable, []);
+    });
+}
+
+/// No row is accepted a day ahead of its time, so it takes that long beyond the retention.
+#[test]
+fn the_copy_of_a_damaged_file_is_counted_and_expires() {
+    let settings = Settings {
+        retention: Duration::from_hours(2),
+        grace: Duration::from_hours(1),
+        snapshot_lifetime: Duration::from_hours(1),
+        ..Settings::default()
+    };
+    check_with(settings, 1, |cluster| async move {
+        let universe = &cluster.universe;
+        universe.oracle.lock().skips_rebuilds = true;
+        lose(&cluster, &[]).await;
+        let file = universe.oracle.lock().live().keys().next().unwrap().clone();
+        let paths = [format!("damaged/{file}"), "damaged/notes.txt".into()];
+        (universe.stored.lock().control).extend(paths.clone().map(|it| (it, Bytes::new())));
+        recover_all(&cluster).await;
+        let after = async |hours| {
+            for _ in 0..hours {
+                sleep(Duration::from_hours(1)).await;
+                cluster.expect_service(LEADER, seconds(25)).await;
+            }
+            let status = cluster.member(LEADER).worker.catalog.status().await;
+            let control = &universe.stored.lock().control;
+            (
+                status.damaged_files,
+                paths.each_ref().map(|it| control.contains_key(it)),
+            )
+        };
+        assert_eq!(after(26).await, (1, [true, true]));
+        assert_eq!(after(5).await, (0, [false, true]));
     });
 }

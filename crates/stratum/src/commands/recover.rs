@@ -163,7 +163,7 @@ fn report(recovery: &Recovery) {
         &recovery.unreadable,
     );
     list(
-        "These are copies of damaged data files that are left out. Stratum will never delete them:",
+        "These are copies of damaged data files that are left out. They are deleted once their rows must have expired:",
         &recovery.saved,
     );
     list(
