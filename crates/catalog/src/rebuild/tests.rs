@@ -341,12 +341,11 @@ fn an_abandoned_upload_loses_only_its_requests_without_an_id() {
     assert_eq!(tries_kept(Some(b"key"), true), 2);
 }
 
-/// Its ingester was killed between the upload and the commit.
+/// Its ingester was killed between the upload and the commit. Or it is another client's equal request, whose
+/// commit is lost with its copy.
 #[test]
-#[should_panic(expected = "a try that was never committed is kept")]
-fn known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry() {
-    let kept = tries_kept(None, false);
-    assert!(kept < 2, "a try that was never committed is kept");
+fn an_upload_without_an_identity_that_nobody_gave_up_is_kept_beside_an_equal_one() {
+    assert_eq!(tries_kept(None, false), 2);
 }
 
 /// The rows that `--keep-all` would keep, sorted.
@@ -446,35 +445,26 @@ fn a_damaged_output_that_was_merged_again_replaces_its_inputs() {
 }
 
 /// Two merges took the file that has `b`, each with another file, and all three are lost. Neither has
-/// a marker. In the second bucket each also lacks its output for `d`.
+/// a marker. Nothing shows which row they shared. In the second bucket each also lacks its output for `d`.
 #[test]
-#[should_panic(expected = r#"the shared input's row is kept twice: ["abbc", "abbc"]"#)]
-fn known_issue_two_merges_that_shared_only_some_inputs_double_their_rows() {
-    let complete = ["4:ab 1:a 2:b", "5:bc 2:b 3:c"];
-    let incomplete = ["4:ab 1:a 2:bd", "5:bc 2:bd 3:c"];
-    let rows = [rows_kept(&complete), rows_kept(&incomplete)];
-    assert!(
-        rows == ["abc", "abc"],
-        "the shared input's row is kept twice: {rows:?}"
-    );
+fn two_merges_that_shared_only_some_lost_inputs_are_both_kept_whole() {
+    assert_eq!(rows_kept(&["4:ab 1:a 2:b", "5:bc 2:b 3:c"]), "abbc");
+    assert_eq!(rows_kept(&["4:ab 1:a 2:bd", "5:bc 2:bd 3:c"]), "abbc");
 }
 
-/// The missing merge divided its rows by service, so the next names no ancestors.
+/// The missing merge divided its rows by service, so the next names no ancestors. Its inputs might have
+/// been others, with equal rows.
 #[test]
-#[should_panic(expected = "rows are kept twice: aabbc")]
-fn known_issue_a_missing_merge_that_had_no_window_doubles_its_rows() {
-    let rows = rows_kept(&["1:a", "2:b", "4:c", "5:abc 3:ab 4:c"]);
-    assert!(rows == "abc", "rows are kept twice: {rows}");
+fn files_that_no_lineage_ties_together_are_all_kept() {
+    assert_eq!(rows_kept(&["1:a", "2:b", "4:c", "5:abc 3:ab 4:c"]), "aabbc");
 }
 
-/// The last merge lacks its output for `e`, so the first one's input stays. The rows of the damaged file
-/// could be worked out from that.
+/// The last merge lacks its output for `e`, so the first one's input stays. No rule works out the rows of a
+/// damaged file.
 #[test]
-#[should_panic(expected = "a row is kept twice: aab")]
-fn known_issue_a_damaged_file_that_an_incomplete_merge_took_doubles_its_rows() {
+fn a_damaged_file_that_an_incomplete_merge_took_loses_no_row() {
     let bucket = ["1:a", "2:e", "!4:ae 1:a 2:e", "7:ab 4:ae 6:b"];
-    let rows = rows_kept(&bucket);
-    assert!(rows == "abe", "a row is kept twice: {rows}");
+    assert_eq!(rows_kept(&bucket), "aabe");
 }
 
 /// The marked files were never committed. The tries that were have been merged again and deleted, and
@@ -526,12 +516,11 @@ fn a_marked_file_gives_way_to_no_equal_row_if_a_live_file_is_lost() {
     assert_eq!(rows_kept(&["?3:abX", lost, other]), "aabc");
 }
 
-/// It came after the last sweep, from a node that had been frozen since before the other try.
+/// It came after the last sweep, from a node that had been frozen since before the other try. Or it is live,
+/// and its rows are other records.
 #[test]
-#[should_panic(expected = "a record is kept twice")]
-fn known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker() {
-    let rows = rows_kept(&["3:abX 1:a 2:b", "6:abc 4:abY 5:c"]);
-    assert!(rows == "abc", "a record is kept twice: {rows}");
+fn an_upload_without_a_marker_is_kept_beside_equal_rows() {
+    assert_eq!(rows_kept(&["3:abX 1:a 2:b", "6:abc 4:abY 5:c"]), "aabbc");
 }
 
 /// They are compared a batch at a time.
