@@ -4,7 +4,7 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 
 /// A row has one only if all that it says could also be said by another record. It goes with the row
 /// through every merge, and no query shows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Delivery {
     /// It came under the idempotency key of this hash. An equal record under another key is another.
     Key(u64),

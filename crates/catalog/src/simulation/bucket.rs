@@ -14,9 +14,9 @@ use stratum_model::{Nanos, ObjectName, SECOND, Version};
 use super::{
     accidents,
     ledger::SimulatedLedger,
-    oracle::Row,
     rebuilding,
     rebuilding_ids::{listed_objects, saw_segments, with_lengths},
+    row::Row,
     universe::{Place, Universe},
 };
 use crate::{

@@ -14,7 +14,7 @@ use super::{
     accidents::LEASE,
     cluster::{Cluster, Role},
     faults::{self, put_to_work},
-    oracle::Row,
+    row::Row,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
     sickness::slow_down,
     universe::{Place, Universe},
@@ -64,10 +64,10 @@ async fn while_lease_is_replicated<T>(
 /// Commits a file of one row, with no ids.
 async fn commit(cluster: &Cluster, node: usize) -> Result<bool> {
     let worker = cluster.member(node).worker;
-    let row = Row {
-        event: worker.universe.roll(1 << 32..u64::MAX),
-        time: worker.catalog.clock()?.now,
-    };
+    let row = Row::new(
+        worker.universe.roll(1 << 32..u64::MAX),
+        worker.catalog.clock()?.now,
+    );
     let entry = worker.upload(vec![row], Default::default()).await?;
     let outcome = worker.catalog.commit(entry, Arc::default()).await?;
     Ok(matches!(outcome, CommitOutcome::Committed(_)))

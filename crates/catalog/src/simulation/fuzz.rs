@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::{
     bucket::SimulatedBucket,
     cluster::{Cluster, Role, simulate},
-    oracle::Row,
+    row::Row,
     universe::Universe,
     workload::Worker,
 };
@@ -25,10 +25,7 @@ async fn work(worker: &Worker) -> Result<()> {
     let Worker {
         catalog, universe, ..
     } = worker;
-    let row = Row {
-        event: 0,
-        time: catalog.clock()?.now,
-    };
+    let row = Row::new(0, catalog.clock()?.now);
     let id = Id {
         time: 0,
         hash: universe.roll(0..20).into(),

@@ -28,6 +28,7 @@ mod readiness;
 mod rebuilding;
 mod rebuilding_ids;
 mod recoveries;
+mod row;
 mod salvage;
 mod scenarios;
 mod seeds;

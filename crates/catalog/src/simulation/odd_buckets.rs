@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::{
     accidents::{self, LEASE},
     faults,
-    oracle::Row,
+    row::Row,
     scenarios::{INGEST, LEADER, STANDBY, check, check_with, seconds},
     universe::{Place, Universe},
 };
@@ -138,7 +138,7 @@ fn the_grace_stands_still_while_the_bucket_is_full() {
     check_with(settings, 5, |cluster| async move {
         let (universe, worker) = (&cluster.universe, cluster.member(LEADER).worker);
         let (event, time) = (u64::MAX, universe.true_time() - 10 * DAY);
-        let file = worker.upload(vec![Row { event, time }], Default::default());
+        let file = worker.upload(vec![Row::new(event, time)], Default::default());
         let commit = worker
             .catalog
             .commit(file.await.unwrap(), Default::default());

@@ -14,7 +14,10 @@ use stratum_model::{
 };
 use tokio::time::Instant;
 
-use super::rebuilding::{Evidence, Expected};
+use super::{
+    rebuilding::{Evidence, Expected},
+    row::Row,
+};
 use crate::{
     Clock, Recovery,
     leader::rows,
@@ -26,13 +29,6 @@ use crate::{
 
 /// Clocks that run up to 3% fast shorten every wait by as much.
 const DRIFT: f64 = 1.04;
-
-/// What is stored of one event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Row {
-    pub event: u64,
-    pub time: Nanos,
-}
 
 struct Truth {
     epoch: u64,

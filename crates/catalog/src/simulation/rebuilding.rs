@@ -11,8 +11,8 @@ use stratum_dedup::FileIds;
 use stratum_model::{Nanos, ObjectName, Version};
 
 use super::{
-    oracle::Row,
     rebuilding_ids::{IdEvidence, at_once},
+    row::Row,
     universe::Universe,
 };
 use crate::rebuild::{

@@ -18,7 +18,7 @@ use stratum_dedup::{
 use stratum_model::{Nanos, Version};
 
 use super::{
-    oracle::Row,
+    row::Row,
     universe::{Stored, Universe},
 };
 use crate::{leader::rows, state::Head, world::Batch};

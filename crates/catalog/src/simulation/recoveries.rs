@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{
     cluster::Cluster,
-    oracle::Row,
+    row::Row,
     salvage::{Files, OPERATOR, recover},
     scenarios::{LEADER, check, check_with, seconds, soon_collected},
 };
@@ -58,7 +58,7 @@ async fn put_back_a_checkpoint_of_a_lost_catalog(cluster: Cluster, also_lost: &[
 
     let (worker, time) = (cluster.member(LEADER).worker, universe.true_time() - HOUR);
     assert!(time >= worker.catalog.clock().unwrap().oldest_accepted);
-    let upload = worker.upload(vec![Row { event: 0, time }], Lineage::default());
+    let upload = worker.upload(vec![Row::new(0, time)], Lineage::default());
     let file = upload.await.unwrap();
     let outcome = worker.catalog.commit(file.clone(), Arc::default()).await;
     assert!(matches!(outcome, Ok(CommitOutcome::Committed(_))));

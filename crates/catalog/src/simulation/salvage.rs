@@ -25,7 +25,7 @@ use super::{
     bucket::SimulatedBucket,
     cluster::{Cluster, Member},
     faults::{self, put_to_work},
-    oracle::Row,
+    row::{self, Row},
     scenarios::seconds,
     universe::Universe,
 };
@@ -43,11 +43,13 @@ const GRACE: Duration = Duration::from_secs(2);
 /// The node at which `stratum recover` is run.
 pub const OPERATOR: usize = 20;
 /// Each must happen in some run.
-pub const EVENTS: [&str; 9] = [
+pub const EVENTS: [&str; 11] = [
     "killed recovery",
     "overlooked leader",
     "recovery after a put back",
     "recovery that cuts a file",
+    "recovery that finds an equal row",
+    "recovery that hashes rows",
     "recovery that is sure",
     "recovery that is sure despite harm",
     "recovery that keeps all",
@@ -405,15 +407,35 @@ impl DataFiles for Files {
         })
     }
 
-    async fn repeats(&self, file: &Entry, others: &[Arc<Entry>], _: Equality) -> Result<Vec<bool>> {
+    async fn repeats(
+        &self,
+        file: &Entry,
+        others: &[Arc<Entry>],
+        by: Equality,
+    ) -> Result<Vec<bool>> {
         let objects = &self.0.oracle.lock().objects;
-        let rows = others.iter().flat_map(|it| &objects[&it.object]);
-        let is_repeat = |row| rows.clone().contains(row);
+        let rows = others.iter().flat_map(|other| {
+            let (rows, times) = (objects[&other.object].iter(), other.times.hull());
+            rows.filter(move |row| times.contains(row.time))
+        });
+        let mut left = rows.into_group_map_by(|row| row.likeness(by));
+        left.remove(&None);
+        let is_repeat = |row: &Row| {
+            let equal = left.get_mut(&row.likeness(by)).and_then(Vec::pop);
+            if equal.is_some() {
+                self.0.note("recovery that finds an equal row");
+            }
+            equal.is_some()
+        };
         Ok(objects[&file.object].iter().map(is_repeat).collect())
     }
 
-    async fn row_ids(&self, _: &Entry) -> Result<Vec<stratum_dedup::Ids>> {
-        Ok(Vec::new())
+    async fn row_ids(&self, file: &Entry) -> Result<Vec<stratum_dedup::Ids>> {
+        self.0.note("recovery that hashes rows");
+        let oracle = self.0.oracle.lock();
+        let is_sound = !oracle.damaged.contains_key(&file.object);
+        let rows = oracle.objects.get(&file.object).filter(|_| is_sound);
+        Ok(row::ids_of(rows.cloned().unwrap_or_default()))
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

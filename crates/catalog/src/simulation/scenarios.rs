@@ -14,7 +14,7 @@ use super::{
     accidents::LEASE,
     cluster::{Cluster, Role, Run, simulate},
     faults::put_to_work,
-    oracle::Row,
+    row::Row,
     universe::Place,
 };
 use crate::{
@@ -383,7 +383,7 @@ fn a_catalog_that_lacks_only_its_last_commit_gets_it_back() {
         let catalog = cluster.member(LEADER).worker.catalog;
         let before = catalog.snapshot(None).await.unwrap().totals_of_all();
         let time = worker.catalog.clock().unwrap().now;
-        let upload = worker.upload(vec![Row { event: 0, time }], Lineage::default());
+        let upload = worker.upload(vec![Row::new(0, time)], Lineage::default());
         let file = upload.await.unwrap();
         let CommitOutcome::Committed(_) =
             worker.catalog.commit(file, Arc::default()).await.unwrap()

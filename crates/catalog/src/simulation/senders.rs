@@ -2,10 +2,13 @@
 //! new events that only look like retries. Each event has a number that no node sees, by which the
 //! oracle knows a double or a loss.
 
-use stratum_dedup::{Identity, IdentityBuilder};
-use stratum_model::{Log, Nanos, Origin, Rejection, SECOND, Signal, Tenant, Value};
+use stratum_dedup::{Identity, IdentityBuilder, RowIds};
+use stratum_model::{Nanos, Origin, Rejection, SECOND, Signal, Tenant, TimeRange};
 
-use super::{oracle::Row, universe::Universe};
+use super::{
+    row::{self, Row},
+    universe::Universe,
+};
 
 #[derive(Clone, Copy)]
 struct Event {
@@ -29,7 +32,12 @@ pub struct Request {
 
 impl Request {
     /// As an ingester decodes it at the time `now`.
-    pub fn decode(&self, universe: &Universe, now: Nanos) -> (Identity, Vec<Row>) {
+    pub fn decode(
+        &self,
+        universe: &Universe,
+        now: Nanos,
+        times_of_row_ids: Option<TimeRange>,
+    ) -> (Identity, Vec<Row>) {
         let key = self.key.map(u64::to_le_bytes);
         let key = key.as_ref().map(|key| &key[..]);
         let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
@@ -48,28 +56,39 @@ impl Request {
                     universe.chance(0.5) && (!has_stamps || (*it == by_time && time != now))
                 });
                 let rejection = marginal.or(event.is_refused.then_some(by_time));
-                let log = Log {
-                    time: event.time.unwrap_or(0),
-                    body: Value::Int(event.text as i64),
-                    attributes: Vec::from_iter(
-                        event.has_uid.then(|| ("log.record.uid".into(), "x".into())),
-                    ),
-                    ..Log::default()
-                };
+                let log = row::log(event.time.unwrap_or(0), event.text, event.has_uid);
                 builder.add_log(
                     &Origin::default(),
                     &log,
                     time,
                     rejection.map_or(Ok(()), Err),
                 );
+                // A real stamp is of a nanosecond that no other request has. This clock is coarser.
+                let is_told_by_stamp = event.time.is_none() && !event.has_uid;
                 rows.extend(rejection.is_none().then_some(Row {
-                    event: event.number,
-                    time,
+                    text: if is_told_by_stamp {
+                        !event.number
+                    } else {
+                        event.text
+                    },
+                    has_uid: event.has_uid,
+                    ..Row::new(event.number, time)
                 }));
             }
             builder.end_block().unwrap();
         }
-        (builder.finish().unwrap(), rows)
+        let mut identity = builder.finish().unwrap();
+        let random = rows.first().map_or(0, |row| row.event as u32);
+        for (row, delivery) in
+            (rows.iter_mut()).zip(identity.deliveries(random).into_iter().flatten())
+        {
+            row.delivery = delivery;
+        }
+        if let Some(times) = times_of_row_ids {
+            let writers = rows.iter().map(|row| |bytes: &mut _| row.write(bytes));
+            RowIds::new(&Tenant::default(), Signal::Logs).give_to(&mut identity, times, writers);
+        }
+        (identity, rows)
     }
 
     pub fn oldest(&self) -> Option<Nanos> {

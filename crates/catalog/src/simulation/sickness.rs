@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     cluster::{Cluster, Role},
     faults::{self, put_to_work},
-    oracle::Row,
+    row::Row,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, seconds},
     universe::{Place, Universe},
 };
@@ -260,7 +260,7 @@ fn refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket() {
             request.add_log(&origin, &log, time, Ok(()));
             request.end_block().unwrap();
             let ids = Selection::of(&[&request.finish().unwrap()], &Ids::default()).ids;
-            let upload = worker.upload(vec![Row { event: 0, time }], Default::default());
+            let upload = worker.upload(vec![Row::new(0, time)], Default::default());
             let entry = upload.await.unwrap();
             worker.catalog.commit(entry, ids).await.unwrap()
         };

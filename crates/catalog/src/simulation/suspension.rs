@@ -11,7 +11,7 @@ use super::{
     accidents::LEASE,
     cluster::{Cluster, Role},
     faults::put_to_work,
-    oracle::Row,
+    row::Row,
     scenarios::{INGEST, LEADER, QUERY, STANDBY, check, check_with, seconds, soon_collected},
     sickness::slow_down,
     universe::Place,
@@ -294,10 +294,8 @@ fn no_row_is_dropped_by_a_time_that_outvotes_the_buckets() {
         // A row expires every few seconds.
         let worker = cluster.member(LEADER).worker;
         let first = cluster.universe.true_time() - 30 * DAY;
-        let rows = (1..200).map(|number| Row {
-            event: u64::MAX - number as u64,
-            time: first + number * 5 * SECOND,
-        });
+        let rows =
+            (1..200).map(|number| Row::new(u64::MAX - number as u64, first + number * 5 * SECOND));
         let file = worker.upload(rows.collect(), Default::default()).await;
         catalog
             .commit(file.unwrap(), Default::default())

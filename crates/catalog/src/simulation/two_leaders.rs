@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     cluster::{Cluster, Role},
-    oracle::Row,
+    row::Row,
     scenarios::{INGEST, LEADER, STANDBY, check_with, seconds, soon_collected},
     universe::Place,
     workload::Worker,
@@ -44,10 +44,7 @@ async fn send(worker: &Worker, request: u64) -> Result<bool> {
         },
         Some(receipt),
     )]);
-    let rows = vec![Row {
-        event: request,
-        time,
-    }];
+    let rows = vec![Row::new(request, time)];
     let entry = worker.upload(rows, Lineage::default()).await?;
     let outcome = worker.catalog.commit(entry, Arc::new(ids)).await?;
     Ok(matches!(

@@ -11,7 +11,7 @@ use stratum_model::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{bucket::SimulatedBucket, oracle::Row, senders::Senders, universe::Universe};
+use super::{bucket::SimulatedBucket, row::Row, senders::Senders, universe::Universe};
 use crate::{Catalog, CatalogError, Clock, CommitOutcome, Result, Snapshot, SwapOutcome, Upload};
 
 /// A decoded request.
@@ -68,7 +68,8 @@ impl Worker {
             // The commit must be right without asking first, and whoever holds its ids.
             let (mut known, mut asked_after) = (Known::default(), None);
             if always_asks || was_refused || universe.chance(0.5) {
-                let ids = select(&requests, &known.stored).ids;
+                let identities = Vec::from_iter(requests.iter().map(|it| &it.0));
+                let ids = Arc::new(select(&requests, &known.stored).question(&identities));
                 // A real ingester records the version in the name, which it chose just now.
                 asked_after = (name.as_ref().map(|it| it.began)).or(self
                     .catalog
@@ -131,7 +132,8 @@ impl Worker {
         for _ in 0..universe.roll(1..4) {
             let senders = &mut self.clients.lock().senders;
             let request = senders.next_request(universe, universe.true_time());
-            let (identity, rows) = request.decode(universe, clock.now);
+            let (identity, rows) =
+                request.decode(universe, clock.now, self.catalog.times_of_row_ids());
             if request
                 .oldest()
                 .is_none_or(|time| time >= clock.oldest_accepted)

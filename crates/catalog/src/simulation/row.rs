@@ -1,0 +1,72 @@
+//! What is stored of one event, and when two such rows pass for equal.
+
+use stratum_dedup::{Ids, StoredRowIds};
+use stratum_model::{Delivery, Log, Nanos, Origin, Signal, Tenant, Value};
+
+use crate::Equality;
+
+/// Rows of different events may be equal in all but `event`, which only the oracle reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Row {
+    pub event: u64,
+    pub time: Nanos,
+    pub text: u64,
+    pub has_uid: bool,
+    pub delivery: Option<Delivery>,
+}
+
+/// What a comparison sees of a row.
+pub type Likeness = (Nanos, u64, bool, Option<Delivery>);
+
+impl Row {
+    /// It equals no row of another event.
+    pub fn new(event: u64, time: Nanos) -> Self {
+        Self {
+            event,
+            time,
+            text: !event,
+            has_uid: false,
+            delivery: None,
+        }
+    }
+
+    /// `None` if it is like no row.
+    pub fn likeness(&self, by: Equality) -> Option<Likeness> {
+        let delivery = self.delivery.filter(|_| by != Equality::Content);
+        let likeness = (self.time, self.text, self.has_uid, delivery);
+        (by != Equality::OnlyName || self.names_itself()).then_some(likeness)
+    }
+
+    /// The bytes from which it gets an id where its own are lost. A retry may be cut into other blocks.
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        let delivery = (self.delivery).filter(|it| !matches!(it, Delivery::Block(_)));
+        bytes.extend(format!("{:?}", (self.time, self.text, self.has_uid, delivery)).bytes());
+    }
+
+    fn names_itself(&self) -> bool {
+        self.has_uid && self.delivery.is_none()
+    }
+}
+
+pub fn log(time: Nanos, text: u64, has_uid: bool) -> Log<'static> {
+    let uid = has_uid.then(|| (StoredRowIds::UID_KEY.into(), "x".into()));
+    Log {
+        time,
+        body: Value::Int(text as i64),
+        attributes: Vec::from_iter(uid),
+        ..Log::default()
+    }
+}
+
+/// Those that follow from a file's `rows`.
+pub fn ids_of(mut rows: Vec<Row>) -> Vec<Ids> {
+    rows.sort_by_key(|row| row.time);
+    let mut ids = StoredRowIds::new(&Tenant::default(), Signal::Logs);
+    for row in rows {
+        match row.names_itself() {
+            true => ids.add_log(&Origin::default(), log(row.time, row.text, true)),
+            false => ids.add_row(row.time, |bytes| row.write(bytes)),
+        }
+    }
+    ids.finish()
+}
