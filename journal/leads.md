@@ -3,7 +3,6 @@
 What testers and reviewers saw or suspected after c796b1d, and what nobody has yet reproduced with a test or ruled out. Those that could lose data or answer wrongly come first.
 
 **Seen, with no test**
-- After [the spare anchor is renewed](bugs/N-a-restored-spare-anchor-stops-writes.md), a standby seems not to notice a later copy that lacks `probe/`. That is inferred from one run, and takes three accidents.
 - One run logged a false "missing" file, probably because the disk of `data/` was unmounted and mounted again within one read.
 - Where files have no time of birth, `stratum ingest` doubles more copies, mirrors and archives that kept their time. With `TMPDIR` on bindfs, seven tests of `ingest::identity` fail for that, all for doubled lines. They pass on ext4 and tmpfs.
 - In random set operations, `-(time - time::date)` and an output with the name of another column now and then got a 400 in DataFusion's words. `f = 1 OR …` with 300 terms over a subquery takes seconds to plan, and took 0.1 s on c796b1d.
@@ -13,6 +12,4 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.
 
 **From reading**
-- A start that raises the store's format may [hide a restore](bugs/N-file-names-lag-behind-commits.md#a-changed-secret-hides-a-restore) as a changed secret does. So may a manifest's copy that was written again while the bucket's clock was ahead.
-- A leader that began under a clock from before the store was made may [take the store for a backup](bugs/N-a-crashed-store-is-taken-for-a-backup.md). And `forget_shared` may double a partly kept upload that is then committed.
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.

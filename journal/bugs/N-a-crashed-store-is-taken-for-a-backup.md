@@ -1,8 +1,8 @@
 # N: A crashed store is taken for a backup, and an upload whose client had gone is committed
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of [the fix for a catalog that is put back](N-file-names-lag-behind-commits.md). It did not show on 08b98cda
-- **Test:** `ingest::tests::adoption::a_crashed_store_is_not_taken_for_a_backup_because_it_lacks_the_copy_of_its_manifest`, whose case failed on real nodes without the fix; open: `known_issue_a_crashed_store_that_is_copied_whole_commits_an_upload_without_an_identity`
+- **Test:** `ingest::tests::adoption::a_crashed_store_is_not_taken_for_a_backup_because_it_lacks_the_copy_of_its_manifest`, whose case failed on real nodes without the fix
 
 ## How it showed
 The leader was dead. A log without an identity was uploaded, its client hung up, and the ingester was killed. Then the manifest's copy was deleted, as it is when the secret is changed.
@@ -24,3 +24,7 @@ A store that is copied whole, within about a quarter of an hour of running time 
 Just after a crash, the copy has the same bytes and times as a new place into which `data/` and a backup that lacks the last commit were copied. There the log was acknowledged, and to leave it out would lose it. [A recovery chooses the same way](N-recover-keeps-a-refused-upload.md#still-open).
 To leave out the uploads of all but the last minutes would shorten that time. But it would lose the commit of an ingester that had been paused.
 By reading, the same can happen without a copy if the last leader began while the bucket's clock was behind the store's creation.
+
+## How it ended
+No leader adopts an upload without an identity any longer, whatever the objects' times: [its commit would have left a copy under `data/`](../last-commit.md). `written_again` is gone.
+The test is `ingest::tests::adoption::a_crashed_store_commits_no_upload_without_an_identity_however_it_was_copied`.

@@ -29,4 +29,5 @@ On 08b98cd, with 12 s between the two accidents, every write got a 503 that said
 ## Review
 
 A second engineer put the spare back once and twice, and deleted it, under three nodes, and then emptied `probe/`. Writes went on, and an untouched spare was left alone through a takeover.
-A standby does not read the renewed spare until it needs it, so a later copy that lacks `probe/` is refused by the leader, but not by that standby.
+A standby did not read the renewed spare until it needed it, so a later copy that lacked `probe/` was refused by the leader, but not by that standby.
+Now every node that may lead reads the spare once a minute, and learns its new bytes while the main anchor is in place (`anchor::tests::a_standby_learns_a_renewed_spare`).

@@ -1,7 +1,7 @@
 # N: Without checkpoints, a recovery doubles an upload that has outlived its retry
 
-- **State:** partly fixed
-- **Test:** `accidents::salvage::uploads::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `rebuild::chain_tests`, `an_upload_that_outlived_its_retry_is_known_by_its_rows` (which failed on 831e09a as a known issue), `known_issue_an_upload_without_times_that_outlived_its_retry_is_doubled_without_ids`, `an_upload_with_a_uid_gives_way_to_a_merged_retry_that_has_other_rows` (which failed on 79a50df0 as a known issue), `known_issue_an_upload_whose_committed_twin_is_deleted_is_doubled_without_a_marker`
+- **State:** no fix exists
+- **Test:** `accidents::salvage::uploads::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints`, `rebuild::tests::an_upload_whose_committed_twin_is_deleted_gives_way_if_it_is_marked`, `a_marked_file_keeps_the_rows_that_no_other_has`, `an_upload_that_has_the_last_copy_of_a_record_gives_way_to_no_equal_one`, `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored`, `last_commit::tests`, `rebuild::chain_tests`, `an_upload_that_outlived_its_retry_is_known_by_its_rows` (which failed on 831e09a as a known issue), `an_upload_without_times_is_kept_if_no_id_shows_its_retry`, `an_upload_with_a_uid_gives_way_to_a_merged_retry_that_has_other_rows` (which failed on 79a50df0 as a known issue), `an_upload_without_a_marker_is_kept_beside_equal_rows`
 
 ## How it showed
 In the check from outside, seed 54015. 88 batches of spans and of logs with an identity, written in 7 s of a slow bucket and concurrent retries, were each stored once. 70 s later the catalog, `commits/` and both copies of the checkpoint were lost.
@@ -94,3 +94,6 @@ With real nodes (seeds 59300 to 59302) no record was lost. The merges that a rec
 and one with `commits/` lost just after the sweep that deleted its retry. A sweep writes the list before it archives ids, so by reading, the fix for a lost `commits/` may take until the next sweep.
 
 The fix had narrowed `a_request_that_gave_way_to_equal_rows_does_not_count_as_stored` to the upload's own marker, so it no longer showed that no live file is marked, or that the old list goes. It checks both again.
+
+## How it ended
+Each case's second history was checked again, and holds. The upload is kept, with exit 3.

@@ -1,7 +1,7 @@
 # N: A running node whose endpoint is pointed at a copy destroys records of the original
 
-- **State:** partly fixed
-- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit`, `a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on`, `a_lone_leader_goes_on_after_each_loss_of_its_commits_however_long_it_was_idle`, `queries_go_on_while_looks_for_the_last_commit_fail`, `looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them`, `accidents::copies::a_leader_acknowledges_nothing_into_an_exact_copy_until_it_is_restarted` (seen to fail with the server of 79a50df0), `a_leader_acknowledges_nothing_into_a_copy_that_lacks_its_probes` (seen to fail on 831e09a), `known_issue_a_leader_does_not_notice_an_exact_copy`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
+- **State:** no fix exists
+- **Test:** `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original`, `a_leader_whose_endpoint_is_pointed_at_an_older_copy_acknowledges_nothing`, `a_slow_bucket_does_not_let_in_a_file_that_only_a_copy_has`, `a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit`, `a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on`, `a_lone_leader_goes_on_after_each_loss_of_its_commits_however_long_it_was_idle`, `queries_go_on_while_looks_for_the_last_commit_fail`, `looks_for_uploads_that_fail_hold_up_only_the_commits_that_need_them`, `accidents::copies::a_leader_acknowledges_nothing_into_an_exact_copy_until_it_is_restarted` (seen to fail with the server of 79a50df0), `a_leader_acknowledges_nothing_into_a_copy_that_lacks_its_probes` (seen to fail on 831e09a), `what_a_leader_acknowledges_on_an_exact_copy_is_durable_there`, `simulation::seeds::the_invariants_hold_while_a_node_is_pointed_at_a_copy_of_the_store`
 
 ## How it showed
 With a relay between a node and its bucket, which was switched to a copy, as a change of DNS would. An ingester acknowledged records whose file was only in the copy. A compactor's merge entered the original's catalog, which then deleted the inputs.
@@ -57,3 +57,6 @@ That review missed that the look [gave up too soon on slow reads](N-slow-reads-s
 A further engineer read the check of the anchor, and killed leaders under load on a bucket that lost replies. None took its own bucket for a copy.
 
 Another read the spare anchor, and deleted `cluster/` and moved the bucket's clock under load. No node took its own bucket for a copy.
+
+## How it ended
+The proof holds: a node sees only replies, and an exact clone gives the same ones. The records are durable where the endpoint leads.

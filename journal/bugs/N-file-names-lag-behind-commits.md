@@ -1,7 +1,7 @@
 # N: A backup of all but `data/` is served without the newer records
 
-- **State:** partly fixed
-- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a), `so_is_one_of_a_log_with_neither`, `accidents::put_back` (whose other three failed on 08b98cda), `ingest::tests::adoption`; open: `accidents::put_back::known_issue_a_catalog_that_is_rolled_back_with_its_times_lacks_its_last_commit`
+- **State:** fixed
+- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a), `so_is_one_of_a_log_with_neither`, `accidents::put_back` (whose other three failed on 08b98cda), `ingest::tests::adoption`
 
 ## How it showed
 In the check from outside, seeds 58032, 58126 and 58132. `catalog/`, `cluster/`, `watermark/` and `commits/` were put back from a copy that lacked the last 1 to 20 commits, and `data/` stayed as it was.
@@ -79,3 +79,8 @@ Another engineer left an undecided upload without an identity in real stores. A 
 ## A changed secret hides a restore
 A tester of [a later fix](N-a-crashed-store-is-taken-for-a-backup.md) found that it brings one case back, in 3 runs of 3. A folder's backup is moved back with `mv`, and the secret is changed before the first start.
 The manifest's copy has then been written again, so its time is no longer a sign of a restore. `cp -Rp` and a `stratum recover` before the start each avoid the loss. This case is open, and has no test of its own.
+
+## How it ended
+The guess from objects' times is gone, and with it every case above that hid a restore. The commit of a file that no leader could adopt now has [its copy under `data/`](../last-commit.md).
+The tests are `accidents::put_back`, `accidents::salvage::a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered` and `ingest::tests::adoption`.
+A restore that rolls back `data/commits/` too has rolled back part of `data/`, leaves exactly what a crash leaves, and needs `stratum recover`.

@@ -1,7 +1,7 @@
 # N: `recover --keep-all` keeps some records twice
 
-- **State:** partly fixed
-- **Test:** `accidents::salvage::uploads::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `a_merge_gives_way_to_one_that_took_all_its_lost_inputs`, `a_merge_that_was_merged_again_doubles_nothing`, `a_damaged_output_that_was_merged_again_replaces_its_inputs`, `two_tries_that_divided_their_rows_differently_do_not_make_a_complete_merge`, `two_cuts_of_a_file_that_have_the_same_row_do_not_cancel_two_of_a_third`, `rebuild::random_tests`; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`, `known_issue_a_damaged_file_that_an_incomplete_merge_took_doubles_its_rows`
+- **State:** no fix exists
+- **Test:** `accidents::salvage::uploads::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has`, `rebuild::tests::a_merge_that_is_incomplete_and_lacks_an_input_doubles_nothing`, `an_input_less_the_rows_of_one_output_is_what_the_other_outputs_have_of_it`, `no_merge_parts_equal_rows`, `a_file_is_cut_in_far_less_memory_than_its_rows_take`, `two_merges_that_shared_an_input_that_is_still_there_double_nothing`, `a_merge_is_passed_over_if_complete_ones_have_all_its_lost_inputs`, `a_merge_gives_way_to_one_that_took_all_its_lost_inputs`, `a_merge_that_was_merged_again_doubles_nothing`, `a_damaged_output_that_was_merged_again_replaces_its_inputs`, `two_tries_that_divided_their_rows_differently_do_not_make_a_complete_merge`, `two_cuts_of_a_file_that_have_the_same_row_do_not_cancel_two_of_a_third`, `rebuild::random_tests`; the side that we take: `rebuild::tests::two_merges_that_shared_only_some_lost_inputs_are_both_kept_whole`, `a_damaged_file_that_an_incomplete_merge_took_loses_no_row`
 
 ## How it showed
 By reading [L03](L03-recover-drops-merged-files.md) and [L07](L07-recover-without-checkpoints-doubles.md), which accept two kinds of double. In both, more than the catalog is lost, and the command exits with 3.
@@ -84,3 +84,6 @@ That engineer also widened the random tests for one run: recoveries that are kil
 Both tests were seen to fail without their fix. With the fixes, 500,000 buckets and 210,000 chains of the wider kinds lost no record.
 
 A sixth read those two changes, and ran nothing for them. A merge that is wrongly taken for two tries only has its rows compared, which is exact since no merge parts equal rows. To give way to fewer files can only keep more rows.
+
+## How it ended
+The proof for shared inputs holds. The damaged file's case is not impossible, only exponential, and is left: `--keep-all` promises to lose no record of a sound file, and no more, now that [backups](../backup.md) do not need it.

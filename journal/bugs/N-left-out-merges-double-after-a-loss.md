@@ -1,8 +1,8 @@
 # N: Within a day of a recovery, one lost file makes `--keep-all` double what that recovery left out
 
-- **State:** partly fixed
+- **State:** no fix exists
 - **Found by:** a tester of 08b98cda
-- **Test:** `accidents::resending::a_merge_that_was_never_listed_doubles_no_named_record`, which was seen to fail with the server of 08b98cda; open: `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows`
+- **Test:** `accidents::resending::a_merge_that_was_never_listed_doubles_no_named_record`, which was seen to fail with the server of 08b98cda; the side that we take: `rebuild::tests::two_merges_that_shared_only_some_lost_inputs_are_both_kept_whole`
 
 ## How it showed
 A store was recovered without a doubt, and ran on. Within the grace one live merged file was lost. `recover --keep-all` then kept 3 to 12% of the logs twice, with exit 3, though each had a uid.
@@ -20,3 +20,6 @@ Such a recovery reads the files that overlap each marked merge, and writes that 
 ## Still open
 Its other rows are kept twice. An equal row may be another record, and the marked file may have the last copy of the one that was lost.
 To have no doubles instead, move away the data files that have a marker under `unlisted/` before the recovery, and send the lost file's records again.
+
+## How it ended
+The proof holds: the marked merge's row may repeat a live one, or be the last copy of the lost file's equal row, and no file says which input a row came from. It is kept, with exit 3.

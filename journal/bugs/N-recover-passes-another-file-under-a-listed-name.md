@@ -1,9 +1,8 @@
 # N: `stratum recover` passes a sound file that has taken another's name
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of 08b98cda, by reading
 - **Test:** `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage`. On real nodes the case fails on 08b98cda, and holds with the fix.
-  For what is open, `known_issue_files_that_have_swapped_their_names_are_left_out_by_the_first_recovery`
 
 ## How it showed
 One data file was copied over another that a checkpoint listed. The recovery exited with 0, also with `--keep-all`. Every query then failed, and the lost records got a 503 when they were sent again.
@@ -26,3 +25,8 @@ A second `--keep-all`, after a node has run, keeps them as files of another hist
 ## Review
 A second engineer ran 19 random histories with files of e3ae1b8, c796b1d and 831e09a: old and new recoveries, copies to another folder, lost checkpoints and `verify --repair`. No file in its own place was taken for another, and c796b1d and 831e09a served and recovered the new flushes.
 That found what is still open, and [an older loss](N-a-sound-copy-of-a-recent-file-is-deleted.md).
+
+## How it ended
+`--keep-all` writes such a file again under a new name, for the tenant that it was written for, less the rows that the other files have. It also opens a file that the listing shows too short, since that may be another one, whole.
+Planning it with the foreign files was rejected: a merged file that has swapped names with its own input would give way to itself.
+The test is `accidents::salvage::a_file_that_lies_under_anothers_name_is_kept`.
