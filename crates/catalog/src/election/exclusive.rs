@@ -10,8 +10,10 @@ use crate::{
     leader::{Leadership, Surroundings},
 };
 
-/// A lease that is still held after this long is being renewed.
+/// For a holder to leave, or for the bucket to answer.
 const LEASE_WAIT: Duration = Duration::from_secs(8);
+/// The last renewal of a holder that has been killed may arrive late. A second cannot.
+const RENEWALS_OF_A_LIVE_HOLDER: u32 = 2;
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 /// Does the `work` as the leader. Fails if another process leads, or takes over meanwhile.
@@ -38,25 +40,33 @@ pub async fn exclusively<T, F: Future<Output = Result<T>>>(
 }
 
 async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {
-    let began = around.host.now();
+    let (began, mut renewals) = (around.host.now(), 0);
     loop {
         let is_last = around.host.since(began) > LEASE_WAIT;
         match elector.look(Claim::Free).await {
             Ok(Found::Won(leadership)) => return Ok(*leadership),
-            Ok(Found::Holder { address, .. }) if is_last || around.bucket.folder().is_some() => {
-                return Err(CatalogError::Unusable(
-                    match address == around.config.advertise {
-                        true => {
-                            "another command is writing to it: wait until that has ended".into()
-                        }
-                        false => {
-                            format!("the node at {address} is running on it: stop every node first")
-                        }
-                    },
-                ));
+            Ok(Found::Holder {
+                address,
+                has_changed,
+                ..
+            }) => {
+                renewals += u32::from(has_changed);
+                let is_alive = is_last && renewals >= RENEWALS_OF_A_LIVE_HOLDER;
+                if is_alive || around.bucket.folder().is_some() {
+                    return Err(held_by(&address, around));
+                }
             }
             Err(error) if is_last || !error.is_retryable() => return Err(error),
-            _ => sleep(LOOK_PERIOD).await,
+            _ => {}
         }
+        sleep(LOOK_PERIOD).await;
     }
+}
+
+/// Commands all have the same address, at which nothing listens.
+fn held_by(address: &str, around: &Surroundings) -> CatalogError {
+    CatalogError::Unusable(match address == around.config.advertise {
+        true => "another command is writing to it: wait until that has ended".into(),
+        false => format!("the node at {address} is running on it: stop every node first"),
+    })
 }
