@@ -109,8 +109,9 @@ pub trait Bucket: Send + Sync {
     async fn check_is_no_copy(&self) -> Result<()> {
         Ok(())
     }
-    /// Replaces what would mislead a later such call, while it is certain that this is no copy.
-    async fn renew_anchor(&self) -> Result<()> {
+    /// Replaces what would mislead a later such call, while it is certain that this is no copy. A node
+    /// that does not lead only takes note of the leader's replacement.
+    async fn renew_anchor(&self, _leads: bool) -> Result<()> {
         Ok(())
     }
     /// Makes the next `check_is_no_copy` the first.

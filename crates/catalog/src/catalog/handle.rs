@@ -401,10 +401,12 @@ async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
     loop {
         tokio::time::sleep(period).await;
         let bucket = &*link.around.bucket;
+        if link.around.config.may_lead {
+            bucket.renew_anchor(link.leads()).await.ok();
+        }
         if !link.leads() {
             continue;
         }
-        bucket.renew_anchor().await.ok();
         if let Err(error) =
             (manifest.restore(bucket).await).and(manifest.raise_format(bucket, link.level()).await)
             && !error.is_retryable()

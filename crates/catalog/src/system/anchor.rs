@@ -85,6 +85,19 @@ impl Anchors {
         }
     }
 
+    /// For a standby: learns the bytes of a spare that the leader has renewed, while the main anchor shows
+    /// that this is no copy.
+    pub async fn follow_spare(&self, store: &Store) -> Result<()> {
+        let [main, spare] = &self.0;
+        let known = spare.first.lock().clone().map(|it| it.anchor.content);
+        let renewed = read(store, spare.path).await?;
+        let renewed = renewed.filter(|it| Some(&it.content) != known.as_ref());
+        if renewed.is_some() && main.is_unchanged(store).await? {
+            spare.judge(store, renewed).await?;
+        }
+        Ok(())
+    }
+
     pub fn forget(&self) {
         for anchor in &self.0 {
             *anchor.first.lock() = None;
@@ -198,6 +211,23 @@ mod tests {
         for node in [leader, standby] {
             assert!(!node.check(&store).await.unwrap_err().is_retryable());
         }
+    }
+
+    #[tokio::test]
+    async fn a_standby_learns_a_renewed_spare() {
+        let (store, [main, spare]) = (Store::in_memory(), PATHS);
+        let (leader, standby) = (Anchors::default(), Anchors::default());
+        leader.check(&store).await.unwrap();
+        standby.check(&store).await.unwrap();
+        put_again(&store, spare).await;
+        leader.renew_spare(&store).await.unwrap();
+        standby.follow_spare(&store).await.unwrap();
+
+        // A copy that lacks the main anchor.
+        put_again(&store, spare).await;
+        store.raw().delete(&main.into()).await.unwrap();
+        standby.follow_spare(&store).await.unwrap();
+        assert!(!standby.check(&store).await.unwrap_err().is_retryable());
     }
 
     #[test]

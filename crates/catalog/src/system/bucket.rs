@@ -251,10 +251,11 @@ impl Bucket for StoreBucket {
         }
     }
 
-    async fn renew_anchor(&self) -> Result<()> {
+    async fn renew_anchor(&self, leads: bool) -> Result<()> {
         match self.folder() {
             Some(_) => Ok(()),
-            None => self.anchors.renew_spare(&self.store).await,
+            None if leads => self.anchors.renew_spare(&self.store).await,
+            None => self.anchors.follow_spare(&self.store).await,
         }
     }
 
