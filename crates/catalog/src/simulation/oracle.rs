@@ -81,6 +81,8 @@ pub struct Oracle {
     /// A recovery that lacks `commits/` may set that horizon back, which brings no row back.
     ever_dropped_before: Nanos,
     acknowledged_events: BTreeSet<u64>,
+    /// Those that a reply counted as rejected, since they equal rows whose ids a recovery had lost.
+    pub rejected_events: HashSet<u64>,
     /// Events that a recovery has doubled, or whose ids were lost.
     may_be_doubled: HashSet<u64>,
     last_rebuilt: (usize, Option<Version>, usize, Nanos, u64),
@@ -415,7 +417,14 @@ impl Oracle {
         );
     }
 
+    pub fn has_stored(&self, event: u64) -> bool {
+        self.stored.contains_key(&event)
+    }
+
     pub fn acknowledged(&mut self, event: u64) {
+        if self.rejected_events.contains(&event) && !self.has_stored(event) {
+            return;
+        }
         self.acknowledged_events.insert(event);
         let (_, version) = *self
             .stored

@@ -570,7 +570,7 @@ fn a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown() {
             .unwrap();
         // The next may be on its way already.
         let version = Version(last.version.0 + 2);
-        universe.stored.lock().unreachable = Some(CopyName { version, ..last }.path().leak());
+        universe.stored.lock().unreachable = Some(CopyName::new(version, last.epoch).path().leak());
         let write = || leader.catalog.set_retention(cluster.settings.retention);
         while timeout(Duration::from_millis(500), write()).await.is_ok() {}
         universe.stored.lock().is_full = Some(false);

@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use itertools::izip;
 use parking_lot::Mutex;
 use stratum_dedup::{FileIds, Identity, Ids, Known, Selection};
 use stratum_model::{
@@ -161,6 +162,7 @@ impl Worker {
             ids: stratum_wire::encode(&file_ids).into(),
             ..Lineage::default()
         };
+        self.note_rejections(requests, &selection);
         let Selection { ids, kept_rows, .. } = selection;
         if ids.iter().any(|(kind, id)| stored[kind].contains(id)) {
             self.universe.note("receipt revised");
@@ -193,6 +195,24 @@ impl Worker {
         self.universe.oracle.lock().told(&entry.object, is_added);
         refused.extend((!is_added).then_some(entry.object));
         Ok((outcome, true))
+    }
+
+    /// A block with two lines that equal live rows to the nanosecond passes for their retry, once those have
+    /// lost their ids. That is allowed only if the reply counts them.
+    fn note_rejections(&self, requests: &[Request], selection: &Selection) {
+        let mut oracle = self.universe.oracle.lock();
+        for ((_, rows), kept, &equal_rows) in
+            izip!(requests, &selection.kept_rows, &selection.equal_rows)
+        {
+            let left_out = rows.iter().zip(kept.iter().flatten()).filter(|it| !it.1);
+            let new = left_out
+                .map(|it| it.0.event)
+                .filter(|it| !oracle.has_stored(*it));
+            let new = Vec::from_iter(new);
+            if self.catalog.times_of_row_ids().is_some() && new.len() <= equal_rows as usize {
+                oracle.rejected_events.extend(new);
+            }
+        }
     }
 
     fn acknowledge(&self, (_, rows): &Request) {
