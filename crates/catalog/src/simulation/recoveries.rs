@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use stratum_model::{HOUR, Kind, Lineage, Signal, Tenant, TimeRange};
+use itertools::Itertools;
+use stratum_model::{Delivery, Entry, HOUR, Kind, Lineage, ObjectName, Signal, Tenant, TimeRange};
 use tokio::time::sleep;
 
 use super::{
@@ -13,8 +14,8 @@ use super::{
     scenarios::{LEADER, check, check_with, seconds, soon_collected},
 };
 use crate::{
-    CommitOutcome, InDoubt, Progress, Settings, leader::rows, recover::recover_in, state::Head,
-    state::Level, system::ClusterManifest,
+    CommitOutcome, InDoubt, Progress, Settings, Upload, leader::rows, recover::recover_in,
+    state::Head, state::Level, system::ClusterManifest,
 };
 
 const CHECKPOINTS: [&str; 2] = ["checkpoints/", "spare/"];
@@ -164,5 +165,51 @@ fn the_copy_of_a_damaged_file_is_counted_and_expires() {
         };
         assert_eq!(after(26).await, (1, [true, true]));
         assert_eq!(after(5).await, (0, [false, true]));
+    });
+}
+
+/// The file has a live record, another that was sent in the same way and equals it, and a third that was not.
+#[test]
+fn a_foreign_file_gives_up_one_row_for_each_live_one_that_was_sent_alike() {
+    check(5, |cluster| async move {
+        let oracle = &cluster.universe.oracle;
+        oracle.lock().skips_rebuilds = true;
+        let sent = |event, request| Row {
+            text: 0,
+            delivery: Some(Delivery::Request(request)),
+            ..Row::new(event, cluster.universe.true_time() / HOUR * HOUR)
+        };
+        let [stored, alike, apart] = [sent(1 << 40, 1), sent(2 << 40, 1), sent(3 << 40, 2)];
+        let worker = cluster.member(LEADER).worker;
+        let live = worker
+            .upload(vec![stored], Lineage::default())
+            .await
+            .unwrap();
+        (worker.catalog.commit(live.clone(), Arc::default()).await).unwrap();
+        lose(&cluster, &[]).await;
+        recover(&cluster, InDoubt::KeepAll).await.unwrap();
+
+        let named = |unique| {
+            let object = ObjectName {
+                unique,
+                ..live.object.clone()
+            };
+            Arc::new(Entry {
+                object,
+                rows: 3,
+                ..live.clone()
+            })
+        };
+        let (entry, lineage) = (named(!live.object.unique), Lineage::of_merge([&named(0)]));
+        let upload = worker
+            .bucket
+            .upload(Upload { entry, lineage }, vec![apart, stored, alike]);
+        upload.await.unwrap();
+        let recovery = recover(&cluster, InDoubt::KeepAll).await.unwrap();
+        let objects = &oracle.lock().objects;
+        let rows = recovery.live.iter().flat_map(|it| &objects[&it.object]);
+        let rows = rows.filter(|row| row.event >= stored.event);
+        let rows = Vec::from_iter(rows.copied().sorted_by_key(|row| row.event));
+        assert_eq!(rows, [stored, alike, apart]);
     });
 }

@@ -43,12 +43,11 @@ const GRACE: Duration = Duration::from_secs(2);
 /// The node at which `stratum recover` is run.
 pub const OPERATOR: usize = 20;
 /// Each must happen in some run.
-pub const EVENTS: [&str; 11] = [
+pub const EVENTS: [&str; 10] = [
     "killed recovery",
     "overlooked leader",
     "recovery after a put back",
     "recovery that cuts a file",
-    "recovery that finds an equal row",
     "recovery that hashes rows",
     "recovery that is sure",
     "recovery that is sure despite harm",
@@ -420,13 +419,7 @@ impl DataFiles for Files {
         });
         let mut left = rows.into_group_map_by(|row| row.likeness(by));
         left.remove(&None);
-        let is_repeat = |row: &Row| {
-            let equal = left.get_mut(&row.likeness(by)).and_then(Vec::pop);
-            if equal.is_some() {
-                self.0.note("recovery that finds an equal row");
-            }
-            equal.is_some()
-        };
+        let is_repeat = |row: &Row| left.get_mut(&row.likeness(by)).and_then(Vec::pop).is_some();
         Ok(objects[&file.object].iter().map(is_repeat).collect())
     }
 
