@@ -44,6 +44,7 @@ async fn stop(bed: &mut Bed) {
     }
 }
 
+/// Of `data/`, only the data files.
 async fn copy_of(bed: &Bed, folder: &str) -> Objects {
     let mut objects = Objects::new();
     for object in bed
@@ -52,6 +53,9 @@ async fn copy_of(bed: &Bed, folder: &str) -> Objects {
         .await
         .unwrap()
     {
+        if folder == "data/" && object.family != Family::Data {
+            continue;
+        }
         let bytes = match bed.bucket.read(&object.path).await {
             // A running node has deleted it since the listing.
             Err(error) if error.to_string().contains("answered 404") => continue,

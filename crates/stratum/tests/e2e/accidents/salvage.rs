@@ -674,7 +674,7 @@ async fn a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered() {
     bed.cluster.start_stopped().await.unwrap();
     bed.store(&logs_of("shop", [LogRecord::default()])).await;
     let copies = copy_of(&bed, "data/commits/").await;
-    let mut newer = without(&copy_of(&bed, "data/").await, &[&first, "data/commits/"]);
+    let mut newer = without(&copy_of(&bed, "data/").await, &[&first]);
     store.insert(renamed(&first), newer.pop_first().unwrap().1);
     store.extend(copies);
     let mut bed = holding(&store).await;
