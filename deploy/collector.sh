@@ -1,10 +1,10 @@
 #!/bin/bash
-# Runs the OpenTelemetry Collector on Linux, and keeps it from dropping what it has queued, and from reading a file under two names.
+# Runs the OpenTelemetry Collector on Linux, and keeps it from dropping what it has queued.
 #
 #   collector.sh [collector.yaml [more flags for the Collector]]
 #
-# OTELCOL names the program. STRATUM_QUEUE_BYTES is what each of its three queues may hold.
-# It restarts the Collector when that needs other settings: for a link, or for a disk that is full.
+# OTELCOL names the program. STRATUM_QUEUE_BYTES is what each of its two queues may hold.
+# It restarts the Collector when a full disk needs smaller queues. To change its settings, restart the script.
 # To stop it, send SIGTERM only to this script: for systemd, KillMode=mixed.
 set -eu
 
@@ -39,23 +39,25 @@ directory=$(sed -En "s/^ +directory: *[\"']?([^\"'#]*[^\"'# ]).*/\1/p" "$config"
 [[ $directory == /* && $directory != *[$'\n$']* ]] || fail "$config must have one directory, as an absolute path"
 mkdir -p "$directory"
 
-# A queue's file can take three times what it holds, and the positions in files get a sixteenth of that.
-declare -A sixteenths=(
-    [exporter_otlp_grpc__logs]=48 [exporter_otlp_grpc__traces]=48 [exporter_otlp_grpc_files_logs]=48 [receiver_filelog_]=3
-)
+# Nothing here would guard that queue, or else send it.
+[[ ! -e $directory/exporter_otlp_grpc_files_logs ]] ||
+    fail "$directory has a queue for files: see \"Switching from file_log\" in docs/collector.md"
+
+queues=("$directory"/exporter_otlp_grpc__{logs,traces})
 declare -A allocated
-for file in "${!sixteenths[@]}"; do
-    (umask 077 && : >>"$directory/$file")
-    allocated[$file]=$(($(stat --format '%b * %B' "$directory/$file")))
+for queue in "${queues[@]}"; do
+    (umask 077 && : >>"$queue")
+    allocated[$queue]=$(($(stat --format '%b * %B' "$queue")))
 done
 free=$(($(stat --file-system --format '%a * %S' "$directory")))
 
-# For queues of $1 bytes: what the files want in all, and how much of that they lack.
+# For queues of $1 bytes: what their files want in all, and how much of that they lack. A file can take three times
+# what it holds.
 measure() {
     wanted=0 missing=0
-    for file in "${!sixteenths[@]}"; do
-        bytes=$(($1 / 16 * sixteenths[$file]))
-        wanted=$((wanted + bytes)) missing=$((missing + (bytes > allocated[$file] ? bytes - allocated[$file] : 0)))
+    for queue in "${queues[@]}"; do
+        bytes=$((3 * $1))
+        wanted=$((wanted + bytes)) missing=$((missing + (bytes > allocated[$queue] ? bytes - allocated[$queue] : 0)))
     done
 }
 
@@ -66,23 +68,25 @@ for ((steps = 64; steps > 2; steps--)); do
     if ((missing == 0 || wanted <= free - missing)); then break; fi
 done
 export STRATUM_QUEUE_BYTES=${STRATUM_QUEUE_BYTES:-$((step * steps))}
+# On a full disk, a smaller queue can outgrow its room between two of the looks that `watch` takes.
+((STRATUM_QUEUE_BYTES >= 128 << 20)) || fail "STRATUM_QUEUE_BYTES must be a number, and at least 134217728"
 
 # The Collector must write to a queue to take a request out, and drops the request if it cannot.
 # What is allocated beyond a file's end cannot be taken by other programs.
 measure "$STRATUM_QUEUE_BYTES"
 # Checked first, since an allocation that fails keeps what it got.
 ((missing <= free)) || fail "$directory needs $((missing - free)) more bytes: make room, or set a lower STRATUM_QUEUE_BYTES"
-for file in "${!sixteenths[@]}"; do
-    bytes=$((STRATUM_QUEUE_BYTES / 16 * sixteenths[$file]))
-    if ((bytes > allocated[$file])); then
-        fallocate --keep-size --length "$bytes" "$directory/$file" || fail "cannot reserve room in $directory"
+for queue in "${queues[@]}"; do
+    bytes=$((3 * STRATUM_QUEUE_BYTES))
+    if ((bytes > allocated[$queue])); then
+        fallocate --keep-size --length "$bytes" "$queue" || fail "cannot reserve room in $directory"
     fi
 done
 
 # Each write to a queue copies its last three requests, to a place where they all fit. That takes room for two more copies.
 # It is reserved here if as much stays free. Otherwise has_room finds it missing once the queue has grown.
 copies_bytes=$((2 * (STRATUM_QUEUE_BYTES < 3 * step ? STRATUM_QUEUE_BYTES : 3 * step)))
-for file in "$directory"/exporter_otlp_grpc_{_logs,_traces,files_logs}; do
+for file in "${queues[@]}"; do
     bytes=$((3 * STRATUM_QUEUE_BYTES + copies_bytes))
     missing=$((bytes - ($(stat --format '%b * %B' "$file")))) free=$(($(stat --file-system --format '%a * %S' "$directory")))
     if ((missing > 0 && 2 * missing <= free)); then fallocate --keep-size --length "$bytes" "$file" || true; fi
@@ -186,109 +190,21 @@ rewind_queues() {
     done
 }
 
-# A file that `include` finds under two names is read twice while it is short. So a link is excluded for as long as its
-# file is read under another name. The patterns are the Collector's own account of them, with all its flags applied.
-otelcol=${OTELCOL:-otelcol-contrib}
-# With the second gate, a SIGHUP reloads no queue unless more than the receivers has changed. A reload is not rewound.
-flags=(--config "$config" --feature-gates stanza.synchronousLogEmitter,service.partialReload "${@:2}")
-export HOSTNAME
-settings=$("$otelcol" print-config "${flags[@]}" 2>/dev/null) || say "cannot print the settings, so links are not excluded"
-# The lines of the receiver $1's list $2.
-list() {
-    printf '%s\n' "$settings" | grep -Fx --after-context 1000000 "    $1:" |
-        sed -En "1d; /^ {0,4}[^ ]/q; /^ {8}$2:/,/^ {0,8}[^ ]/{/^ {12}- /p}"
-}
-unquote() { sed -E "s/^ +- //; /^'/{s/^'|'\$//g; s/''/'/g}"; }
-# Prints the patterns that $1 stands for, as a.log and a.txt for a.{log,txt}. One with an escape stays as it is.
-unbrace() {
-    [[ $1 != *\\* && $1 =~ ^(.*)\{([^{}]*)\}(.*)$ ]] || { printf '%s\n' "$1" && return; }
-    local before=${BASH_REMATCH[1]} choices=${BASH_REMATCH[2]}, after=${BASH_REMATCH[3]}
-    while [[ $choices ]]; do
-        unbrace "$before${choices%%,*}$after"
-        choices=${choices#*,}
-    done
-}
-patterns() { list "$@" | unquote | while IFS= read -r pattern; do unbrace "$pattern"; done; }
-
-# Each file_log has positions of its own, and so links of its own. `is_excluded` has its name, a space, and a link's.
-declare -A include=() exclude=() is_excluded=()
-while read -r receiver; do
-    include[$receiver]=$(patterns "$receiver" include)
-    # To exclude too much here only leaves a link alone. So what bash would not understand stands for anything.
-    exclude[$receiver]=$(patterns "$receiver" exclude | sed -E 's/^".*/*/; s/\{.*\}/*/; s/\*\*\//*/g')
-    [[ $'\n'${exclude[$receiver]}$'\n' != *$'\n*\n'* ]] || say "cannot read an exclude of $receiver, so its links are not excluded"
-done < <(printf '%s\n' "$settings" | sed -En 's/^    (file_?log(\/[^ ]+)?):$/\1/p')
-
-# Prints what the pattern $2 matches after the text $1. Unlike bash, the Collector follows links to folders in **.
-matches() {
-    local folder rest=${2#*/\*\*/}
-    [[ $rest != "$2" ]] || { printf '%s\0' "$1"$2 && return; }
-    for folder in "$1"${2%%/\*\*/*}; do
-        if [[ -d $folder ]]; then matches "$folder" "/$rest" && matches "$folder" "/*/**/$rest"; fi
-    done
-}
-
-# Prints each name that the receiver $1 includes and that shares its inode with another, after the inode and its links.
-shared_inodes() {
-    printf '%s\n' "${include[$1]}" | while read -r pattern; do matches '' "$pattern"; done | sort -zu |
-        xargs -0r stat --dereference --printf '%020d%020i %h %n\0' -- 2>/dev/null | sort -z | uniq -zD --check-chars 40
-}
-
-# Prints what the receiver $1 must exclude. A link that leads nowhere for the moment stays as it is.
-links_of() (
-    shopt -s nullglob globstar dotglob
-    declare -A is_read=()
-    # The settings can have only printable UTF-8.
-    { IFS= LC_ALL=C.UTF-8; } 2>/dev/null
-    mapfile -t excluded < <(printf %s "${exclude[$1]}")
-    names=() files=()
-    while read -rd '' line; do
-        inode=${line%% *} line=${line#* } name=${line#* }
-        for other in "${excluded[@]}"; do [[ $name == $other ]] && continue 2; done
-        # The Collector would spell a name with //, ./ or ../ otherwise.
-        [[ -f $name && $name != *[![:print:]]* && $name != *//* && /$name != */@(.|..)/* ]] || continue
-        [[ ${line%% *} -gt 1 ]] || inode=
-        names+=("$name") files+=("$inode")
-    done < <(shared_inodes "$1")
-    mapfile -td '' paths < <(for name in "${names[@]}"; do printf '%s\0' "$name"; done | xargs -0r realpath -zm --)
-    ((${#paths[@]} == ${#names[@]})) || names=()
-    # Of a file's names the first is read: the one that is read now, or its own, or else the longest, since
-    # that is the likeliest to have a date, and so to stay with this file.
-    while IFS=' ' read -r _ _ number; do
-        # Some file systems give different files one inode, so that counts only for a hard link.
-        file=${files[number]:-${paths[number]}} name=${names[number]}
-        [[ -z ${is_read[$file]:-} ]] || echo "$1 $name"
-        is_read[$file]=true
-    done < <(
-        for number in "${!names[@]}"; do
-            name=${names[number]} rank=0
-            [[ ${paths[number]} == "$name" ]] || rank=1
-            [[ ! -L $name ]] || rank=2
-            [[ -z ${is_excluded[$1 $name]:-} ]] || rank=3
-            echo "$rank ${#name} $number"
-        done | sort -k1,1n -k2,2nr -k3,3n
-    )
-    for link in "${!is_excluded[@]}"; do [[ $link != "$1 "* || -e ${link#* } ]] || echo "$link"; done
-)
-links_to_exclude() { for receiver in "${!include[@]}"; do links_of "$receiver"; done | sort -u; }
-
-# Sets `links` and `is_excluded` to those, and to the lines of $1.
-look_at_links() {
-    links=$({ printf '%s\n' "$1" && links_to_exclude; } | sed '/^$/d' | sort -u) is_excluded=()
-    while IFS= read -r link; do [[ -z $link ]] || is_excluded[$link]=true; done < <(printf '%s\n' "$links")
-}
-
-# Prints the settings that exclude them, beside what was excluded before.
-exclusion() {
-    [[ $links ]] || { echo '{}' && return; }
-    echo receivers:
-    for receiver in $(printf '%s\n' "$links" | cut -d' ' -f1 | sort -u); do
-        printf '  %s:\n    exclude:\n' "$receiver"
-        list "$receiver" exclude
-        for link in "${!is_excluded[@]}"; do [[ $link != "$receiver "* ]] || echo "${link#* }"; done |
-            sed -E "s/[][*?{}\\]/\\\\&/g; s/'/''/g; s/.*/            - '&'/"
-    done | sed 's/\$/$$/g'
-}
+# A SIGHUP makes the Collector read its settings again, and restart its queues without a rewind if they have changed.
+# So it gets each file of settings as a variable, which nobody can change. The gate makes it see that nothing has.
+flags=(--feature-gates service.partialReload) settings=()
+set -- --config "$config" "${@:2}"
+while (($#)); do
+    if [[ $1 == --config=* ]]; then set -- --config "${1#*=}" "${@:2}"; fi
+    if [[ $1 == --config && -f ${2#file:} ]]; then
+        flags+=(--config "env:STRATUM_SETTINGS_${#settings[@]}")
+        settings+=("STRATUM_SETTINGS_${#settings[@]}=$(<"${2#file:}")")
+        shift
+    else
+        flags+=("$1")
+    fi
+    shift
+done
 
 # A queue counts its requests' records, but stores their headers too, so tiny requests can outgrow any reservation.
 # So more is reserved while some is left. While the disk has no more, the queues may count only half of what that one
@@ -314,22 +230,22 @@ has_room() {
 
 # Sets `is_short`, and `cramped` to a queue that has grown though it is short of room.
 look_at_room() {
-    local file queue bytes
+    local queue bytes
     is_short=false cramped=
-    for file in "${!sixteenths[@]}"; do
-        queue=$directory/$file bytes=0
-        if [[ $file == exporter_* && -s $queue ]] && ! has_room; then
+    for queue in "${queues[@]}"; do
+        bytes=0
+        if [[ -s $queue ]] && ! has_room; then
             is_short=true
-            ((bytes <= ${used[$file]:-bytes})) || cramped=$queue
+            ((bytes <= ${used[$queue]:-bytes})) || cramped=$queue
         fi
-        used[$file]=$bytes
+        used[$queue]=$bytes
     done
 }
 
 # The script's last run may have lowered the size. So at its start a backlog that is short of room counts as grown.
 find_cramped() {
     local queue bytes held smallest=
-    for queue in "$directory"/exporter_otlp_grpc_{_logs,_traces,files_logs}; do
+    for queue in "${queues[@]}"; do
         if [[ -s $queue ]] && ! has_room && find_metadata && ((held > least_bytes && held <= ${smallest:-held})); then
             cramped=$queue smallest=$held
         fi
@@ -350,9 +266,8 @@ resize_queues() {
     say "STRATUM_QUEUE_BYTES=$STRATUM_QUEUE_BYTES"
 }
 
-# Returns once the Collector has ended, must stop, or needs other settings.
+# Returns once the Collector has ended, must stop, or needs queues of another size.
 watch() {
-    local last=$links now
     until $needs_start || ! kill -0 "$collector" 2>/dev/null; do
         # Not with `read -t`, which can lose a line that comes as its time ends.
         for _ in {1..5}; do
@@ -362,55 +277,35 @@ watch() {
         look_at_room
         if [[ $cramped ]] && ((STRATUM_QUEUE_BYTES > least_bytes)); then needs_start=true; fi
         if ! $is_short && ((STRATUM_QUEUE_BYTES < full_bytes)); then needs_start=true; fi
-        # Twice the same, since a rotation takes several steps.
-        now=$(links_to_exclude)
-        if [[ $now != "$links" && $now == "$last" ]]; then needs_start=true; fi
-        last=$now
     done
 }
 
 run_collector() {
-    # Linux limits a variable to 128 KiB. But a pipe cannot be read again, as the Collector would after a SIGHUP.
-    if (($(printf %s "$exclusion" | wc --bytes) < 120 << 10)); then
-        export STRATUM_EXCLUSION=$exclusion && flags+=(--config env:STRATUM_EXCLUSION)
-    else
-        exec {pipe}< <(printf %s "$exclusion") && flags+=(--config "file:/dev/fd/$pipe")
-    fi
+    export "${settings[@]}"
     # It dies with this script, even if that has only just been killed.
-    exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ "$otelcol" "${flags[@]}"
+    exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ "${OTELCOL:-otelcol-contrib}" "${flags[@]}"
 }
 
-# A signal would end the Collector as it starts, perhaps with lines read and their positions not saved. But a Go
-# program that inherits SIGINT as ignored ignores it until it is ready for it. So that is sent until it works.
+# A signal would end the Collector as it starts. But a Go program that inherits SIGINT as ignored ignores it until it is
+# ready for it. So that is sent until it works.
 #
 # A Collector that stops no longer listens, but waits for the requests in flight, and for senders that it holds up.
-# In an outage that can take an hour. So for a restart it is killed: after 2 s, once it has closed its positions in files
-# or has just saved them, and in any case after 12 s, by which time SDKs have hung up.
+# In an outage that can take an hour. So for a restart it is killed after 2 s.
 stop() {
-    local began=$SECONDS positions=$directory/receiver_filelog_ saved= last
+    local began=$SECONDS
     while kill -INT "$collector" 2>/dev/null; do
         sleep 0.1 || true
-        $needs_start && $is_rewound || continue
-        last=$saved saved=$(stat --format %y "$positions") || true
-        ((SECONDS - began > 2)) || continue
-        if [[ $last && $saved != "$last" ]] || ((SECONDS - began > 12)) || flock --nonblock "$positions" true; then
-            kill -KILL "$collector" 2>/dev/null || true
-        fi
+        if $needs_start && $is_rewound && ((SECONDS - began > 2)); then kill -KILL "$collector" 2>/dev/null || true; fi
     done
 }
 
 needs_start=true is_short=false cramped= collector=
 while $needs_start && ! is_stopping; do
     needs_start=false used=()
-    # Here and below, since one look can miss a link that is being moved.
-    look_at_links ''
     rewind_queues
     [[ $collector ]] || find_cramped
     resize_queues
     look_at_room
-    look_at_links "$links"
-    for link in "${!is_excluded[@]}"; do say "excluding the link ${link#* }"; done
-    exclusion=$(exclusion)
     if is_stopping; then break; fi
     (run_collector) &
     collector=$!

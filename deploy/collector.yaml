@@ -1,21 +1,18 @@
 # The OpenTelemetry Collector (contrib, 0.165) in front of Stratum. docs/collector.md gives the reasons.
 #
-# Start it with collector.sh, which guards its queues. Without that:
-#
-#   HOSTNAME=$(hostname) otelcol-contrib --config collector.yaml --feature-gates stanza.synchronousLogEmitter
+# It takes OTLP from programs. For files, run `stratum ingest --follow`.
+# Start it with collector.sh, which guards its queues.
 #
 # The tests run this very file, with only its addresses and folders replaced.
-# The queues and the positions are stored under the names of the exporters and of `file_log`. Rename none.
+# The queues are stored under the name of the exporter. Do not rename it.
 
 extensions:
-  file_storage: &storage
+  file_storage/synced:
     # If it cannot write here, the Collector throws away what it had queued. So collector.sh reserves three times
-    # what the queues may hold. Without that, give it a volume of its own.
+    # what the queues may hold.
     directory: /var/lib/otelcol
     create_directory: true
-  # For what the Collector acknowledges, which must outlast a power cut.
-  file_storage/synced:
-    <<: *storage
+    # What the Collector acknowledges must outlast a power cut.
     fsync: true
 
 receivers:
@@ -31,36 +28,6 @@ receivers:
         max_request_body_size: 67108864
         # For the header Idempotency-Key.
         include_metadata: true
-  file_log:
-    # With the rotated files, which have what was written since the last poll: those with a counter or a date after
-    # `.log`, and no suffix of a compressor. Rotate with `delaycompress`.
-    include: ["/var/log/apps/*.log", "/var/log/apps/*.log.[0-9]", "/var/log/apps/*.log[._-]*[0-9][0-9]"]
-    # collector.sh adds the links to such files. Without it, name them here.
-    exclude: []
-    start_at: beginning
-    # `copytruncate` can cut off what was written since the last poll. Each saves every file's fingerprint.
-    poll_interval: 200ms
-    # A file that is away for a minute keeps its position.
-    polls_to_archive: 300
-    # A line ends at its newline. A last one that has none waits so long for it.
-    force_flush_period: 1h
-    # Longer lines are split. Stratum takes records of 1 MiB, and an invalid byte is replaced with three.
-    max_log_size: 200KiB
-    # Files that agree in so many first bytes are taken for one.
-    fingerprint_size: 16KiB
-    # The copy that `copytruncate` makes can be shorter than the position. `read_whole_file` would store it again.
-    on_truncate: read_new
-    # Twice the files, rotated ones included. With fewer, two that begin alike could be read again at every poll.
-    max_concurrent_files: 16384
-    storage: file_storage
-    resource:
-      service.name: files
-    # For transform/files, which takes them off again.
-    include_file_path: true
-    include_file_record_offset: true
-    retry_on_failure:
-      enabled: true
-      max_elapsed_time: 0
 
 processors:
   # A queue drops a request that it cannot read back, as one with a value that is nested some 30 deep. So a record's values
@@ -106,10 +73,9 @@ processors:
   transform/programs:
     error_mode: silent
     log_statements:
-      - &begin
-        shared_cache: true
+      - shared_cache: true
         statements:
-          - set(log.cache, {"hash":"", "place":0, "digits":0, "stated":{}, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
+          - set(log.cache, {"hash":"", "place":0, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
       # Hashes the batch.
       - shared_cache: true
         statements:
@@ -138,8 +104,7 @@ processors:
           - set(log.cache["nanoseconds"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000 and log.cache["rest"] / 100 * 100 != log.cache["rest"]
           - set(log.cache["name"], log.cache["hash"]) where Len(log.cache["fine"]) >= 16 or Len(log.cache["nanoseconds"]) >= 3
       # Any other batch has a random name, so that equal events are all kept.
-      - &name_at_random
-        shared_cache: true
+      - shared_cache: true
         conditions: ['log.attributes["log.record.uid"] == nil']
         statements:
           - set(log.cache["name"], UUID()) where log.cache["name"] == nil
@@ -147,35 +112,9 @@ processors:
           # Stratum would store this time anyway. Stated, it makes the uid much quicker to look up.
           - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
           - set(log.attributes["log.record.uid"], Concat([log.cache["name"], log.cache["place"]], "-"))
-  transform/files:
-    error_mode: silent
-    log_statements:
-      - *begin
-      # After a kill, a file's last batches are read again. Nothing here says which file had that path,
-      # so only their text can tell them from the next file's. It does once its lines have begun with
-      # different times whose fractions have 18 digits in all: six in milliseconds, or three finer ones.
-      # The batch is named by its lines up to there, since it may be longer the second time.
-      - shared_cache: true
-        conditions: ['log.cache["digits"] < 18 and "${env:HOSTNAME:-}" != ""']
-        statements:
-          - set(log.cache["hash"], XXH128(Concat([log.cache["hash"], log.attributes["log.file.record_offset"], log.body], " ")))
-          # Any date, after anything but prose: capitals, digits, punctuation, Jan or Mon, [fields], or a key for the time.
-          - set(log.cache["line"], ExtractPatterns(log.body, "^(?:\\{(?:[^{]*,)? ?\"(?:@?timestamp|time|ts|@t)\":)?(?:[\\t -_]|[A-Z][a-z]{2}|\\[[^]]*]|time=|ts=)*?\\d[T :](?P<time>\\d\\d:\\d\\d:\\d\\d[.,](?P<fraction>\\d{2,5}[1-9]))"))
-          - set(log.cache["digits"], log.cache["digits"] + Len(log.cache["line"]["fraction"])) where log.cache["line"]["time"] != nil and log.cache["stated"][log.cache["line"]["time"]] == nil
-          - set(log.cache["stated"][log.cache["line"]["time"]], true) where log.cache["line"]["time"] != nil
-      - shared_cache: true
-        statements:
-          # A file is the same after its rotation.
-          - replace_pattern(log.attributes["log.file.name"], "\\.log[._-][\\dT._:-]*$$", ".log")
-          - replace_pattern(log.attributes["log.file.path"], "\\.log[._-][\\dT._:-]*$$", ".log")
-          # Neighbours' uids begin alike, and so are looked up together.
-          - set(log.attributes["log.record.uid"], Concat([XXH3(Concat(["${env:HOSTNAME:-}", log.attributes["log.file.path"], log.attributes["log.file.record_offset"] / 1000000], " ")), log.cache["hash"], log.attributes["log.file.record_offset"]], "-")) where log.cache["digits"] >= 18 and log.attributes["log.record.uid"] == nil
-          - delete_key(log.attributes, "log.file.path")
-          - delete_key(log.attributes, "log.file.record_offset")
-      - *name_at_random
 
 exporters:
-  otlp_grpc: &stratum
+  otlp_grpc:
     # With https:// the Collector uses TLS, in spite of `insecure`.
     endpoint: ${env:STRATUM_GRPC_URL:-http://127.0.0.1:4317}
     tls:
@@ -192,10 +131,10 @@ exporters:
       max_interval: 10s
       # Never give up: the default drops data after five minutes of outage.
       max_elapsed_time: 0
-    sending_queue: &queue
+    sending_queue:
       storage: file_storage/synced
       sizer: bytes
-      # 4 GiB each for programs' logs, for spans, and for files.
+      # 4 GiB each for logs and for spans.
       queue_size: ${env:STRATUM_QUEUE_BYTES:-4294967296}
       block_on_overflow: true
       # Requests in flight. Each waits up to a second for its ack. A start deletes them from the disk and writes them back.
@@ -203,23 +142,10 @@ exporters:
       # Splits at just over 1 MiB, which any record that Stratum takes fits. Compressed, that is less than nginx takes by
       # default. Never joins: that would put thousands of requests in flight.
       batch: {sizer: bytes, min_size: 0, max_size: 1049600}
-  otlp_grpc/files:
-    <<: *stratum
-    sending_queue:
-      <<: *queue
-      storage: file_storage
-      # A request has at most 100 lines.
-      num_consumers: 256
-      # Joins only the few lines that each poll finds in a quiet file, or hundreds of those would outrun the acks.
-      batch: {sizer: bytes, min_size: 2048, max_size: 1049600, flush_timeout: 50ms}
 
 service:
-  extensions: [file_storage, file_storage/synced]
+  extensions: [file_storage/synced]
   pipelines:
-    logs/files:
-      receivers: [file_log]
-      processors: [transform/files]
-      exporters: [otlp_grpc/files]
     logs:
       receivers: [otlp]
       processors: [transform/depth, transform/programs]

@@ -10,6 +10,7 @@ use super::{KeyFile, status};
 use crate::bed::{BINARY, Bed, eventually, node};
 use crate::go::Collector;
 use crate::python::python_with;
+use crate::records;
 use crate::records::{now, numbered};
 
 /// Writes a new certificate for 127.0.0.1 and its key, and returns a client that trusts no other.
@@ -165,16 +166,19 @@ async fn the_collector_writes_and_adbc_reads_with_keys_over_tls() {
     let node = cluster.add(spec).unwrap();
     node.start().unwrap();
 
-    let _running =
+    let running =
         [("otlp_grpc", node.grpc()), ("otlp_http", node.http())].map(|(exporter, address)| {
             let mut collector = Collector::new(exporter);
-            collector.append("app", &format!("{exporter}\n"));
             collector.start(
                 &format!("https://{address}"),
                 &[("STRATUM_KEY", &own), ("SSL_CERT_FILE", text(&files[0]))],
             );
             collector
         });
+    for (collector, line) in running.iter().zip(["otlp_grpc", "otlp_http"]) {
+        let request = records::logs_of("shop", [records::log(records::now(), line)]);
+        collector.receiver().send(&request).await.unwrap();
+    }
     let rows = async || {
         let status = client
             .get(format!("https://{}/api/v1/status", node.http()))

@@ -41,7 +41,7 @@ async fn start(exporter: &str, settings: Value) -> Rig {
 async fn lines_arrive_once_though_ingesters_die(exporter: &str, settings: Value) {
     let mut rig = start(exporter, settings).await;
     rig.balancer.lose_replies();
-    rig.write_wave();
+    rig.write_wave().await;
     // Only ten requests are open at once.
     rig.stored(WAVE - 1).await;
     assert!(rig.collector.queued().await > Some(0));
@@ -49,7 +49,7 @@ async fn lines_arrive_once_though_ingesters_die(exporter: &str, settings: Value)
         rig.bed.cluster.nodes[index].kill();
     }
     rig.balancer.heal();
-    rig.write_wave();
+    rig.write_wave().await;
     rig.bed.cluster.start_stopped().await.unwrap();
     rig.assert_each_line_once().await;
 }
@@ -73,9 +73,9 @@ async fn with_exporter_batching_in_memory() {
 async fn fill_queue(rig: &mut Rig) {
     let before = rig.collector.received().await.unwrap();
     rig.balancer.lose_replies();
-    rig.write_wave();
+    rig.write_wave().await;
     rig.stored(WAVE - 1).await;
-    rig.write_wave();
+    rig.write_wave().await;
     let received = async || rig.collector.received().await;
     let read = eventually("both waves are queued", received, |&n| {
         n >= Some(before + 2 * WAVE)
@@ -90,7 +90,7 @@ async fn restart_after_kill_9(rig: &mut Rig) {
     fill_queue(rig).await;
     rig.collector.kill();
     rig.balancer.heal();
-    rig.write_wave();
+    rig.write_wave().await;
     rig.start_collector();
 }
 
@@ -113,7 +113,7 @@ async fn with_exporter_batching_from_disk_and_sigterm() {
             rig.bed.cluster.nodes[index].kill();
         }
         rig.balancer.heal();
-        rig.write_wave();
+        rig.write_wave().await;
         rig.bed.cluster.start_stopped().await.unwrap();
         rig.start_collector();
         rig.assert_each_line_once().await;
@@ -144,7 +144,7 @@ async fn an_agent_and_a_gateway_that_both_batch() {
     let gateway = std::mem::replace(&mut rig.collector, agent);
 
     between.lose_replies();
-    rig.write_wave();
+    rig.write_wave().await;
     rig.stored(WAVE - 1).await;
     // The gateway has passed the wave on. Another client keeps it busy, so that the retry does not
     // get a batch to itself, which would be the same request as before.
@@ -161,7 +161,7 @@ async fn an_agent_and_a_gateway_that_both_batch() {
     };
     eventually("the agent has sent lines again", taken_twice, |&yes| yes).await;
 
-    rig.write_wave();
+    rig.write_wave().await;
     rig.drain().await;
     let holds = async || (gateway.received().await, gateway.sent().await);
     eventually("the gateway holds nothing", holds, |(received, sent)| {

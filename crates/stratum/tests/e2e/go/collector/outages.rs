@@ -1,8 +1,9 @@
-//! The queues of the recommended Collector, with large requests, outages and faults of its own.
+//! The queues of the recommended Collector, with large requests, outages and faults of its own. Some of
+//! these show the limits that docs/collector.md states.
 
 use std::fs::{File, Metadata};
 use std::io::Read;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -20,7 +21,7 @@ use tonic::transport::{Server, server::TcpIncoming};
 
 use super::{Collector, refusals};
 use crate::balancer::Balancer;
-use crate::bed::{Bed, eventually, metric, node};
+use crate::bed::{Bed, eventually, node};
 use crate::go::repository;
 use crate::records::{SECOND, attributes, log, logs_of, now, resource_spans, span, spans_of};
 
@@ -80,21 +81,6 @@ async fn a_large_batch_is_taken_over_grpc_and_passed_on_in_pieces() {
     assert_eq!(bed.count("spans").await, 2000);
 }
 
-#[tokio::test]
-async fn queues_are_sized_in_bytes_and_a_full_one_of_files_holds_no_program_up() {
-    let mut collector = Collector::new("otlp_grpc");
-    let small = json!({ "sending_queue": { "queue_size": 100_000 } });
-    collector.set(json!({ "exporters": { "otlp_grpc/files": small } }));
-    let lines: String = (0..10_000).map(|number| format!("{number}\n")).collect();
-    collector.append("app", &lines);
-    let collector = listening(collector, NOWHERE).await;
-    let queued = async || collector.queued().await;
-    eventually("the queue is full", queued, |it| *it > Some(80_000)).await;
-    assert!(collector.received().await < Some(10_000));
-    let line = logs_of("shop", [log(now(), "paid")]);
-    collector.receiver().send(&line).await.unwrap();
-}
-
 /// All that is in flight shares the link, and must cross it within the timeout.
 #[tokio::test]
 async fn a_backlog_is_neither_joined_nor_sent_all_at_once() {
@@ -117,39 +103,9 @@ async fn a_backlog_is_neither_joined_nor_sent_all_at_once() {
     assert_eq!(stored().await, 2 * IN_FLIGHT);
 }
 
-/// Otherwise each would take one of the 256 places in flight.
-#[tokio::test]
-async fn the_lines_of_many_quiet_files_are_sent_together() {
-    let bed = Bed::single().await;
-    let balancer = Balancer::start(vec![bed.cluster.nodes[0].grpc()]).await;
-    let url = format!("http://{}", balancer.address);
-    let mut collector = Collector::new("otlp_grpc");
-    collector.start(&url, &[]);
-    collector.append("first", "connect\n");
-    let sent = async || collector.sent().await;
-    eventually("it is connected", sent, |it| *it == Some(1)).await;
-    balancer.lose_replies();
-    for number in 0..400 {
-        collector.append(&number.to_string(), &format!("{number}\n"));
-    }
-    let look = async || (bed.count("logs").await, refusals(&bed).await);
-    eventually("all are in flight", look, |it| it.0 == 401 || it.1 > 0).await;
-    // After a refusal that has shown nothing, so the requests are counted too, as they come again.
-    let route = "/opentelemetry.proto.collector.logs.v1.LogsService/Export";
-    let name = format!(r#"stratum_request_seconds_count{{route="{route}",status="200"}}"#);
-    let before = metric(&bed, &name).await;
-    balancer.heal();
-    let sent = async || collector.sent().await;
-    eventually("all is sent", sent, |it| *it >= Some(401)).await;
-    let requests = metric(&bed, &name).await - before;
-    assert!((1..300).contains(&requests), "{requests} requests");
-    assert_eq!(bed.count("logs").await, 401);
-}
-
 /// With a shorter timeout and a faster link, so that it takes seconds.
 #[tokio::test]
-#[should_panic(expected = "the queue drains")]
-async fn known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains() {
+async fn a_link_that_cannot_carry_what_is_in_flight_never_drains() {
     let bed = Bed::single().await;
     let node = bed.cluster.nodes[0].grpc();
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -175,13 +131,12 @@ async fn known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains() {
         std::io::Result::Ok(())
     });
     tokio::time::sleep(Duration::from_secs(12)).await;
-    assert_eq!(bed.count("spans").await, IN_FLIGHT, "the queue drains");
+    assert!(bed.count("spans").await < IN_FLIGHT);
 }
 
 /// A limit on the size of files makes every write fail, as a full disk does.
 #[tokio::test]
-#[should_panic(expected = "every span is stored")]
-async fn known_issue_without_the_script_a_full_disk_empties_the_queue() {
+async fn without_the_script_a_full_disk_empties_the_queue() {
     let mut bed = Bed::single().await;
     bed.cluster.nodes[0].kill();
     let collector = listening(Collector::new("otlp_grpc"), &url_of(&bed)).await;
@@ -196,13 +151,12 @@ async fn known_issue_without_the_script_a_full_disk_empties_the_queue() {
     drain(&collector).await;
     limit("--fsize=unlimited:");
     let stored = bed.count("spans").await;
-    assert_eq!(stored, 2 * IN_FLIGHT, "every span is stored");
+    assert!(stored < 2 * IN_FLIGHT);
 }
 
 /// The Collector sees `INTERNAL` when nginx gives up on a body that has stalled for a minute.
 #[tokio::test]
-#[should_panic(expected = "the request is sent again")]
-async fn known_issue_a_request_that_a_balancer_resets_is_dropped() {
+async fn a_request_that_a_balancer_resets_is_dropped() {
     let tries = Arc::new(AtomicU64::new(0));
     let counted = tries.clone();
     let balancer = AxumRouter::new().fallback(async move || {
@@ -219,7 +173,7 @@ async fn known_issue_a_request_that_a_balancer_resets_is_dropped() {
     eventually("it is sent", tried, |it| *it > 0).await;
     let is_settled = async || tries.load(SeqCst) > 1 || collector.queued().await == Some(0);
     eventually("it is retried or gone", is_settled, |it| *it).await;
-    assert!(tries.load(SeqCst) > 1, "the request is sent again");
+    assert_eq!(tries.load(SeqCst), 1);
 }
 
 /// So no other program can take it. A limit on the size of files would not show that.
@@ -232,7 +186,7 @@ async fn the_script_reserves_the_room_that_the_queues_grow_into() {
     let files = Vec::from_iter(files.map(|it| it.unwrap().metadata().unwrap()));
     let is_reserved = |file: &&Metadata| file.len() > 0 && file.blocks() * 512 >= 3 * bytes;
     let queues = files.iter().filter(is_reserved).count();
-    assert_eq!((queues, files.len()), (3, 4), "{files:?}");
+    assert_eq!((queues, files.len()), (2, 2), "{files:?}");
 }
 
 #[tokio::test]
@@ -242,6 +196,33 @@ async fn the_script_starts_nothing_without_that_room() {
     collector.end().await;
     let output = collector.output();
     assert!(output.ends_with("lower STRATUM_QUEUE_BYTES\n"), "{output}");
+}
+
+/// What the script itself says as it refuses to start.
+fn refusal_of_the_script(collector: &Collector, queue_bytes: &str) -> String {
+    let mut script = Command::new(repository().join("deploy/collector.sh"));
+    script.arg(collector.folder().join("0.yaml"));
+    script.envs([("OTELCOL", "true"), ("STRATUM_QUEUE_BYTES", queue_bytes)]);
+    let ended = script.output().unwrap();
+    assert!(!ended.status.success(), "{ended:?}");
+    String::from_utf8(ended.stderr).unwrap()
+}
+
+#[test]
+fn the_script_refuses_a_queue_that_could_outgrow_its_room_unseen() {
+    for bytes in ["134217727", "1GiB"] {
+        let said = refusal_of_the_script(&Collector::new("otlp_grpc"), bytes);
+        assert!(said.ends_with("at least 134217728\n"), "{said}");
+    }
+}
+
+#[test]
+fn the_script_leaves_no_queue_of_files_behind() {
+    let collector = Collector::new("otlp_grpc");
+    let state = collector.folder().join("state");
+    std::fs::create_dir(&state).unwrap();
+    std::fs::write(state.join("exporter_otlp_grpc_files_logs"), "lines").unwrap();
+    assert!(refusal_of_the_script(&collector, "").contains("Switching from file_log"));
 }
 
 /// The MiB that the script gives each queue, on a made-up disk where one queue's file has so many.
@@ -265,8 +246,8 @@ fn default_queue_mib(grown_mib: u64, free_mib: u64) -> u64 {
 #[test]
 fn the_script_takes_half_of_the_free_room_though_one_queue_has_grown() {
     assert_eq!(default_queue_mib(0, 100_000), 4096);
-    assert_eq!(default_queue_mib(0, 10_000), 512);
-    assert_eq!(default_queue_mib(12_000, 10_000), 640);
+    assert_eq!(default_queue_mib(0, 10_000), 832);
+    assert_eq!(default_queue_mib(12_000, 10_000), 1088);
     assert_eq!(default_queue_mib(1900, 1000), 128);
 }
 
@@ -359,8 +340,7 @@ async fn on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room
 }
 
 #[tokio::test]
-#[should_panic(expected = "the queue stays within its room")]
-async fn known_issue_on_a_full_disk_huge_headers_outgrow_the_queues_room() {
+async fn on_a_full_disk_huge_headers_outgrow_the_queues_room() {
     let mut collector = Collector::through_script(1 << 20);
     start_on_a_made_up_disk(&mut collector).await;
     let reserved = reserved_for_spans(&collector);
@@ -369,18 +349,17 @@ async fn known_issue_on_a_full_disk_huge_headers_outgrow_the_queues_room() {
         queue_with_header(&collector, large_span(0, 0), 500_000).await;
         used_by_spans(&collector)
     };
-    let used = eventually("the queue has grown", send, |it| *it > reserved).await;
-    assert!(used <= reserved, "the queue stays within its room");
+    eventually("the queue has outgrown its room", send, |it| *it > reserved).await;
 }
 
 /// As Bash 5.0 and older would, for a here-string.
 #[test]
 fn the_script_needs_no_temporary_file() {
     let full = r#"fallocate() { :; }; export -f fallocate; trap '' XFSZ; ulimit -f 0
-        BASH_COMPAT=50 OTELCOL=true STRATUM_QUEUE_BYTES=16 exec "$0" "$@""#;
+        BASH_COMPAT=50 OTELCOL=true STRATUM_QUEUE_BYTES=16 exec bash "$0" "$@""#;
     let collector = Collector::new("otlp_grpc");
     let mut bash = Command::new("bash");
-    bash.args(["-c", full, "deploy/collector.sh"]);
+    bash.args(["-c", full]).arg(collector.script());
     bash.arg(collector.folder().join("0.yaml"));
     let said = bash.current_dir(repository()).output().unwrap().stderr;
     let said = String::from_utf8(said).unwrap();
@@ -398,18 +377,31 @@ fn the_script_ends_well_whatever_it_is_doing_when_it_is_told_to_stop() {
             until grep -Eq '^SigCgt:.*[4-7c-f]...$' /proc/$SCRIPT/status; do sleep 0.01; done
             : "$(kill -TERM $SCRIPT)" "$(command mkdir "$@")"
         }
-        export -f mkdir; SCRIPT=$$ OTELCOL=true STRATUM_QUEUE_BYTES=16 exec "$0" "$@""#;
+        export -f mkdir; SCRIPT=$$ OTELCOL=true STRATUM_QUEUE_BYTES=16 exec bash "$0" "$@""#;
     let collector = Collector::new("otlp_grpc");
     let mut bash = Command::new("bash");
-    bash.args(["-c", signalled, "deploy/collector.sh"]);
+    bash.args(["-c", signalled]).arg(collector.script());
     bash.arg(collector.folder().join("0.yaml"));
     let ended = bash.current_dir(repository()).output().unwrap();
     assert!(ended.status.success(), "{ended:?}");
 }
 
-async fn restart_for_a_link(collector: &Collector) {
-    collector.append("app-1", "");
-    symlink("app-1.log", collector.folder().join("app.log")).unwrap();
+/// Once there is a file `cramped`, the disk seems full to the script, and the queues seem to have no room.
+async fn listening_until_cramped(mut collector: Collector, url: &str) -> Collector {
+    let [cramped, functions] = ["cramped", "functions"].map(|it| collector.folder().join(it));
+    let stat = format!(
+        r#"stat() {{ if [[ ! -e {} ]]; then command stat "$@"; elif [[ $2 == %s,* ]]; then echo 0,0; else echo 0; fi; }}"#,
+        cramped.display()
+    );
+    std::fs::write(&functions, stat).unwrap();
+    collector.start(url, &[("BASH_ENV", functions.to_str().unwrap())]);
+    let nothing = spans_of("shop", []);
+    collector.receiver().send(&nothing).await.unwrap();
+    collector
+}
+
+async fn restart_for_room(collector: &Collector) {
+    std::fs::write(collector.folder().join("cramped"), "").unwrap();
     let starts = async || collector.output().matches("Everything is ready").count();
     eventually("it listens again", starts, |it| *it > 1).await;
 }
@@ -420,7 +412,8 @@ async fn a_restart_by_the_script_does_not_wait_for_a_silent_node() {
     let balancer = Balancer::start(vec![bed.cluster.nodes[0].grpc()]).await;
     let mut collector = Collector::through_script(1 << 20);
     collector.set(json!({ "exporters": { "otlp_grpc": { "keepalive": { "time": "1h" } } } }));
-    let collector = listening(collector, &format!("http://{}", balancer.address)).await;
+    let collector =
+        listening_until_cramped(collector, &format!("http://{}", balancer.address)).await;
     queue_spans(&collector, 1, 10).await;
     let sent = async || collector.sent_spans().await;
     eventually("it is connected", sent, |it| *it == Some(1)).await;
@@ -429,7 +422,7 @@ async fn a_restart_by_the_script_does_not_wait_for_a_silent_node() {
     collector.receiver().send(&line).await.unwrap();
     let stored = async || bed.count("logs").await;
     eventually("it awaits its ack", stored, |it| *it == 1).await;
-    restart_for_a_link(&collector).await;
+    restart_for_room(&collector).await;
     balancer.heal();
     let sent = async || collector.sent().await;
     eventually("it is sent again", sent, |it| *it == Some(1)).await;
@@ -438,7 +431,7 @@ async fn a_restart_by_the_script_does_not_wait_for_a_silent_node() {
 
 #[tokio::test]
 async fn a_restart_by_the_script_does_not_wait_for_a_sender_that_is_held_up() {
-    let collector = listening(Collector::through_script(1 << 20), NOWHERE).await;
+    let collector = listening_until_cramped(Collector::through_script(1 << 20), NOWHERE).await;
     let body = spans_of("shop", [large_span(0, 2 << 20)]).body;
     let head = format!(
         "POST /v1/traces HTTP/1.1\r\nhost: a\r\ncontent-type: application/x-protobuf\r\n\
@@ -448,7 +441,7 @@ async fn a_restart_by_the_script_does_not_wait_for_a_sender_that_is_held_up() {
     let mut patient = TcpStream::connect(collector.http_address()).await.unwrap();
     patient.write_all(head.as_bytes()).await.unwrap();
     patient.write_all(&body).await.unwrap();
-    restart_for_a_link(&collector).await;
+    restart_for_room(&collector).await;
 }
 
 /// What a start logs before it deletes the requests that were in flight, and once it has written them
@@ -480,15 +473,14 @@ async fn start_until(collector: &mut Collector, line: &str) -> String {
     }
 }
 
-async fn assert_every_span_is_stored(collector: Collector) {
+async fn spans_left_in(collector: Collector) -> u64 {
     let bed = Bed::single().await;
     let collector = listening(collector, &url_of(&bed)).await;
     // The queue corrects its size only when a request leaves it.
     let last = spans_of("shop", [span(2, 1, "last", now())]);
     collector.receiver().send(&last).await.unwrap();
     drain(&collector).await;
-    let stored = bed.count("spans WHERE name = 'pay'").await;
-    assert_eq!(stored, IN_FLIGHT, "every span is stored");
+    bed.count("spans WHERE name = 'pay'").await
 }
 
 #[tokio::test]
@@ -499,7 +491,7 @@ async fn the_script_lets_a_start_finish_before_it_stops_the_collector() {
     let output = collector.output();
     let (_, rest) = output.rsplit_once("Starting extensions").unwrap();
     assert!(rest.contains("Everything is ready") && rest.contains("Shutdown complete"));
-    assert_every_span_is_stored(collector).await;
+    assert_eq!(spans_left_in(collector).await, IN_FLIGHT);
 }
 
 #[tokio::test]
@@ -510,18 +502,18 @@ async fn through_the_script_a_start_deletes_nothing_and_so_may_be_killed() {
         collector.kill();
     }
     assert!(!collector.output().contains(DELETING));
-    assert_every_span_is_stored(collector).await;
+    assert_eq!(spans_left_in(collector).await, IN_FLIGHT);
 }
 
-/// What the Collector logs for a SIGHUP, with a request in flight, once its settings have got `change`.
-async fn log_of_a_reload(change: Value) -> String {
+#[tokio::test]
+async fn a_hang_up_reloads_no_queue_though_the_settings_have_changed() {
     let mut collector = Collector::through_script(1 << 20);
     collector.set(json!({}));
     let mut collector = listening(collector, NOWHERE).await;
     queue_spans(&collector, 1, 10).await;
     let tried = async || failures(&collector.output());
     eventually("it is in flight", tried, |it| *it > 0).await;
-    collector.set(change);
+    collector.set(json!({ "exporters": { "otlp_grpc": { "timeout": "2h" } } }));
     let before = collector.output().len();
     let log = async || {
         // It ignores the signal until a moment after it has begun to listen.
@@ -529,21 +521,8 @@ async fn log_of_a_reload(change: Value) -> String {
         collector.output().split_off(before)
     };
     let is_over = |it: &String| it.contains("partial receiver reload") || it.contains(DELETING);
-    eventually("it has reloaded", log, is_over).await
-}
-
-#[tokio::test]
-async fn a_reload_of_the_receivers_deletes_nothing() {
-    let change = json!({ "receivers": { "file_log": { "poll_interval": "100ms" } } });
-    assert!(!log_of_a_reload(change).await.contains(DELETING));
-}
-
-#[tokio::test]
-#[should_panic(expected = "nothing is deleted")]
-async fn known_issue_a_reload_of_other_settings_deletes_the_requests_in_flight_for_a_moment() {
-    let change = json!({ "exporters": { "otlp_grpc": { "timeout": "2h" } } });
-    let log = log_of_a_reload(change).await;
-    assert!(!log.contains(DELETING), "nothing is deleted");
+    let log = eventually("it has reloaded", log, is_over).await;
+    assert!(!log.contains(DELETING), "{log}");
 }
 
 /// Those have left gaps after the request that is still in flight.
@@ -589,8 +568,7 @@ fn requests_found(log: &str) -> u64 {
 
 /// The gap lasts from some tens of milliseconds to seconds, by the disk. So it is sought until it is hit.
 #[tokio::test]
-#[should_panic(expected = "every span is stored")]
-async fn known_issue_without_the_script_a_kill_during_the_start_loses_requests() {
+async fn without_the_script_a_kill_during_the_start_loses_requests() {
     let mut collector = with_requests_in_flight(Collector::new("otlp_grpc")).await;
     let mut delay = Duration::from_millis(40);
     for _ in 0..30 {
@@ -610,7 +588,7 @@ async fn known_issue_without_the_script_a_kill_during_the_start_loses_requests()
         collector.terminate().await;
     }
     collector.kill();
-    assert_every_span_is_stored(collector).await;
+    assert!(spans_left_in(collector).await < IN_FLIGHT);
 }
 
 fn failures(log: &str) -> u64 {

@@ -4,7 +4,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nix::sys::signal::{Signal, kill};
@@ -24,6 +24,7 @@ pub struct Collector {
     arguments: Vec<String>,
     /// What each queue may hold, if deploy/collector.sh starts it.
     script_queue_bytes: Option<u64>,
+    tails_files: bool,
     folder: TempDir,
     /// For OTLP/gRPC, OTLP/HTTP and its own metrics.
     ports: [Port; 3],
@@ -38,15 +39,10 @@ impl Collector {
             "otlp_grpc" => file,
             _ => file.replace("keepalive:", "# Only for gRPC:"),
         };
-        let mut collector = Self::on(&json!({}), |folder| {
+        Self::on(&json!({}), |folder| {
             file.replace("otlp_grpc", exporter)
                 .replace("/var/lib/otelcol", &format!("{folder}/state"))
-                .replace("/var/log/apps", folder)
-        });
-        collector
-            .arguments
-            .push("--feature-gates=stanza.synchronousLogEmitter".into());
-        collector
+        })
     }
 
     /// Through deploy/collector.sh.
@@ -54,14 +50,23 @@ impl Collector {
         let mut collector = Self::new("otlp_grpc");
         collector.script_queue_bytes = Some(queue_bytes);
         collector.arguments[0] = collector.arguments[0].replace("--config=", "");
-        // The script must set the feature gate.
-        collector.arguments.pop();
         collector
+    }
+
+    /// A copy that takes queues of any size, so that they fill quickly.
+    pub fn script(&self) -> PathBuf {
+        let script = fs::read_to_string(repository().join("deploy/collector.sh")).unwrap();
+        let (before, after) = script.split_once(">= 128 << 20").unwrap();
+        let path = self.folder.path().join("collector.sh");
+        if !path.exists() {
+            fs::write(&path, [before, after].join("> 0")).unwrap();
+        }
+        path
     }
 
     /// With the least that it takes to tail files and to listen, and with `settings`.
     pub fn at_defaults(exporter: &str, settings: Value) -> Self {
-        Self::on(&settings, |folder| {
+        let mut collector = Self::on(&settings, |folder| {
             let storage =
                 json!({ "directory": format!("{folder}/state"), "create_directory": true });
             let files = json!({ "include": [format!("{folder}/*.log")], "start_at": "beginning" });
@@ -78,7 +83,13 @@ impl Collector {
                 } },
             });
             least.to_string()
-        })
+        });
+        collector.tails_files = true;
+        collector
+    }
+
+    pub fn tails_files(&self) -> bool {
+        self.tails_files
     }
 
     /// `base` makes the configuration for a folder, and `settings` override it.
@@ -109,6 +120,7 @@ impl Collector {
             daemon: None,
             arguments,
             script_queue_bytes: None,
+            tails_files: false,
             folder,
             ports,
         }
@@ -126,8 +138,9 @@ impl Collector {
         let mut command = tool("collector");
         if let Some(bytes) = self.script_queue_bytes {
             let program = command.get_program().to_owned();
-            command = Command::new(repository().join("deploy/collector.sh"));
+            command = Command::new("/bin/bash");
             command
+                .arg(self.script())
                 .env_clear()
                 .env("OTELCOL", program)
                 .env("STRATUM_QUEUE_BYTES", bytes.to_string());
@@ -137,11 +150,6 @@ impl Collector {
             .envs([("STRATUM_GRPC_URL", url), ("STRATUM_HTTP_URL", url)])
             .envs(env.iter().copied());
         self.daemon = Some(Daemon::start(command, self.folder.path()));
-    }
-
-    /// As if it had been killed before it saved any position in a file.
-    pub fn forget_positions(&self) {
-        fs::remove_dir_all(self.folder.path().join("state")).unwrap();
     }
 
     /// `kill -9`.
@@ -192,11 +200,6 @@ impl Collector {
     /// Where it looks for files, and keeps its queues under `state`.
     pub fn folder(&self) -> &Path {
         self.folder.path()
-    }
-
-    /// One of the files that it tails.
-    pub fn remove(&self, name: &str) {
-        fs::remove_file(self.folder.path().join(format!("{name}.log"))).unwrap();
     }
 
     /// To one of the files that it tails.

@@ -1,4 +1,5 @@
-//! One odd record in a batch that a program sends to the recommended Collector.
+//! One odd record in a batch that a program sends to the recommended Collector. Where that costs the
+//! batch, docs/collector.md states the limit.
 
 use std::time::Duration;
 
@@ -102,49 +103,41 @@ async fn a_long_list_holds_no_batch_up() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the plain span is stored")]
-async fn known_issue_a_deep_value_of_a_link_costs_its_batch() {
+async fn a_deep_value_of_a_link_costs_its_batch() {
     let odd = json!({ "links": [with(&deep_values()[0])] });
     let stored = Rig::start().await.stored("spans", odd).await;
-    assert!(stored > 0, "the plain span is stored");
+    assert_eq!(stored, 0);
 }
 
 /// So Node's SDK writes a NaN.
 #[tokio::test]
-#[should_panic(expected = "the plain log is stored")]
-async fn known_issue_a_value_of_the_wrong_type_costs_its_batch() {
+async fn a_value_of_the_wrong_type_costs_its_batch() {
     let odd = with(&json!({ "doubleValue": null }));
     let stored = Rig::start().await.stored("logs", odd).await;
-    assert!(stored > 0, "the plain log is stored");
+    assert_eq!(stored, 0);
 }
 
 /// Posts one log so many times in one body. A node answers either case with a 400.
-async fn check_acknowledged_logs_are_stored(path: &str, times: usize) {
+async fn stored_of_acknowledged(path: &str, times: usize) -> u64 {
     let rig = Rig::start().await;
     let logs = json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": [{}] }] }] });
     let url = format!("http://{}{path}", rig.collector.http_address());
     let request = reqwest::Client::new().post(url);
     let request = request.header("content-type", "application/json");
     let reply = request.body(format!("{logs}\n").repeat(times)).send().await;
-    let is_acknowledged = reply.unwrap().status().is_success();
+    assert!(reply.unwrap().status().is_success());
     rig.stored("logs", json!({})).await;
-    let stored = rig.bed.count("logs WHERE trace_id IS NULL").await;
-    assert!(
-        !is_acknowledged || stored == times as u64,
-        "what is acknowledged is stored"
-    );
+    rig.bed.count("logs WHERE trace_id IS NULL").await
 }
 
 #[tokio::test]
-#[should_panic(expected = "what is acknowledged is stored")]
-async fn known_issue_a_second_json_document_is_dropped() {
-    check_acknowledged_logs_are_stored("/v1/logs", 2).await;
+async fn a_second_json_document_is_acknowledged_and_dropped() {
+    assert_eq!(stored_of_acknowledged("/v1/logs", 2).await, 1);
 }
 
 #[tokio::test]
-#[should_panic(expected = "what is acknowledged is stored")]
-async fn known_issue_json_logs_on_the_route_for_spans_are_dropped() {
-    check_acknowledged_logs_are_stored("/v1/traces", 1).await;
+async fn json_logs_on_the_route_for_spans_are_acknowledged_and_dropped() {
+    assert_eq!(stored_of_acknowledged("/v1/traces", 1).await, 0);
 }
 
 /// nginx refuses a request of over 1 MiB by default, and the Collector then drops it.
