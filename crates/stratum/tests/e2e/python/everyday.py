@@ -83,7 +83,7 @@ def store(urls, db, wave, number):
 
     def send(url, at):
         # Without a key, a row that comes twice may be taken for a retry.
-        headers = {"Content-Type": "application/json", "Idempotency-Key": f"{number}-{at}"}
+        headers = {"Content-Type": "application/json", "Idempotency-Key": f"{number}-{at}", "Stratum-Parse": "off"}
         post(f"{url}/v1/{exports[at][0]}", data=exports[at][1], headers=headers)
 
     with ThreadPoolExecutor(8) as senders:
