@@ -64,3 +64,10 @@ Those four were added after looking at these misses, so the second row is no est
 
 One core of a busy machine, at `opt-level` 2, in single runs: 260,000 to 320,000 lines a second of Kafka's log, 109,000 of an access log (138,000 before it gave fields), 98,000 of syslog, 30,000 of osquery's JSON and 5,000 of nginx's large status objects.
 The aim of 300,000 is met only by plain text without fields. Nothing has been profiled. `Flat::get` scans all members for each of some 150 names, and every field is tried against 34 forms of time.
+
+## Syslog
+
+With no ack there is nobody to retry, so the node does: each read becomes a write under a random key, tried until it is stored, and nothing more is read meanwhile. That reuses admission, limits and ids, and makes a failed commit's retry exact.
+It costs a lasting id for each message, and one write in flight for each connection. Neither its rate nor its CPU has been measured.
+
+Messages have no keys. A flag for a tenant would have bypassed the keys file, with its limits and its revocation, so the flag names a key. A time that the store would refuse gives way to the time of arrival, since a rejection that nobody hears is a loss.

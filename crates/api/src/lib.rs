@@ -30,6 +30,7 @@ mod trace_sample;
 
 pub use access::{Gate, InvalidKeys, Key, Keys, Scope, key_routes};
 pub use forwarding::peer_routes;
+pub use inputs::syslog::Syslog;
 pub use node::{Node, Parts, Queries};
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};
 pub use outcome::start_counters;

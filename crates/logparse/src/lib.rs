@@ -43,7 +43,7 @@ pub use self::{
     members::Members,
     parser::{Parser, Record, pieces},
     stamp::{Calendar, DateOrder},
-    text::is_control,
+    text::{is_control, of_bytes as text_of_bytes},
     time_zone::TimeZone,
 };
 

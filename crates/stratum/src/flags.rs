@@ -58,6 +58,18 @@ pub struct Flags {
     /// For OTLP/gRPC and Arrow Flight SQL
     #[arg(long, env = "STRATUM_GRPC", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4317")]
     pub grpc: SocketAddr,
+    /// For syslog over TCP, which has no keys and no TLS [default: off]
+    #[arg(long, env = "STRATUM_SYSLOG", value_name = "ADDR", value_parser = address)]
+    pub syslog: Option<SocketAddr>,
+    /// With --keys: the key under which whatever reaches --syslog is written
+    #[arg(
+        long,
+        env = "STRATUM_SYSLOG_KEY",
+        value_name = "KEY",
+        hide_env_values = true,
+        requires = "syslog"
+    )]
+    pub syslog_key: Option<String>,
     /// Where this node listens for other nodes
     #[arg(long, env = "STRATUM_PEER", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4319")]
     pub peer: SocketAddr,
@@ -185,6 +197,17 @@ impl Flags {
             "--tls-cert and --no-tls contradict each other: drop one"
         );
         let is_local = |address: SocketAddr| address.ip().to_canonical().is_loopback();
+        if let Some(address) = self.syslog {
+            ensure!(self.has(Role::Ingest), "--syslog needs the ingest role");
+            ensure!(
+                self.keys.is_some() == self.syslog_key.is_some(),
+                "--syslog needs --syslog-key if there are --keys, and only then"
+            );
+            ensure!(
+                self.no_auth || self.keys.is_some() || is_local(address),
+                "anyone could write to --syslog {address}: pass --keys and --syslog-key, or --no-auth"
+            );
+        }
         let hides_keys = self.keys.is_none() || self.tls_cert.is_some();
         for (flag, address) in [("--http", self.http), ("--grpc", self.grpc)] {
             ensure!(
@@ -315,6 +338,11 @@ mod tests {
         check("--http localhost:0 --grpc [::1]:0", true);
         check("--http 0.0.0.0:1", false);
         check("--grpc [::]:1", false);
+        check("--syslog 127.0.0.1:1", true);
+        check("--syslog 0.0.0.0:1", false);
+        check("--syslog 127.0.0.1:1 --keys file", false);
+        check("--syslog 0.0.0.0:1 --keys file --syslog-key k", true);
+        check("--syslog 127.0.0.1:1 --roles query", false);
         check("--peer 10.0.0.1:1", false);
         check("--http 0.0.0.0:1 --no-auth", true);
         check("--peer 0.0.0.0:1 --keys file", true);

@@ -5,7 +5,7 @@ use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duratio
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use stratum_api::{Node, Parts, Queries};
+use stratum_api::{Node, Parts, Queries, Syslog};
 use stratum_catalog::{Catalog, CatalogError, Level};
 use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
@@ -35,6 +35,8 @@ const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
 /// Of that time, how long a node goes on serving once its `/ready` fails. HAProxy takes 6 s to notice,
 /// and what it answers for a node that has gone is nothing that every SDK retries.
 const NOTICE_TIME: Duration = Duration::from_secs(8);
+/// Of that time too, how long syslog that has arrived may take to be stored.
+const SYSLOG_TIME_MAX: Duration = Duration::from_secs(12);
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
@@ -122,6 +124,17 @@ impl Server {
             listeners.spawn(serving);
         }
         listeners.close();
+        let mut syslog = None;
+        if let Some(address) = flags.syslog {
+            let port = listen("--syslog", address)?;
+            let input =
+                Syslog::new(node.clone(), flags.syslog_key.as_deref()).context("--syslog-key")?;
+            syslog = Some(tokio::spawn(input.serve(
+                port,
+                self.memory_bytes,
+                leaving.clone(),
+            )));
+        }
 
         let Some(running) = leaving
             .run_until_cancelled(self.take_up_roles(&node, peer))
@@ -147,6 +160,10 @@ impl Server {
             tracing::info!("serving for {NOTICE_TIME:?} more, until load balancers have noticed");
             running.catalog.hand_over();
             sleep(NOTICE_TIME).await;
+        }
+        if let Some(syslog) = syslog {
+            let time_left = SYSLOG_TIME_MAX.saturating_sub(signalled.elapsed());
+            within(time_left, "the last of syslog", syslog).await;
         }
         if let Some(ingester) = &running.ingester {
             let time_left = FLUSH_TIME_MAX.saturating_sub(signalled.elapsed());

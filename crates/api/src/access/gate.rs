@@ -118,6 +118,11 @@ impl Gate {
         }
     }
 
+    /// For a write that comes by no route.
+    pub(crate) fn admit_writer(&self, headers: &HeaderMap) -> Result<Grant, Failure> {
+        self.admit(headers, &[Scope::Write])
+    }
+
     /// One of `scopes` is enough.
     pub(super) fn admit(&self, headers: &HeaderMap, scopes: &[Scope]) -> Result<Grant, Failure> {
         match &self.0 {

@@ -12,6 +12,7 @@ mod loki;
 mod names;
 pub mod parsing;
 mod progress;
+pub mod syslog;
 #[cfg(test)]
 mod tests;
 pub mod wire;

@@ -2,6 +2,8 @@
 //!
 //! While each sends its lines, a reply is lost and the node is killed.
 
+mod syslog;
+
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 

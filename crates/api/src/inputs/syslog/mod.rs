@@ -1,0 +1,198 @@
+//! Syslog over TCP.
+//!
+//! It has no acks, so the node is its own sender: it takes what a connection has sent so far, writes that under a
+//! random idempotency key, and tries again until it is stored. Meanwhile it reads no more, so that TCP holds the
+//! true sender up.
+//!
+//! Invariant: a message that was read is lost only if the node ends before it can store it.
+
+mod frames;
+
+use std::{sync::Arc, time::Duration};
+
+use axum::body::Body;
+use bytes::Bytes;
+use chrono::Utc;
+use http::{
+    HeaderValue, Request,
+    header::{AUTHORIZATION, InvalidHeaderValue},
+};
+use stratum_ingest::{Intake, Sent, WriteError};
+use stratum_logparse::{Calendar, LINE_BYTES_MAX, Message, TimeZone, text_of_bytes};
+use stratum_model::{DAY, HOUR, MINUTE, Signal, nanos};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    select,
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use self::frames::Frames;
+use super::{
+    export::{self, Packing},
+    names::LineNames,
+    parsing::{IN_UTC, Writer},
+};
+use crate::{Node, failure::Failure};
+
+/// A connection's share of the node's memory: four times what it reads for one write.
+const MEMORY_BYTES_PER_CONNECTION: u64 = 4 * LINE_BYTES_MAX as u64;
+/// A write begins once a connection has been silent for so long, or has sent for ten times as long.
+const PAUSE: Duration = Duration::from_millis(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// For a message that names no program.
+const SERVICE: &str = "syslog";
+
+/// Takes syslog for a node.
+#[derive(Clone)]
+pub struct Syslog {
+    node: Node,
+    authorization: Option<HeaderValue>,
+}
+
+impl Syslog {
+    /// Messages have no keys. They are written with this `key`, and so have its tenant and its limits.
+    pub fn new(node: Node, key: Option<&str>) -> Result<Self, InvalidHeaderValue> {
+        let authorization = key.map(|it| format!("Bearer {it}").parse()).transpose()?;
+        Ok(Self {
+            node,
+            authorization,
+        })
+    }
+
+    /// After `stop`, it ends once all that has arrived is stored.
+    pub async fn serve(self, listener: TcpListener, memory_bytes: u64, stop: CancellationToken) {
+        let places = Arc::new(Semaphore::new(
+            (memory_bytes / MEMORY_BYTES_PER_CONNECTION) as usize,
+        ));
+        let connections = TaskTracker::new();
+        let accept = async {
+            while let Ok(place) = places.clone().acquire_owned().await {
+                let Ok((stream, _)) = listener.accept().await else {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                };
+                let (this, stop) = (self.clone(), stop.clone());
+                connections.spawn(async move {
+                    this.receive(stream, stop).await;
+                    drop(place);
+                });
+            }
+        };
+        stop.run_until_cancelled(accept).await;
+        drop(listener);
+        connections.close();
+        connections.wait().await;
+    }
+
+    async fn receive(self, mut stream: TcpStream, stop: CancellationToken) {
+        let (mut frames, mut has_ended) = (Frames::default(), false);
+        while !has_ended {
+            select! {
+                _ = stream.readable() => {}
+                () = stop.cancelled() => {}
+            }
+            let is_stopping = stop.is_cancelled();
+            if is_stopping {
+                // A sender that looks for this goes to another node, and does not write into the void.
+                stream.shutdown().await.ok();
+            }
+            let began = Instant::now();
+            while !has_ended && frames.buffer.len() < LINE_BYTES_MAX && began.elapsed() < 10 * PAUSE
+            {
+                match timeout(PAUSE, stream.read_buf(&mut frames.buffer)).await {
+                    Ok(Ok(1..)) => {}
+                    Ok(Ok(0) | Err(_)) => has_ended = true,
+                    Err(_) if is_stopping => has_ended = true,
+                    Err(_) => break,
+                }
+            }
+            let messages: Arc<[Bytes]> = std::iter::from_fn(|| frames.next(has_ended)).collect();
+            if !messages.is_empty() {
+                self.store(messages).await;
+            }
+        }
+    }
+
+    async fn store(&self, messages: Arc<[Bytes]>) {
+        let key = format!("{:032x}", rand::random::<u128>());
+        let mut has_warned = false;
+        while let Err(failure) = self.try_to_store(messages.clone(), &key).await {
+            if !failure.retryable && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(
+                    reason = failure.message,
+                    "cannot store syslog, so its sender is held up"
+                );
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn try_to_store(&self, messages: Arc<[Bytes]>, key: &str) -> Result<(), Failure> {
+        let request = Request::builder().header("idempotency-key", key);
+        let request = (self.authorization.iter())
+            .fold(request, |request, it| request.header(AUTHORIZATION, it));
+        let (head, ()) = request.body(()).map_err(Failure::invalid)?.into_parts();
+        let grant = self.node.gate().admit_writer(&head.headers)?;
+        let age_max = self.node.ingester()?.age_max().unwrap_or_default();
+        // As a body they are charged to the tenant's limits, and to the node's memory.
+        let body = Body::from(messages.concat());
+        let key = key.to_owned();
+        let decoder = move |_, intake: &mut Intake| decode(&messages, &key, age_max, intake);
+        let input = Ok((Packing::of_http(&head.headers)?, decoder));
+        export::export(&self.node, grant, Signal::Logs, input, &head, body)
+            .await
+            .map(drop)
+    }
+}
+
+fn decode(
+    messages: &[Bytes],
+    key: &str,
+    age_max: Duration,
+    intake: &mut Intake,
+) -> Result<(), WriteError> {
+    // RFC 3164's times are on the clocks of their senders, which are mostly in the zone of their server.
+    let calendar = Calendar {
+        zone: TimeZone::Machine,
+        ..IN_UTC
+    };
+    let now = Utc::now().timestamp_nanos_opt().unwrap_or_default();
+    let oldest = now.saturating_sub(nanos(age_max)).saturating_add(MINUTE);
+    let (mut writer, names) = (Writer::new(intake), LineNames::of(key, &[]));
+    for (number, message) in messages.iter().enumerate() {
+        let text = text_of_bytes(message.trim_ascii_end());
+        if text.is_empty() {
+            continue;
+        }
+        let mut message = Message::read(&text, calendar);
+        // Nobody could be told of a rejection, so a sender's wrong clock gives way to the time of arrival.
+        message.time = message
+            .time
+            .filter(|it| (oldest..now + DAY - HOUR).contains(it));
+        let mut record = message.into_record(&text, None);
+        let content = &mut record.content;
+        let mut take = |key| {
+            let place = content.attributes.iter().position(|it| it.0 == key)?;
+            content
+                .attributes
+                .remove(place)
+                .1
+                .as_str()
+                .map(str::to_owned)
+        };
+        let (program, host) = (take("syslog.appname"), take("syslog.hostname"));
+        content.service = content
+            .service
+            .take()
+            .or(program)
+            .or_else(|| Some(SERVICE.into()));
+        content.host = content.host.take().or(host);
+        writer
+            .push(Sent::Named(names.of_line(number)), record)?
+            .ok();
+    }
+    Ok(())
+}
