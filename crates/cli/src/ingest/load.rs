@@ -31,8 +31,6 @@ use crate::{
 /// A file that rotation may be making is judged once it has stood still for so long.
 const SETTLING: Duration = Duration::from_secs(2);
 const SETTLING_PAUSE: Duration = Duration::from_millis(500);
-const UNREAD_TIMES: &str = "may state a time that was not read. \
-    Such a line has the time of the line before it, or else that of its arrival";
 
 struct Load {
     setup: Setup,
@@ -228,10 +226,7 @@ impl Load {
         }
         progress.finish_and_clear();
         let (outcome, unread_times) = end.expect("the loop ends with it");
-        if unread_times > 0 {
-            let lines = counted(unread_times, "line");
-            say!("{}: {lines} {UNREAD_TIMES}", name.display());
-        }
+        super::parsing::announce_unread_times(name, unread_times);
         Ok(outcome)
     }
 }

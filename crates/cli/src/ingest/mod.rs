@@ -13,6 +13,7 @@
 
 mod batches;
 mod blocks;
+mod dry_run;
 mod file_identity;
 mod follow;
 mod kubelet;
@@ -42,6 +43,9 @@ pub struct Args {
     /// such as '/var/log/app/*.log'
     #[arg(long, short)]
     follow: bool,
+    /// Store nothing, and print what is read from each line, as JSON
+    #[arg(long, conflicts_with = "follow")]
+    dry_run: bool,
     /// For lines that name none [default: the file's name, up to its first dot, without a date]
     #[arg(long)]
     service: Option<String>,
@@ -58,6 +62,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    if args.dry_run {
+        return dry_run::run(&args.files, args.parsing);
+    }
     let setup = Setup {
         client: args.connection.open()?,
         owner: Owner {

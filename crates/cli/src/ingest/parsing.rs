@@ -1,10 +1,12 @@
 //! The flags that say how lines are read. No line's identity depends on them.
 
-use std::{sync::Once, time::SystemTime};
+use std::{path::Path, sync::Once, time::SystemTime};
 
 use chrono::DateTime;
 use stratum_logparse::{Calendar, DateOrder, TimeZone};
 use stratum_model::Nanos;
+
+use crate::output::counted;
 
 #[derive(clap::Args, Clone, Copy, Default)]
 #[group(skip)]
@@ -38,5 +40,16 @@ pub fn announce_zone(zone: TimeZone, local_time: Option<Nanos>) {
                 "times without a zone are read in this machine's, UTC{offset}. --zone names another"
             );
         });
+    }
+}
+
+pub fn announce_unread_times(name: &Path, lines: u64) {
+    if lines > 0 {
+        say!(
+            "{}: {} may state a time that was not read. Such a line has the time of the line before it, \
+             or else that of its arrival. Dates such as 03/04/27 need --date-order",
+            name.display(),
+            counted(lines, "line")
+        );
     }
 }

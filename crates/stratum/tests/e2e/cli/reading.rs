@@ -99,6 +99,32 @@ async fn the_parts_of_a_containers_line_are_one_log_and_are_stored_once() {
 }
 
 #[tokio::test]
+async fn a_dry_run_shows_what_is_read_and_stores_nothing() {
+    let shell = Shell::new().await;
+    shell.append("app.log", "\n03/04/2026 10:00:00 warn: slow shard=3\n");
+    let outcome = shell.run(&["ingest", "--dry-run", "app.log"]).await;
+    assert!(
+        outcome.code == 0 && outcome.err.contains("--date-order"),
+        "{outcome:?}"
+    );
+    let ordered = [
+        "ingest",
+        "--dry-run",
+        "app.log",
+        "--date-order",
+        "dmy",
+        "--zone",
+        "Europe/Paris",
+    ];
+    let log: serde_json::Value = serde_json::from_str(&shell.piped(&ordered).await).unwrap();
+    assert_eq!(
+        json!([log["line"], log["time"], log["level"], log["attributes"]]),
+        json!([2, "2026-04-03T08:00:00.000000000Z", "WARN", { "shard": "3" }])
+    );
+    assert_eq!(shell.bed.count("logs").await, 0);
+}
+
+#[tokio::test]
 async fn a_pipe_that_is_stopped_keeps_its_last_lines() {
     stop_a_pipe(&[Signal::SIGTERM]).await;
 }
