@@ -26,3 +26,8 @@ A queue of a few MiB could outgrow its room between two looks. The script now re
 
 `restart_with_a_full_queue` accepted "nothing stored, nothing resent" once any request had been refused, because a refusal is lost with the other replies and its request is never resent. My first thought was to break the connections, so that it is.
 But a new gRPC connection cannot finish its handshake while replies are lost. The waves are now sent one request at a time, each awaited in the store, so no burst is refused, and both must be stored and resent in full.
+
+## Outside scripts that end with it
+
+These need `file_log` in our settings: `the-collector-cuts-buffered-lines-in-two`, `the-collector-doubles-lines-with-other-date-formats`, `the-collector-forgets-files-that-are-away-for-a-second`,
+`the-collector-misses-a-file-rotated-while-it-is-down`, `the-upgraded-collector-doubles-or-skips-files-with-a-banner` and `the-recommended-collector-drops-lines`.

@@ -1,8 +1,8 @@
 # CL4: The Collector loses or outgrows its queue
 
-- **State:** partly fixed
+- **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::outages::queues_are_sized_in_bytes_and_a_full_one_of_files_holds_no_program_up`, `the_script_reserves_the_room_that_the_queues_grow_into`, `the_script_lets_a_start_finish_before_it_stops_the_collector`, `through_the_script_a_start_deletes_nothing_and_so_may_be_killed`, `the_script_rewinds_over_requests_that_were_stored_since`; open: `known_issue_without_the_script_a_kill_during_the_start_loses_requests`, `known_issue_without_the_script_a_full_disk_empties_the_queue`
+- **Test:** `go::collector::outages::the_script_reserves_the_room_that_the_queues_grow_into`, `the_script_lets_a_start_finish_before_it_stops_the_collector`, `through_the_script_a_start_deletes_nothing_and_so_may_be_killed`, `the_script_rewinds_over_requests_that_were_stored_since`; the limit: `without_the_script_a_kill_during_the_start_loses_requests`, `without_the_script_a_full_disk_empties_the_queue`
 
 ## How it showed
 Four ways. With 300 files, an outage of 70 s filled the queue, and programs' exports went unanswered. A switch to `otlp_http`, as advised, stranded the queue. A stop during a start lost 86,000 of 133,000 acknowledged spans. A full disk lost a third of the queued lines.
@@ -35,3 +35,6 @@ What was tried or weighed: fewer requests in flight only narrow the gap, since e
 A second engineer upgraded from c796b1d's settings with a backlog, from gRPC and from HTTP, and went on through outages, rotations and eight kills or stops. All 198,000 records were there once.
 A third sent the script 300 signals at random moments of its starts, and filled queues on a full disk. Batches were all kept, but [single spans were not](N-small-requests-outgrow-the-collectors-reserve.md), and [the script had two faults](N-the-collectors-script-miscounts-and-misses-a-stop.md).
 A fourth attacked the rewinding in six runs of 80 s, with kills of the script and of the Collector, two scripts on one folder, a frozen node and compaction. All 688,000 spans and 200,000 lines were stored once. The script also ended well on 96 torn or garbled queues.
+
+## How it ended
+The Collector is supported only through the script. Its tests now assert the limit, so that they fail if a later Collector lifts it.

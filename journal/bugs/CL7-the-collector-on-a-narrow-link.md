@@ -1,8 +1,8 @@
 # CL7: The Collector never drains over a narrow link
 
-- **State:** partly fixed
+- **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once`, and in `stratum-api` `otlp::progress::tests::a_body_has_time_for_as_long_as_it_shares_a_busy_link`; open: `known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains`
+- **Test:** `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once`, and in `stratum-api` `otlp::progress::tests::a_body_has_time_for_as_long_as_it_shares_a_busy_link`; the limit: `a_link_that_cannot_carry_what_is_in_flight_never_drains`
 
 ## How it showed
 After an outage 256 requests shared a link of 1 Mbit/s. None arrived within its 30 s, and each began again, for ever.
@@ -27,3 +27,6 @@ With neither, which HAProxy warns of, the queue stood still until the node was t
 ## Review
 A second engineer only read the settings.
 A third drained 7.7 MB of spans over 160 kbit/s with no byte wasted. With logs and spans over 200 to 250 kbit/s, bodies were cut off and sent again. A silent or trickling body got its 503 after 60 s, and a node stopped in 5 s with one still arriving.
+
+## How it ended
+All that is in flight shares one timeout. Its tests now assert the limit, so that they fail if a later Collector lifts it.

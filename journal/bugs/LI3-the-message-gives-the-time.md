@@ -1,8 +1,8 @@
 # LI3: A number or a date in the message becomes the time
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/inputs.md#what-one-line-cannot-show) states it
 - **Found by:** a tester of c796b1d
-- **Test:** `ingest::reading::tests::a_number_or_a_date_of_the_message_is_not_the_time`. Such lines are misread by the command of c796b1d, as `ingest-takes-a-number-in-the-message-for-a-time` and `ingest-takes-a-date-after-non-latin-words` show. Open: `ingest::reading::tests::known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_logs`
+- **Test:** in `stratum-logparse`, `tests::a_number_or_a_date_of_the_message_is_not_the_time`; the limit: `tests::doubts::a_time_in_the_layout_of_a_file_without_levels_is_obeyed`
 
 ## How it showed
 `dd`'s `1073741824 bytes` was January 2004, so it and the lines after it were refused. `11:00:00 +12025550123` had the offset +12:02. A date after Chinese or Russian words was the line's time. A header of about 100 bytes lost its zone to the limit of 128.
@@ -27,3 +27,6 @@ c796b1d loaded 661 files: the first 700 lines of real logs in many formats, and 
 A second engineer compared 700 random mixtures of layouts with c796b1d, and found that [one `ERROR` got expired lines stored as new](N-one-error-stores-expired-lines-as-new.md).
 Another found that the narrowed `known_issue_` test loses nothing, since its former lines are now in a test that passes. But [messages that begin with numbers could lose their times](N-the-second-pass-misreads-lines.md).
 A tester of 831e09a found [four more ways](N-a-message-moves-its-line.md) for a message to give the time.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

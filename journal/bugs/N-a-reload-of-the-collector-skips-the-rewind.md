@@ -1,8 +1,8 @@
 # N: A kill just after a SIGHUP loses the Collector's requests in flight
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of 08b98cd, by reading; repeated by a tester of the script's fixes
-- **Test:** `go::collector::outages::a_reload_of_the_receivers_deletes_nothing`, which fails without the fix. Open: `known_issue_a_reload_of_other_settings_deletes_the_requests_in_flight_for_a_moment`
+- **Test:** `go::collector::outages::a_hang_up_reloads_no_queue_though_the_settings_have_changed`, which was a known issue's
 
 ## How it showed
 In an outage the Collector itself, not its script, got a SIGHUP, and was then killed. Of 64 acknowledged spans, 3 were stored.
@@ -16,3 +16,6 @@ The script sets the feature gate `service.partialReload`. A SIGHUP then restarts
 ## Still open
 If other settings have changed, all is reloaded as before. Restart the script instead.
 The Collector catches SIGHUP even if it inherits it as ignored. Settings that could be read only once would make a reload end it, which the script could not tell from a failure.
+
+## How it ended
+The script hands the Collector [a copy of its settings](../the-collector-without-files.md#a-sighup) that nobody can change. A `${file:...}` within them is still read anew, which is stated as the Collector's limit.

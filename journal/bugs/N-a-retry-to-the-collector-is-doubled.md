@@ -1,7 +1,7 @@
 # N: Logs that a program sends to the recommended Collector twice are stored twice
 
-- **State:** partly fixed
-- **Test:** `go::collector::a_batch_with_certain_times_that_is_sent_to_the_collector_twice_is_stored_once`, `a_batch_that_is_sent_to_the_collector_twice_under_one_key_is_stored_once`, `batches_that_differ_only_beside_a_nan_are_each_stored_once`, `the_collector_keeps_equal_events_that_chance_could_explain`; open: `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled`
+- **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
+- **Test:** `go::collector::a_batch_with_certain_times_that_is_sent_to_the_collector_twice_is_stored_once`, `a_batch_that_is_sent_to_the_collector_twice_under_one_key_is_stored_once`, `batches_that_differ_only_beside_a_nan_are_each_stored_once`, `the_collector_keeps_equal_events_that_chance_could_explain`; the limit: `go::collector::a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_kept_twice`
 
 ## How it showed
 It came with the fix of [E12](E12-stored-after-the-client-left.md). A batch of 20 logs with times in nanoseconds is sent to the Collector twice, as an SDK does if the Collector's reply is lost. 40 are stored.
@@ -26,3 +26,6 @@ So are logs that an agent sends there again in other batches. Have the program, 
 A second engineer sent the real Collector 12 kinds of value as body, attribute and resource, with fine and coarse times, again and with one difference, and 800 batches from 24 threads.
 With a NaN or an infinity no attribute was hashed, so of two batches that differed only in their host, one was lost. Such attributes are now flattened and hashed as text. The proof holds.
 A third engineer read the statements for keys and NaNs, and found no loss: a name always includes the batch's hash, and a node compares bodies too. The changed test of NaNs is stricter.
+
+## How it ended
+A batch that is sent again and an equal new batch are the same bytes, so both are kept. The test now asserts that.

@@ -1,8 +1,8 @@
 # A second log in one stream may get borrowed times
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/inputs.md#what-one-line-cannot-show) states it
 - **Found by:** a tester of the fix of LI3
-- **Test:** `ingest::reading::tests::mixtures::a_second_log_in_one_stream_keeps_its_times`, whose cases fail on 79a50df, and `a_lone_late_line_keeps_its_time_if_its_header_is_a_logs`, which fails on 08b98cd; open: `known_issue_a_lone_late_line_without_a_level_gets_a_borrowed_time`, `known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time`, `known_issue_another_days_log_without_levels_between_two_others_gets_borrowed_times`
+- **Test:** in `stratum-logparse`, `tests::mixtures::a_second_log_in_one_stream_keeps_its_times` and `a_lone_late_line_keeps_its_time_if_its_header_is_a_logs`; the limit: `tests::doubts::lines_that_may_be_quoted_are_kept_at_the_time_before_them_and_counted`
 
 ## How it showed
 In `cat a.log b.log | stratum ingest`, `b.log` had another layout, with no level after its times. Its lines got the time of the line before, and were counted as unread, if they were from before the retention, were only one or two, or began with whole Unix seconds or another number. c796b1d obeyed their times.
@@ -28,3 +28,6 @@ So do one or two such lines that are over a minute late. They are the same text 
 ## Review
 A second engineer found that the narrowed `known_issue_` test loses nothing, since its former lines are now in `a_second_log_in_one_stream_keeps_its_times`.
 In return, three or more expired dates in order that a program prints at the very end of its log are refused, as by c796b1d.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

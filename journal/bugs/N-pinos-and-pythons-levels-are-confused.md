@@ -1,8 +1,8 @@
 # N: pino's lines lose their level, and Python's get pino's
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/inputs.md#what-one-line-cannot-show) states it
 - **Found by:** a reviewer of the fix of [Python's levels](N-four-small-misreadings.md)
-- **Test:** the rows "pino, no base" and "Python, with host" of `ingest::reading::tests::the_common_layouts_are_read_rightly`, which were seen to fail without the fix; open: `ingest::reading::tests::known_issue_a_level_of_pythons_in_a_line_that_pino_could_have_written_is_one_too_low`
+- **Test:** in `stratum-logparse`, the rows "pino, no base" and "Python, with host" of `tests/layouts.txt`; the limit: `tests::doubts::a_level_that_pino_could_have_written_is_pinos_and_keeps_its_number`
 
 ## How it showed
 Without `pid` and `hostname`, pino's lines had no level if their time was local, or in seconds with a fraction. 08b98cd reads them rightly. With those two members, Python's `"level": 40`, an error, was still WARN.
@@ -15,3 +15,6 @@ Python shows in the fraction of its seconds: a comma, or 4 to 7 decimals. With t
 
 ## Still open
 A line of Python's that pino could have written is read as pino's, one level too low. The bytes are the same, and pino writes numbers by default, while Python does so only if it is told to.
+
+## How it ended
+The proof was checked again and holds. Its test now asserts the side that is taken.

@@ -1,8 +1,8 @@
 # N: `stratum ingest` leaves out lines that quote a few bytes, or follow an archive
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the fix of FI4
-- **Test:** all of `ingest::noise::tests`, and `ingest::unpack::tests::only_text_passes`; open: `ingest::noise::tests::known_issue_a_line_of_bytes_without_a_word_is_left_out_just_after_an_archive`
+- **Test:** `ingest::noise::tests::whatever_has_no_checksum_that_holds_is_kept_and_reported`, `exactly_a_sound_archive_is_left_out`
 
 ## How it showed
 Every run left out these lines, with exit 5. c796b1d and 79a50df stored them.
@@ -39,3 +39,6 @@ A line that begins with no word and no 16 characters of text, has a control char
 ## Review
 A second engineer tried archives, programs and encrypted files after some text, and lost no line. The replaced test is less strict by design, as the cost above says. Nothing tested the report of that, so `a_long_stretch_of_other_bytes_is_reported` was added.
 A further one put sound and cut archives of five kinds into 120 texts, also across an upgrade. One [lost part of a line](N-a-cut-frame-takes-part-of-a-line.md).
+
+## How it ended
+[Only gzip or zstd whose checksum holds is left out](../lines-that-were-lost-or-misread.md#archives-within-a-text), and the guesses are deleted. What is under "Still open" is now stored, at the cost that it names.

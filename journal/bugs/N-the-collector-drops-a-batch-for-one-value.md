@@ -1,8 +1,8 @@
 # N: One odd value in JSON costs its whole batch at the Collector
 
-- **State:** partly fixed
+- **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
 - **Found by:** a tester of 08b98cd
-- **Test:** `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; the tester's script fails on 08b98cd. Open: `known_issue_a_deep_value_of_a_link_costs_its_batch`, `known_issue_a_value_of_the_wrong_type_costs_its_batch`
+- **Test:** `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; the tester's script fails on 08b98cd. The limit: `a_deep_value_of_a_link_costs_its_batch`, `a_value_of_the_wrong_type_costs_its_batch`
 
 ## How it showed
 Node's SDK logged an object that was nested 34 deep. The Collector acknowledged the batch, and dropped all of it in silence. A batch with a NaN or `1e19` got a 400, so the SDK dropped it.
@@ -23,3 +23,6 @@ So deep a value still costs its batch among the attributes of a link, which no s
 
 ## Review
 A second engineer sent 13,221 records with random values through it and straight to a node, and both stored the same. But [long lists were slow](N-a-long-list-holds-the-collector-up.md).
+
+## How it ended
+Its JSON reader refuses the batch, and its queue drops what it cannot read back, before or after every stage that can be configured. Its tests now assert the limit, so that they fail if a later Collector lifts it.

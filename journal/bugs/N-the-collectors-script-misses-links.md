@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** reading, and a run under kills that doubled 20 lines
-- **Test:** `go::collector::rotation::a_hard_link_is_excluded`, `what_is_found_through_a_link_to_a_folder_is_excluded`, `a_link_is_excluded_though_a_pattern_with_braces_finds_its_file`, `a_link_is_excluded_though_the_settings_exclude_other_files_with_braces`, `each_receiver_excludes_its_own_links` and `a_link_that_is_moved_as_the_script_starts_is_excluded`. All fail with the script of 08b98cd
+- **Test:** none: the code is gone
 
 ## How it showed
 With a hard link to the current file, as `rotatelogs -L` makes it, 1,365 of 9,025 lines were stored twice. With a symbolic link that was moved every second, nine of 210 starts did not exclude it, and each doubled about 20 lines.
@@ -16,3 +16,6 @@ A start excludes what either of two looks has found. In 258 starts of the same r
 
 ## Cost
 A restart for each new name of those kinds. A name that is spelt with `//`, `./` or `../` is left alone, as is one that only a pattern with both braces and an escape finds.
+
+## How it ended
+The Collector [no longer reads files](../the-collector-without-files.md), so the script's handling of links is deleted, with those tests.
