@@ -43,7 +43,7 @@ impl<'l> Part<'l> {
         let stream = words.next()?;
         let stream = STREAMS.iter().position(|it| it.as_bytes() == stream)?;
         let is_last = match words.next()? {
-            b"F" | b"F\r" => true,
+            b"F" => true,
             b"P" => false,
             _ => return None,
         };
@@ -127,7 +127,7 @@ impl<T> Joiner<T> {
         self.streams.iter().any(Option::is_some)
     }
 
-    /// Takes a line without its `\n`, and returns those that are complete by now. Any line that is no
+    /// Takes a line without its line break, and returns those that are complete by now. Any line that is no
     /// part comes straight back. One that would pass [`LINE_BYTES_MAX`] comes back as several.
     pub fn push<'l>(&mut self, line: &'l [u8], tag: T) -> [Option<(Cow<'l, [u8]>, T)>; 2] {
         let may_be_dockers = self.is_holding() || line.len() >= DOCKER_PART_BYTES;

@@ -37,7 +37,8 @@ pub struct Flat(pub Vec<(String, Value)>);
 impl Flat {
     /// `None` unless the line is an object, or would be but for what `repair` mends.
     pub fn of(line: &str) -> Option<Self> {
-        let line = line.trim_ascii();
+        // The items of a list may each have a line.
+        let line = line.trim_ascii().trim_end_matches(',');
         if !(line.starts_with('{') && line.ends_with('}')) {
             return None;
         }

@@ -105,7 +105,9 @@ impl<T> Parser<T> {
             return;
         }
         let line = piece.strip_suffix(b"\n").unwrap_or(piece);
-        if mem::replace(&mut self.is_within_line, line.len() == piece.len()) {
+        let goes_on = mem::replace(&mut self.is_within_line, line.len() == piece.len());
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        if goes_on {
             return self.read(line, tag, true);
         }
         for (line, tag) in self.joiner.push(line, tag).into_iter().flatten() {
@@ -129,7 +131,6 @@ impl<T> Parser<T> {
     }
 
     fn read(&mut self, line: &[u8], tag: T, goes_on: bool) {
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
         if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
             return;
         }

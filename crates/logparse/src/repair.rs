@@ -5,6 +5,7 @@
 //! | a bare value such as `NaN`, `-Infinity`, `inf`, `000` or `-` | Python, `printf`, nginx | a string of that text |
 //! | a control character within a string | whatever does not escape | its escape |
 //! | an unknown escape such as `\x22` | nginx | a string of that text |
+//! | a comma before a closing bracket | templates | nothing |
 //! | half a surrogate pair | JavaScript and Java, when they cut a string | U+FFFD |
 
 use std::{borrow::Cow, sync::LazyLock};
@@ -12,9 +13,9 @@ use std::{borrow::Cow, sync::LazyLock};
 use regex::{Captures, Regex};
 use serde::de::IgnoredAny;
 
-/// A string, or a bare value with the sign before it.
+/// A string, a bare value with the sign before it, or a comma that nothing follows.
 static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"(?s)(?<string>"(?:[^"\\]|\\.)*")|(?<sign>[:,\[]\s*)(?<bare>[-+.0-9A-Za-z]+)"#)
+    Regex::new(r#"(?s)(?<string>"(?:[^"\\]|\\.)*")|(?<sign>[:,\[]\s*)(?<bare>[-+.0-9A-Za-z]+)|,\s*(?<end>[}\]])"#)
         .expect("the pattern is valid")
 });
 
@@ -35,6 +36,7 @@ pub fn json(text: &str) -> Cow<'_, str> {
             format!("{}\"{}\"", &token["sign"], bare.as_str())
         }
         Some(_) => token[0].to_owned(),
+        None if let Some(end) = token.name("end") => end.as_str().to_owned(),
         None => string(&token[0]).into_owned(),
     })
 }

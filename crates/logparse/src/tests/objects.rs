@@ -67,6 +67,7 @@ fn a_value_that_is_no_json_costs_a_line_none_of_its_fields() {
         (r#"{"loss": Infinity}"#, "v.loss=Infinity"),
         ("[1, nan]", r#"v=[1, "nan"]"#),
         ("000", "v=000"),
+        (r#"{"a": ",}", }"#, "v.a=,}"),
         (r#""\x22a\x22""#, r"v=\x22a\x22"),
         ("\"a\tb\"", "v=a\tb"),
     ] {
@@ -78,6 +79,19 @@ fn a_value_that_is_no_json_costs_a_line_none_of_its_fields() {
             ("diverged", Some("trainer"))
         );
     }
+}
+
+#[test]
+fn line_ends_of_windows_and_of_lists_are_no_part_of_a_line() {
+    let (logs, _) = load(&[
+        "2027-01-01T04:00:00Z stdout P pa\r",
+        "2027-01-01T04:00:00Z stdout F id\r",
+        "{\"msg\":\"up\"},\r",
+    ]);
+    assert_eq!(
+        [&logs[0].body, &logs[1].body],
+        ["2027-01-01T04:00:00Z stdout F paid", "up"]
+    );
 }
 
 #[test]
