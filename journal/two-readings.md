@@ -15,7 +15,7 @@ As one value it excludes nothing, and an answer that is too large gets no hints.
 
 It costs one or two scans for a first row, and only for such a term. The same search can be refused for one range and not for another; the refusal says to quote the value, which settles it for good.
 Services and hosts are refused without asking, as is anything in brackets. A term that is not negated finds nothing, and gets a hint.
-**Left open:** after `stats`, `where -code:500,503` is still one value. So is a range such as `-code:500-599`.
+A range such as `-code:500-599` is judged likewise, and after `stats` the groups stand in for the rows.
 
 ## `sum(took)`, where `took` is `1.5s`
 

@@ -68,7 +68,9 @@ impl<'a> Compiler<'a> {
                 Some(name) => {
                     if self.is_negated {
                         lists::refuse_bad_subnet(term)?;
-                        let list = PossibleList::of(names, name, term);
+                        let list = PossibleList::of(names.signal, term, |it| {
+                            fields::field_or_text(names, name, it)
+                        });
                         self.possible_lists.extend(list);
                     }
                     fields::field_or_text(names, name, term)?

@@ -73,6 +73,8 @@ pub struct Stats {
     doubled: Vec<usize>,
     /// See [`Self::text_tests`].
     text_tests: Vec<(usize, Predicate)>,
+    /// Each has the place among those of its whole value's test. That of its items follows.
+    possible_lists: Vec<(usize, Mistake)>,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +114,7 @@ impl Stats {
             measured: Vec::new(),
             doubled: Vec::new(),
             text_tests: Vec::new(),
+            possible_lists: Vec::new(),
         };
         let columns = Vec::from_iter(measures.iter().map(|it| stats.add_column(it.name.clone())));
         for (measurement, column) in measures.iter().zip(columns) {
@@ -124,7 +127,7 @@ impl Stats {
     pub(crate) fn then(&mut self, step: &Step) -> Result<()> {
         match &step.kind {
             StepKind::Where(filter) => {
-                let test = self.test(filter, step)?;
+                let test = self.test(filter, step, false)?;
                 self.steps.push(GroupStep::Where(test));
             }
             StepKind::Sort(keys) => {

@@ -10,16 +10,15 @@ use std::net::IpAddr;
 
 use itertools::Itertools;
 use stratum_model::Signal;
-use stratum_plan::{Fixed, Predicate};
+use stratum_plan::Predicate;
 
-use super::of_field;
 use crate::{
-    field::{Field, Names},
     mistake::{Mistake, Result},
+    quantity,
     syntax::{Comparison, Form, LIST_SEPARATORS, Term},
 };
 
-/// A negated term such as `-code:500,503`. It is a mistake if no row has the whole value, and some
+/// A negated term such as `-code:500,503` or `-code:500-599`. It is a mistake if no row has the whole value, and some
 /// row has one of its items.
 #[derive(Clone, Debug)]
 pub struct PossibleList {
@@ -32,34 +31,62 @@ pub struct PossibleList {
 }
 
 impl PossibleList {
-    pub(super) fn of(names: &Names, name: &str, term: &Term) -> Option<Self> {
-        let (signal, field) = (names.signal, names.field(name));
+    /// `test` compiles a term of the same field.
+    pub(crate) fn of(
+        signal: Signal,
+        term: &Term,
+        test: impl Fn(&Term) -> Result<Predicate>,
+    ) -> Option<Self> {
+        let with = |comparison, value: &str| {
+            let (value, pasted) = (value.to_owned(), None);
+            test(&Term {
+                comparison,
+                value,
+                pasted,
+                ..term.clone()
+            })
+            .ok()
+        };
+        let name = term.field.as_deref()?;
         // A body is searched for words, with whatever stands between them.
-        if matches!(
-            field,
-            Field::Column(Fixed::Body) | Field::Shadowed(Fixed::Body, ..)
-        ) {
+        if name == "body" || term.form != Form::Word || term.comparison != Comparison::Is {
             return None;
         }
-        let has_item = |item: &str| {
-            let value = item.to_owned();
-            of_field(
-                signal,
-                field,
-                &Term {
-                    value,
-                    ..term.clone()
-                },
+        let (as_items, mistake) = if let Some([least, most]) = bounds_of(&term.value) {
+            let message = format!(
+                "a range is written as comparisons: {name}:(>={least} AND <={most}); for that very text, put it in quotes"
+            );
+            let bounds = [
+                with(Comparison::AtLeast, least)?,
+                with(Comparison::AtMost, most)?,
+            ];
+            (
+                Predicate::all(bounds),
+                Mistake::new(term.at.clone(), message),
             )
-            .ok()
+        } else {
+            // As in `[web]`, and in `[web pay]`, whose first word this is.
+            let first = term
+                .value
+                .strip_prefix('[')
+                .map(|it| vec![it.trim_end_matches(']')]);
+            let items = items_of(term).or(first)?;
+            let each = items.iter().filter_map(|it| with(Comparison::Is, it));
+            (Predicate::any(each), needs_or(name, &items, term))
         };
         Some(Self {
             signal,
-            as_items: Predicate::any(items_of(term)?.into_iter().filter_map(has_item)),
-            as_value: super::fields::field_or_text(names, name, term).ok()?,
-            mistake: refusal(term)?,
+            as_value: test(term).ok()?,
+            as_items,
+            mistake,
         })
     }
+}
+
+/// Of a range such as `500-599` or `500..599`.
+fn bounds_of(value: &str) -> Option<[&str; 2]> {
+    let (least, most) = value.split_once("..").or_else(|| value.split_once('-'))?;
+    (quantity::number(least)? < quantity::number(most)?).then_some([least, most])
 }
 
 /// What the term lists, if it is a list.
@@ -79,7 +106,10 @@ pub(crate) fn items_of(term: &Term) -> Option<Vec<&str>> {
 
 /// With the right spelling, if the term is a list.
 pub(super) fn refusal(term: &Term) -> Option<Mistake> {
-    let (name, items) = (term.field.as_ref()?, items_of(term)?);
+    Some(needs_or(term.field.as_ref()?, &items_of(term)?, term))
+}
+
+fn needs_or(name: &str, items: &[&str], term: &Term) -> Mistake {
     let list = match items[..] {
         [only] => format!("{only} OR …"),
         _ => items.iter().join(" OR "),
@@ -87,7 +117,7 @@ pub(super) fn refusal(term: &Term) -> Option<Mistake> {
     let message = format!(
         "for any of several values write {name}:({list}), with OR in capitals; for one value with that punctuation, put it in quotes"
     );
-    Some(Mistake::new(term.at.clone(), message))
+    Mistake::new(term.at.clone(), message)
 }
 
 /// `-client.address:10.0.0.0/33` would exclude nothing either.

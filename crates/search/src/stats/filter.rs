@@ -9,7 +9,7 @@ use stratum_plan::{Fixed, Predicate, Scalar};
 
 use super::{Cell, Stats};
 use crate::{
-    compile,
+    compile::{self, PossibleList},
     field::{Field, Names, Prefix, text_column},
     mistake::{Mistake, Result},
     quantity::{self, Number},
@@ -74,12 +74,26 @@ impl Stats {
         &self.text_tests
     }
 
-    pub(super) fn test(&mut self, filter: &Query, step: &Step) -> Result<Test> {
-        let mut each = |parts: &[Query]| parts.iter().map(|it| self.test(it, step)).try_collect();
+    /// The mistake of a [`PossibleList`] in its filters, if the groups show it to be a list. `verdicts` are
+    /// those of the [`Self::text_tests`].
+    pub fn check_lists(&self, verdicts: &[Vec<bool>]) -> Result<()> {
+        let passes_any = |test: usize| verdicts[test].contains(&true);
+        let mut lists = self.possible_lists.iter();
+        let list = lists.find(|(whole, _)| !passes_any(*whole) && passes_any(whole + 1));
+        list.map_or(Ok(()), |(_, mistake)| Err(mistake.clone()))
+    }
+
+    pub(super) fn test(&mut self, filter: &Query, step: &Step, is_negated: bool) -> Result<Test> {
+        let mut each = |parts: &[Query]| {
+            parts
+                .iter()
+                .map(|it| self.test(it, step, is_negated))
+                .try_collect()
+        };
         Ok(match filter {
             Query::All(parts) => Test::All(each(parts)?),
             Query::Any(parts) => Test::Any(each(parts)?),
-            Query::Not(part) => Test::Not(self.test(part, step)?.into()),
+            Query::Not(part) => Test::Not(self.test(part, step, !is_negated)?.into()),
             Query::Term(term) if let Some(name) = &term.field => {
                 let (text, at) = (name.clone(), term.whole());
                 let column = self.column(&Name { text, at })?;
@@ -93,9 +107,15 @@ impl Stats {
                     TextKey::Keyed(key) => Field::Parsed(key, &stand_in),
                     TextKey::Listed(key) => Field::Grouped(key, &stand_in),
                 };
-                let predicate = compile::of_field(self.signal, field, term)?;
+                let test = |term: &Term| compile::of_field(self.signal, field, term);
+                let (predicate, place) = (test(term)?, self.text_tests.len());
+                let list = PossibleList::of(self.signal, term, test).filter(|_| is_negated);
                 self.text_tests.push((column, predicate));
-                Test::Text(self.text_tests.len() - 1)
+                if let Some(list) = list {
+                    self.text_tests.push((column, list.as_items));
+                    self.possible_lists.push((place, list.mistake));
+                }
+                Test::Text(place)
             }
             _ => {
                 let message = "after `stats`, a filter names a column, as in `where count>10`";

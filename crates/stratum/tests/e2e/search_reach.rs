@@ -170,6 +170,15 @@ async fn a_subnet_is_understood_and_a_list_without_or_is_refused() {
         let message = refusal(&bed, "", json!({ "query": query })).await;
         assert!(message.contains("code:(500 OR 503)"), "{message}");
     }
+    for query in ["-code:500-599", "-code:500..599", "-code:[500]"] {
+        refusal(&bed, "", json!({ "query": query })).await;
+    }
+    let after_stats = |filter: &str| format!("tags:* | stats count() by tags | where {filter}");
+    refusal(&bed, "/table", json!({ "query": after_stats("-tags:a,c") })).await;
+    assert_eq!(
+        table(&bed, "logs", &after_stats("-tags:a,b")).await,
+        json!([["a", 1]])
+    );
     refusal(&bed, "/histogram", json!({ "filters": ["-code:500,503"] })).await;
     assert_eq!(
         hints(&bed, "logs", "code:500,503").await[0],
