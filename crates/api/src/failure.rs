@@ -3,6 +3,8 @@
 //! Invariant: what a retry could cure is a 429, a 503 or a 504. For an export it is always a 503, the
 //! one status on which no OTLP client drops its data.
 
+use std::ops::Range;
+
 use axum::{
     Json,
     response::{IntoResponse, Response},
@@ -14,6 +16,7 @@ use stratum_catalog::CatalogError;
 use stratum_ingest::WriteError;
 use stratum_net::RETRY_AFTER_SECONDS;
 use stratum_query::QueryError;
+use stratum_search::Mistake;
 
 /// A message may quote its request, and is held until its client reads it.
 const MESSAGE_BYTES_MAX: usize = 6 << 10;
@@ -26,6 +29,8 @@ pub struct Failure {
     pub retryable: bool,
     /// The node or the tenant is at a limit, and nothing is out of order.
     pub is_overload: bool,
+    /// Where a search's `query` has its mistake, in code points.
+    pub at: Option<Range<usize>>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -37,7 +42,7 @@ pub struct FailureBody {
     retryable: bool,
     /// Where a search's `query` has its mistake, in code points.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub at: Option<std::ops::Range<usize>>,
+    at: Option<Range<usize>>,
 }
 
 impl Failure {
@@ -47,6 +52,7 @@ impl Failure {
             message: shortened(message.to_string()),
             retryable: matches!(status.as_u16(), 429 | 503 | 504),
             is_overload: status == StatusCode::TOO_MANY_REQUESTS,
+            at: None,
         }
     }
 
@@ -70,7 +76,7 @@ impl Failure {
         FailureBody {
             error: self.message.clone(),
             retryable: self.retryable,
-            at: None,
+            at: self.at.clone(),
         }
     }
 
@@ -115,6 +121,15 @@ impl From<Failure> for tonic::Status {
             _ => tonic::Code::Internal,
         };
         Self::new(code, failure.message)
+    }
+}
+
+impl From<Mistake> for Failure {
+    fn from(mistake: Mistake) -> Self {
+        Self {
+            at: Some(mistake.at),
+            ..Self::invalid(mistake.message)
+        }
     }
 }
 

@@ -41,7 +41,7 @@ use crate::{
         policy::{Delivery, Kind, Policy},
     },
     body::read_bytes,
-    search::{TailFromNow, tail_wait},
+    tail::{TailFromNow, tail_wait},
 };
 
 const PATH: &str = "/peer/forward/v1";

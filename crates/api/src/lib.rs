@@ -26,6 +26,7 @@ mod reruns;
 mod routes;
 mod search;
 mod sql;
+mod tail;
 mod trace_sample;
 
 pub use access::{Gate, InvalidKeys, Key, Keys, Scope, key_routes};

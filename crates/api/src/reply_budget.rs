@@ -45,6 +45,11 @@ impl ReplyBudget {
 
     /// The reply is whole before its status is sent, so a 200 never lacks rows.
     pub fn respond(&self, value: &impl Serialize) -> Result<Response, Failure> {
+        self.write(value).map(IntoResponse::into_response)
+    }
+
+    /// The same, for a caller that may not be answering HTTP.
+    pub fn write(&self, value: &impl Serialize) -> Result<JsonReply, Failure> {
         let mut reply = ChargedBody {
             budget: self.clone(),
             bytes: Vec::new(),
@@ -61,8 +66,17 @@ impl ReplyBudget {
                 .try_take(self.owner.clone(), reply.bytes.capacity());
             reply.holding = holding.ok_or_else(busy)?;
         }
-        let body = Bytes::from_owner(reply);
-        Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+        Ok(JsonReply(Bytes::from_owner(reply)))
+    }
+}
+
+/// An answer as JSON. It is charged to the budget until its bytes are dropped.
+#[derive(Debug)]
+pub struct JsonReply(pub Bytes);
+
+impl IntoResponse for JsonReply {
+    fn into_response(self) -> Response {
+        ([(CONTENT_TYPE, "application/json")], self.0).into_response()
     }
 }
 

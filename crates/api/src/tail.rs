@@ -1,14 +1,24 @@
+//! What a node must know of a tail's request before it runs it or passes it on: its wait, and its start.
+//!
 //! A tail from now must not start afresh when it is passed to a peer, or it would skip the rows that
 //! were stored meanwhile. So its request is made to name its start before it runs.
 //!
 //! The body is edited as text, since a tree of it could take a hundred times its size.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use serde_json::value::RawValue;
 use stratum_model::SnapshotNumber;
+
+/// Proxies commonly give up on a quiet request after a minute.
+const TAIL_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// How long a tail with this `wait_ms` may wait for a row.
+pub fn tail_wait(millis: Option<u64>) -> Duration {
+    Duration::from_millis(millis.unwrap_or(10_000)).min(TAIL_WAIT_MAX)
+}
 
 /// The request of a tail that names neither a snapshot nor a cursor.
 pub struct TailFromNow {

@@ -3,6 +3,7 @@
 mod bounds;
 mod clients;
 mod reruns;
+mod search;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

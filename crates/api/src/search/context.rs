@@ -1,4 +1,4 @@
-//! What every search request and answer has, and the running of its scans.
+//! What every search answer has, and the running of its scans.
 //!
 //! Invariant: however many scans an answer takes, they read one snapshot and share one
 //! deadline.
@@ -17,74 +17,28 @@ use arrow::{
     datatypes::{DataType, TimestampNanosecondType},
     error::ArrowError,
 };
-use axum::{Json, extract::State, response::Response};
 use futures::future::try_join_all;
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
 use stratum_memory::Meter;
-use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, Tenant, TimeRange};
-use stratum_plan::{Condition, Fixed, Output, Predicate, ScanRequest};
+use stratum_model::{Nanos, SnapshotNumber, Tenant, TimeRange};
+use stratum_plan::{Fixed, Output, Predicate, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
-use stratum_search::{
-    Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, WholeLine, ending_early, format_time,
-    is_round, parse_time, round_outward,
-};
+use stratum_search::{Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, format_time};
 use tokio::time::Instant;
 
-use super::relations::{self, Piece, RequestOf, Scans};
-use crate::{
-    Node, Queries,
-    access::{
-        Caller,
-        policy::{Delivery, Kind, Policy},
-    },
-    body::read_json,
-    failure::Failure,
-    forwarding::time_spent,
-    openapi::DescribedRouter,
-    progressive::{QueryBody, start_again},
-    sql,
+use super::{
+    range::{Now, ending_now_unless_told, read_range},
+    relations::{self, Piece, RequestOf, Scans},
 };
+use crate::{Queries, access::policy::Delivery, failure::Failure, reply_budget::JsonReply, sql};
 
 /// Of the SQL that an answer shows. A relation appears in it as the list of its traces.
 const SQL_BYTES_MAX: usize = 128 << 10;
-/// Of a request's `filters`: more than anyone adds by clicking.
-const FILTERS_MAX: usize = 32;
-const FILTERS_BYTES_MAX: usize = 32 << 10;
-
-#[derive(Clone, Deserialize, JsonSchema)]
-struct Request<T> {
-    /// In the search language, such as `service:checkout level:error "card declined"`. Empty
-    /// matches everything.
-    #[serde(default)]
-    query: String,
-    /// Filters that rows must pass too, such as `host:web-1`. Each is read apart from `query`. It
-    /// names stored fields, or after `| where` also those that `query` parses.
-    #[serde(default)]
-    filters: Vec<String>,
-    /// Rows have a parsed field `x` as `parsed.x`, so that it hides no column.
-    qualify_parsed: Option<bool>,
-    /// `logs`, the default, or `spans`.
-    signal: Option<String>,
-    /// RFC 3339, or such as `now-15m`. The default is `now-1h`.
-    from: Option<String>,
-    /// Not included. The default is no end, or `now` where the range is divided.
-    to: Option<String>,
-    /// Lets the server widen `from` and `to` to round times, each by at most a sixtieth of the range
-    /// or 10 s, which can make counts far cheaper. The answer gives them, and is exact for them.
-    round: Option<bool>,
-    /// Reads the `snapshot` of an earlier answer again.
-    #[schemars(with = "Option<u64>")]
-    snapshot: Option<SnapshotNumber>,
-    timeout_ms: Option<u64>,
-    allow_partial: Option<bool>,
-    #[serde(flatten)]
-    particulars: T,
-}
 
 #[derive(Serialize, JsonSchema)]
-struct SearchReply<T> {
+pub struct SearchReply<T> {
     #[serde(flatten)]
     particulars: T,
     #[schemars(with = "Option<u64>")]
@@ -124,7 +78,7 @@ struct Related {
 }
 
 /// One route, as what its requests have besides.
-pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
+pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + Sync + 'static {
     /// What its answers have besides. This and the next three describe it in the OpenAPI document.
     type Reply: JsonSchema;
     const PATH: &str;
@@ -140,7 +94,7 @@ pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     fn answer(
         self,
         context: SearchContext,
-    ) -> impl Future<Output = Result<Response, Failure>> + Send;
+    ) -> impl Future<Output = Result<JsonReply, Failure>> + Send;
 
     /// How long the request may wait for news, on top of its timeout.
     fn wait(&self) -> Duration {
@@ -156,14 +110,6 @@ pub trait Route: Clone + DeserializeOwned + JsonSchema + Send + 'static {
     fn times_read(&self, context: &mut SearchContext) -> Result<TimeRange, Failure> {
         Ok(context.times)
     }
-}
-
-#[derive(Clone, Copy)]
-pub struct Now {
-    /// What a time such as `now-15m` is reckoned from.
-    time: Nanos,
-    /// Where a range that ends now ends. It is later only while clocks disagree.
-    pub end: Nanos,
 }
 
 pub struct SearchContext {
@@ -197,211 +143,50 @@ pub struct SearchContext {
     stats: Stats,
 }
 
-/// Adds one route.
-pub fn add<T: Route>(router: DescribedRouter) -> DescribedRouter {
-    let policy = Policy::json(Kind::Query(T::DELIVERY));
-    router.route(http::Method::POST, T::PATH, policy, handle::<T>, |it| {
-        let example = serde_json::from_str(T::EXAMPLE).expect("an example is JSON");
-        it.summary(T::SUMMARY)
-            .takes::<Request<T>>(example)
-            .gives::<SearchReply<T::Reply>>();
-    })
-}
-
-/// Reads a request, and has its route answer it unless its query has a mistake.
-async fn handle<T: Route>(
-    State(node): State<Node>,
-    Caller(tenant): Caller,
-    QueryBody { body, watch }: QueryBody,
-) -> Result<Response, Failure> {
-    let request: Request<T> = read_json(body).await?;
-    let catalog = node.catalog()?.clone();
-    let timeout = node.timeout_beside(request.particulars.wait(), request.timeout_ms)?;
-    let wait_until = Instant::now() + request.particulars.wait().saturating_sub(time_spent());
-    let deadline = Instant::now() + timeout;
-    node.query_within(timeout, start_again(watch.clone()), async move |queries| {
-        let signal = Signal::ALL
-            .into_iter()
-            .find(|it| it.name() == request.signal.as_deref().unwrap_or("logs"));
-        let signal = signal.ok_or_else(|| Failure::invalid("`signal` is \"logs\" or \"spans\""))?;
-        let (search, doubt) = match Search::compile(signal, &request.query) {
-            Ok(search) => (search, None),
-            Err(mistake) => match WholeLine::of(signal, &request.query, &mistake) {
-                Some(line) => (line.search, Some(line.mistake)),
-                None => return Ok(point_at(mistake)),
-            },
-        };
-        let doubt = doubt.map(|mistake| (search.clone(), mistake));
-        let mut search = filtered(search, &request.filters)?;
-        if request.qualify_parsed == Some(true) {
-            search.qualify_parsed();
-        }
-        let (started, now) = (Instant::now(), queries.engine.now().await?);
-        let now = watch.as_ref().map_or(now, |watch| watch.now(now));
-        let now = now.timestamp_nanos_opt().unwrap_or_default();
-        let end = request
-            .to
-            .as_ref()
-            .and_then(|to| parse_time(to, now))
-            .unwrap_or(now);
-        let now = Now {
-            time: now,
-            end: queries.engine.end_of_present(&tenant, now).await?,
-        };
-        let is_relative = |text: &str| text.starts_with("now");
-        let has_relative_start = match &request.from {
-            Some(from) => is_relative(from),
-            None => request.to.is_none() && search.trace_id().is_none(),
-        };
-        match request.to.as_deref() {
-            Some("now") => queries.engine.rely_on_now(Some(now.end)),
-            Some(to) if is_relative(to) => queries.engine.rely_on_now(Some(now.time)),
-            Some(_) if has_relative_start => queries.engine.rely_on_now(None),
-            None if has_relative_start => queries.engine.rely_on_now(Some(now.end)),
-            Some(_) | None => {}
-        }
-        // Whoever has a trace's id should not need its time too. This node may not have heard of the
-        // current retention, so a snapshot says how far back the rows go.
-        let (from, stale) = if search.trace_id().is_some() && request.from.is_none() {
-            let snapshot = (catalog.snapshot(request.snapshot).await).map_err(QueryError::from)?;
-            // It asks for those whose expiry is disputed too, so that the answer is stale if there are any.
-            let in_doubt = (catalog.clock().ok()).and_then(|it| it.hidden_in_doubt(&snapshot));
-            let from = in_doubt.map_or(snapshot.expired_before(), |times| times.min);
-            (from, snapshot.is_stale())
-        } else {
-            (end - HOUR, false)
-        };
-        let mut times = read_range(
-            &request.from,
-            &request.to,
-            TimeRange::since(from.max(0)),
-            now,
-        )?;
-        let is_rounded = request.round.unwrap_or(false);
-        if is_rounded && !(request.snapshot.is_some() && is_round(times)) {
-            // Whoever pastes an id may have just seen it, and the index finds it at any age.
-            let may_end_early = end == now.end
-                && request.snapshot.is_none()
-                && !Condition::of(search.predicate()).names_ids();
-            let cheap = queries.engine.cheap_end(&tenant, signal, now.time);
-            let cheap = watch.as_ref().map_or(cheap, |watch| watch.end(cheap));
-            times = round_outward(ending_now_unless_told(times, now));
-            if let Some(cheap) = cheap.filter(|_| may_end_early) {
-                times = ending_early(times, cheap);
-            }
-        }
-        let allow_partial = request.allow_partial == Some(true) && !search.negates_a_relation();
-        let mut context = SearchContext {
-            search,
-            times,
-            is_rounded,
-            snapshot: request.snapshot,
-            arrived_after: None,
-            allow_partial,
-            is_preliminary: false,
-            deadline,
-            wait_until,
-            catalog,
-            reach: relations::reach(times),
-            queries,
-            tenant,
-            now,
-            started,
-            progress: watch.is_some().then_some(1.0),
-            watch,
-            partial: false,
-            has_partial_try: AtomicBool::new(false),
-            stale,
-            stats: Stats::default(),
-        };
-        if let Some((line, mistake)) = doubt
-            && !request.particulars.carries_on()
-            && let times = request.particulars.times_read(&mut context)?
-            && !context.has_match(line.newest_time(times)).await?
-        {
-            return Ok(point_at(mistake));
-        }
-        if T::READS_ROWS && !request.particulars.carries_on() {
-            let [typed, in_filters] = context.search.possible_lists();
-            if let Some(mistake) = context.first_list(typed).await? {
-                return Ok(point_at(mistake));
-            } else if let Some(mistake) = context.first_list(in_filters).await? {
-                return Err(in_a_filter(mistake));
-            }
-        }
-        if !T::RESOLVES_ITSELF {
-            context.resolve(context.times).await?;
-        }
-        request.particulars.answer(context).await
-    })
-    .await
-}
-
-fn filtered(search: Search, filters: &[String]) -> Result<Search, Failure> {
-    let bytes: usize = filters.iter().map(String::len).sum();
-    if filters.len() > FILTERS_MAX || bytes > FILTERS_BYTES_MAX {
-        return Err(Failure::invalid(format!(
-            "a search may have {FILTERS_MAX} filters, of {FILTERS_BYTES_MAX} bytes in all"
-        )));
-    }
-    search.filtered(filters).map_err(in_a_filter)
-}
-
-fn in_a_filter(mistake: Mistake) -> Failure {
-    Failure::invalid(format!("in one of the filters: {}", mistake.message))
-}
-
-pub fn point_at(mistake: Mistake) -> Response {
-    let failure = Failure::invalid(mistake.message);
-    let mut body = failure.body();
-    body.at = Some(mistake.at);
-    failure.respond_with(Json(body))
-}
-
-/// `to` is not included. What is not given is as in `default`.
-fn read_range(
-    from: &Option<String>,
-    to: &Option<String>,
-    default: TimeRange,
-    now: Now,
-) -> Result<TimeRange, Failure> {
-    let read = |text: &String| {
-        let advice = "write one such as 2027-01-01T04:00:00Z, now or now-15m";
-        parse_time(text, now.time)
-            .ok_or_else(|| Failure::invalid(format!("{text:?} is not a time: {advice}")))
-    };
-    let (from, to) = (
-        from.as_ref().map(read).transpose()?,
-        match to.as_deref() {
-            Some("now") => Some(now.end),
-            _ => to.as_ref().map(read).transpose()?,
-        },
-    );
-    let times = TimeRange {
-        min: from.unwrap_or(default.min),
-        max: to.map_or(default.max, |to| to - 1),
-    };
-    if times.is_empty() {
-        return Err(Failure::invalid(format!(
-            "the range ends before its start, {}",
-            format_time(times.min)
-        )));
-    }
-    Ok(times)
-}
-
-fn ending_now_unless_told(times: TimeRange, now: Now) -> TimeRange {
-    let max = if times.max == Nanos::MAX {
-        now.end.max(times.min)
-    } else {
-        times.max
-    };
-    TimeRange { max, ..times }
+/// What is settled about a search before its first scan. The fields are those of [`SearchContext`].
+pub struct Start {
+    pub search: Search,
+    pub times: TimeRange,
+    pub is_rounded: bool,
+    pub snapshot: Option<SnapshotNumber>,
+    pub allow_partial: bool,
+    pub deadline: Instant,
+    pub wait_until: Instant,
+    pub now: Now,
+    pub started: Instant,
+    pub watch: Option<Watch>,
+    pub stale: bool,
 }
 
 impl SearchContext {
+    pub fn new(catalog: Catalog, queries: Queries, tenant: Tenant, start: Start) -> Self {
+        Self {
+            allow_partial: start.allow_partial && !start.search.negates_a_relation(),
+            search: start.search,
+            times: start.times,
+            is_rounded: start.is_rounded,
+            snapshot: start.snapshot,
+            arrived_after: None,
+            is_preliminary: false,
+            deadline: start.deadline,
+            wait_until: start.wait_until,
+            catalog,
+            reach: relations::reach(start.times),
+            queries,
+            tenant,
+            now: start.now,
+            started: start.started,
+            progress: start.watch.is_some().then_some(1.0),
+            watch: start.watch,
+            partial: false,
+            has_partial_try: AtomicBool::new(false),
+            stale: start.stale,
+            stats: Stats::default(),
+        }
+    }
+
     /// The mistake of the first of these that the rows show to be a list.
-    async fn first_list(&self, possible: &[PossibleList]) -> Result<Option<Mistake>, Failure> {
+    pub async fn first_list(&self, possible: &[PossibleList]) -> Result<Option<Mistake>, Failure> {
         for list in possible {
             let any_row = |test: &Predicate| {
                 let output = Output::Rows(vec![Fixed::Time.into()]);
@@ -417,7 +202,7 @@ impl SearchContext {
     }
 
     /// In the newest snapshot, so that the route is still free to choose its own.
-    async fn has_match(&self, request: ScanRequest) -> Result<bool, Failure> {
+    pub async fn has_match(&self, request: ScanRequest) -> Result<bool, Failure> {
         let options = QueryOptions {
             snapshot: None,
             watch: None,
@@ -623,8 +408,8 @@ impl SearchContext {
     /// For an answer that takes long enough to work out that it would hold up other requests.
     pub async fn respond_after(
         self,
-        work: impl FnOnce(Self) -> Result<Response, Failure> + Send + 'static,
-    ) -> Result<Response, Failure> {
+        work: impl FnOnce(Self) -> Result<JsonReply, Failure> + Send + 'static,
+    ) -> Result<JsonReply, Failure> {
         on_own_thread(move || work(self)).await?
     }
 
@@ -656,14 +441,14 @@ impl SearchContext {
         Ok(concat_batches(&answer.value.schema, &answer.value.batches)?)
     }
 
-    pub fn respond(&self, particulars: impl Serialize) -> Result<Response, Failure> {
+    pub fn respond(&self, particulars: impl Serialize) -> Result<JsonReply, Failure> {
         let short =
             |sql: String| match sql.len() > SQL_BYTES_MAX || self.search.unresolved().is_some() {
                 true => "/* This search's relations concern too many traces to list. */".to_owned(),
                 false => sql,
             };
         let sql = self.search.sql(self.times, self.steps(TIME_STEPS_MAX));
-        self.queries.replies.respond(&SearchReply {
+        self.queries.replies.write(&SearchReply {
             particulars,
             snapshot: self.snapshot,
             partial: self.partial || self.has_partial_try.load(Relaxed),

@@ -6,14 +6,13 @@ use arrow::{
     array::AsArray,
     datatypes::{DataType, Int64Type, UInt64Type},
 };
-use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, TimeRange};
 use stratum_search::{GROUPS_MAX, Search, Steps, ValueCount, count_members, format_time};
 
 use super::context::{Route, SearchContext, cast_to};
-use crate::failure::Failure;
+use crate::{failure::Failure, reply_budget::JsonReply};
 
 const BUCKETS_MAX: usize = 1000;
 const VALUES_MAX: usize = 1000;
@@ -60,7 +59,7 @@ impl Route for HistogramRequest {
     const SUMMARY: &str = "Exact counts over time";
     const EXAMPLE: &str = r#"{"from": "now-15m"}"#;
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         context.end_after_matches_unless_told().await?;
         let times = context.times;
         let steps = context.steps(self.buckets.unwrap_or(60).clamp(2, BUCKETS_MAX));
@@ -123,7 +122,7 @@ impl Route for ValuesRequest {
     const SUMMARY: &str = "A field's commonest values, with exact counts";
     const EXAMPLE: &str = r#"{"field": "service"}"#;
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         let (prefix, limit) = (
             self.prefix.unwrap_or_default(),
             self.limit.unwrap_or(10).min(VALUES_MAX),

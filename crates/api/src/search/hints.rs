@@ -7,7 +7,6 @@
 use std::{cmp::Reverse, time::Duration};
 
 use arrow::{array::AsArray, datatypes::TimestampNanosecondType};
-use axum::response::Response;
 use futures::future::join_all;
 use itertools::Itertools;
 use schemars::JsonSchema;
@@ -20,7 +19,7 @@ use super::{
     context::{Route, SearchContext},
     samples::Sample,
 };
-use crate::failure::Failure;
+use crate::{failure::Failure, reply_budget::JsonReply};
 
 const TRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// Whose fields a misspelt one is compared with.
@@ -57,7 +56,7 @@ impl Route for HintsRequest {
     const EXAMPLE: &str = r#"{"query": "servce:checkout"}"#;
     const RESOLVES_ITSELF: bool = true;
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         let (signal, times) = (context.search.signal(), context.times);
         let everything = Search::everything(signal);
         let rows = context

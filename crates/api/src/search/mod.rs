@@ -1,25 +1,39 @@
 //! `POST /api/v1/search` and the routes below it. Each compiles its query to `ScanRequest`s, and
-//! asks those of one snapshot.
+//! asks those of one snapshot. Only this file knows HTTP: within the node, call [`run`].
 
 mod context;
 mod counts;
 mod hints;
 mod history;
 mod patterns;
+mod range;
 mod relations;
 mod rows;
+mod run;
 mod samples;
 mod steps;
 mod suspects;
 mod table;
-mod tail_start;
 
-use self::context::add;
+use axum::extract::State;
+
+use self::context::{Route, SearchReply};
+pub use self::run::{Principal, Request, run};
 #[cfg(test)]
-pub use self::context::on_own_thread;
-pub use self::rows::tail_wait;
-pub use self::tail_start::TailFromNow;
-use crate::openapi::DescribedRouter;
+pub use self::{context::on_own_thread, table::TableRequest};
+use crate::{
+    Node,
+    access::{
+        Caller,
+        person::PERSON,
+        policy::{Kind, Policy},
+    },
+    body::read_json,
+    failure::Failure,
+    openapi::DescribedRouter,
+    progressive::QueryBody,
+    reply_budget::JsonReply,
+};
 
 /// Adds them all.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
@@ -37,4 +51,25 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
         add::<steps::StepsRequest>,
     ];
     all.into_iter().fold(router, |router, add| add(router))
+}
+
+fn add<T: Route>(router: DescribedRouter) -> DescribedRouter {
+    let policy = Policy::json(Kind::Query(T::DELIVERY));
+    router.route(http::Method::POST, T::PATH, policy, handle::<T>, |it| {
+        let example = serde_json::from_str(T::EXAMPLE).expect("an example is JSON");
+        it.summary(T::SUMMARY)
+            .takes::<Request<T>>(example)
+            .gives::<SearchReply<T::Reply>>();
+    })
+}
+
+async fn handle<T: Route>(
+    State(node): State<Node>,
+    Caller(tenant): Caller,
+    QueryBody { body, watch }: QueryBody,
+) -> Result<JsonReply, Failure> {
+    let mut request: Request<T> = read_json(body).await?;
+    request.watch = watch;
+    let person = PERSON.try_get().unwrap_or_default();
+    run(&node, Principal { tenant, person }, request).await
 }

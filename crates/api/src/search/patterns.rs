@@ -13,7 +13,6 @@ use arrow::{
     array::{AsArray, RecordBatch},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
-use axum::response::Response;
 use http::StatusCode;
 use itertools::Itertools;
 use schemars::JsonSchema;
@@ -24,7 +23,7 @@ use stratum_patterns::{Group, overlap};
 use stratum_search::{Search, Steps, format_time, spell_pattern};
 
 use super::context::{Route, SearchContext, on_own_thread};
-use crate::failure::Failure;
+use crate::{failure::Failure, reply_budget::JsonReply};
 
 const PATTERNS_MAX: usize = 10_000;
 /// Of a sparkline.
@@ -97,7 +96,7 @@ impl Route for PatternsRequest {
     const SUMMARY: &str = "The matching rows' messages as patterns, with exact counts";
     const EXAMPLE: &str = r#"{"from": "now-15m"}"#;
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         context.end_after_matches_unless_told().await?;
         let (times, steps) = (context.times, context.steps(STEPS_MAX));
         let mut table = None;

@@ -6,7 +6,6 @@ use arrow::{
     array::{AsArray, RecordBatch, StructArray},
     datatypes::TimestampNanosecondType,
 };
-use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -20,7 +19,10 @@ use super::{
     history,
     relations::RequestOf,
 };
-use crate::{access::policy::Delivery, failure::Failure, sql::Cells};
+use crate::{
+    access::policy::Delivery, failure::Failure, reply_budget::JsonReply, sql::Cells,
+    tail::tail_wait,
+};
 
 const ROWS_MAX: usize = 10_000;
 /// Of a search with `sort` or `limit`, whose every page reads those before it again.
@@ -32,8 +34,6 @@ const SKIPPED_BYTES_MAX: usize = 1 << 20;
 /// The most that JSON makes of a byte, and of a column's name and punctuation.
 const JSON_BYTES_PER_BYTE: usize = 6;
 const JSON_BYTES_PER_CELL: usize = 64;
-/// Proxies commonly give up on a quiet request after a minute.
-const TAIL_WAIT_MAX: Duration = Duration::from_secs(30);
 /// Between a tail's looks. A busy catalog has many versions a second, and each look is a query.
 const PAUSE: Duration = Duration::from_millis(200);
 
@@ -78,7 +78,7 @@ impl Route for PageRequest {
     const EXAMPLE: &str = r#"{"query": "timeout", "limit": 20}"#;
     const RESOLVES_ITSELF: bool = true;
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         let (cursor, mut history) = history::read_cursor(self.cursor.as_deref())?;
         if context.search.stats().is_some() {
             return Err(Failure::invalid(
@@ -97,11 +97,6 @@ impl Route for PageRequest {
             behind: None,
         })
     }
-}
-
-/// How long a tail with this `wait_ms` may wait for a row.
-pub fn tail_wait(millis: Option<u64>) -> Duration {
-    Duration::from_millis(millis.unwrap_or(10_000)).min(TAIL_WAIT_MAX)
 }
 
 /// A long poll, not a stream: the node keeps nothing, so a tail goes on through any other node, and
@@ -123,7 +118,7 @@ impl Route for TailRequest {
         self.cursor.is_some()
     }
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         let search = &context.search;
         if !search.is_by_time() || search.stats().is_some() || search.unresolved().is_some() {
             let message = "a tail cannot have sort, limit, stats, in_trace: or under:";

@@ -11,7 +11,6 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, RecordBatch},
     datatypes::{DataType, Int64Type, TimestampNanosecondType},
 };
-use axum::response::Response;
 use itertools::{Itertools, izip};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -25,7 +24,7 @@ use super::{
     context::{Route, SearchContext, cast_to},
     counts::count_by_step,
 };
-use crate::failure::Failure;
+use crate::{failure::Failure, reply_budget::JsonReply};
 
 /// A key that one row in 200 has is then missed less than once in 100 times, if such rows come at
 /// random.
@@ -113,7 +112,7 @@ impl Route for FieldsRequest {
     const SUMMARY: &str = "The fields of the newest 1,000 matching rows";
     const EXAMPLE: &str = r#"{"signal": "spans"}"#;
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         let times = context.times;
         let newest = move |it: &Search| it.sample(times, 1.0, FIELDS_ROWS + 1);
         let (found, is_cut) = context.first_matches(vec![newest]).await?.remove(0);
@@ -142,7 +141,7 @@ impl Route for Baseline {
         Ok(self.around(context)?.hull(context.times))
     }
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         context.end_now_unless_told();
         let (selected, signal) = (context.times, context.search.signal());
         let around = self.around(&context)?;

@@ -1,12 +1,11 @@
 //! `/steps`: what a query's steps do to the form of its answer, so that a client can choose the route
 //! and the order without a parser of its own. It reads nothing.
 
-use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::context::{Route, SearchContext};
-use crate::failure::Failure;
+use crate::{failure::Failure, reply_budget::JsonReply};
 
 #[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct StepsRequest {}
@@ -27,7 +26,7 @@ impl Route for StepsRequest {
     const RESOLVES_ITSELF: bool = true;
     const READS_ROWS: bool = false;
 
-    async fn answer(self, context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, context: SearchContext) -> Result<JsonReply, Failure> {
         context.respond(StepsReply {
             tabular: context.search.is_tabular(),
             ordered: !context.search.is_by_time(),

@@ -9,19 +9,19 @@ use arrow::{
     compute::take_record_batch,
     datatypes::{DataType, Field, Float64Type, Int64Type},
 };
-use axum::response::Response;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use stratum_query::{Interrupt, QueryError, SCAN_ADVICE, SUM_OVERFLOW, passing};
-use stratum_search::{Cell, GROUPS_MAX, Mistake, Order, Role, Search, Stats, TIME_STEPS_MAX};
+use stratum_query::{Interrupt, SCAN_ADVICE, SUM_OVERFLOW, passing};
+use stratum_search::{Cell, GROUPS_MAX, Order, Role, Search, Stats, TIME_STEPS_MAX};
 
 use super::{
-    context::{Route, SearchContext, cast_to, on_own_thread, point_at, unreadable},
+    context::{Route, SearchContext, cast_to, on_own_thread, unreadable},
     rows::{read_page, shown},
 };
 use crate::{
     failure::Failure,
+    reply_budget::JsonReply,
     sql::{Rows, Unit, type_name},
 };
 
@@ -29,13 +29,13 @@ use crate::{
 const FEWER_GROUPS: &str = "group by less, or put `| sort -count | limit 100` straight after `stats count() …`. Sorting by anything but counts needs all the groups";
 
 #[derive(Clone, Deserialize, JsonSchema)]
-pub(super) struct TableRequest {
+pub struct TableRequest {
     /// Of rows, for a query with neither `stats` nor `limit`. The default is 1,000.
     limit: Option<usize>,
 }
 
 #[derive(Serialize, JsonSchema)]
-pub(super) struct TableReply<'t> {
+pub struct TableReply<'t> {
     /// The groups, then the measures.
     columns: Vec<&'t str>,
     types: Vec<&'static str>,
@@ -63,12 +63,12 @@ impl Route for TableRequest {
     const SUMMARY: &str = "The result of a query's steps, as a table";
     const EXAMPLE: &str = r#"{"query": "| stats count() by service | sort -count | limit 10"}"#;
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         let (table, mut skipped, more) = match context.search.stats().cloned() {
-            Some(stats) => match groups(&mut context, stats).await? {
-                Ok((table, skipped)) => (table, skipped, false),
-                Err(mistake) => return Ok(point_at(mistake)),
-            },
+            Some(stats) => {
+                let (table, skipped) = groups(&mut context, stats).await?;
+                (table, skipped, false)
+            }
             None => {
                 let (rows, next) =
                     read_page(&mut context, None, Order::Newest, self.limit, 1000).await?;
@@ -110,20 +110,16 @@ impl Route for TableRequest {
 async fn groups(
     context: &mut SearchContext,
     mut stats: Stats,
-) -> Result<Result<(RecordBatch, Vec<Option<i64>>), Mistake>, Failure> {
+) -> Result<(RecordBatch, Vec<Option<i64>>), Failure> {
     let (mut table, mut columns) = scan_groups(context, &stats).await?;
-    if !context.is_preview() {
-        match stats.with_durations(&all_cells(&columns)) {
-            Err(mistake) => return Ok(Err(mistake)),
-            Ok(None) => {}
-            Ok(Some(again)) => {
-                (stats, (table, columns)) = (again.clone(), scan_groups(context, &again).await?)
-            }
-        }
+    let is_final = !context.is_preview();
+    if is_final && let Some(again) = stats.with_durations(&all_cells(&columns))? {
+        (table, columns) = scan_groups(context, &again).await?;
+        stats = again;
     }
     // Few measures are too large for a float, so only those cost a second scan.
     let again = stats.with_integers(&all_cells(&columns));
-    if let Some(mut again) = again.filter(|_| !context.is_preview()) {
+    if let Some(mut again) = again.filter(|_| is_final) {
         (table, columns) = scan_integers(context, &mut again).await?;
         stats = again;
         let exact = stats.exact_columns(&all_cells(&columns));
@@ -136,10 +132,13 @@ async fn groups(
     context.search.replace_stats(stats.clone());
     // Its filters may search long texts with slow patterns.
     let (steps, until) = (stats.clone(), Interrupt::at(context.deadline));
-    let finish = move || -> Result<_, QueryError> {
+    let finish = move || -> Result<_, Failure> {
         let tests = steps.text_tests().iter();
         let verdicts = tests.map(|(column, test)| passing(test, &columns[*column], &until));
         let verdicts = verdicts.collect::<Result<Vec<_>, _>>()?;
+        if is_final {
+            steps.check_lists(&verdicts)?;
+        }
         let columns = all_cells(&columns);
         let rows = steps.finish(&columns, &verdicts);
         Ok((steps.skipped(&columns, &rows), rows))
@@ -147,7 +146,7 @@ async fn groups(
     let (skipped, rows) = on_own_thread(finish).await??;
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
     let table = take_record_batch(&table, &rows).map_err(unreadable)?;
-    Ok(Ok((shown(&table, stats.columns())?, skipped)))
+    Ok((shown(&table, stats.columns())?, skipped))
 }
 
 /// Puts other values in some columns of what [`scan_groups`] gave.

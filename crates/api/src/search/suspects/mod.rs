@@ -16,7 +16,6 @@ mod sample;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use axum::response::Response;
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -37,7 +36,7 @@ use super::{
     context::{Route, SearchContext, on_own_thread},
     samples::Baseline,
 };
-use crate::{failure::Failure, trace_sample::SCANNED_ROWS_MAX};
+use crate::{failure::Failure, reply_budget::JsonReply, trace_sample::SCANNED_ROWS_MAX};
 
 /// Exporters send in batches, so a newer trace may still lack spans, and would seem broken.
 const IN_FLIGHT: Nanos = 15 * SECOND;
@@ -105,7 +104,7 @@ impl Route for SuspectsRequest {
         self.baseline.times_read(context)
     }
 
-    async fn answer(self, mut context: SearchContext) -> Result<Response, Failure> {
+    async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         context.end_now_unless_told();
         let (selected, around) = (context.times, self.baseline.around(&context)?);
         // An empty list of suspects would say that nothing stands out.

@@ -1,0 +1,56 @@
+//! The times that a search asks for.
+
+use stratum_model::{Nanos, TimeRange};
+use stratum_search::{format_time, parse_time};
+
+use crate::failure::Failure;
+
+/// The present, as one search sees it.
+#[derive(Clone, Copy)]
+pub struct Now {
+    /// What a time such as `now-15m` is reckoned from.
+    pub time: Nanos,
+    /// Where a range that ends now ends. It is later only while clocks disagree.
+    pub end: Nanos,
+}
+
+/// `to` is not included. What is not given is as in `default`.
+pub fn read_range(
+    from: &Option<String>,
+    to: &Option<String>,
+    default: TimeRange,
+    now: Now,
+) -> Result<TimeRange, Failure> {
+    let read = |text: &String| {
+        let advice = "write one such as 2027-01-01T04:00:00Z, now or now-15m";
+        parse_time(text, now.time)
+            .ok_or_else(|| Failure::invalid(format!("{text:?} is not a time: {advice}")))
+    };
+    let (from, to) = (
+        from.as_ref().map(read).transpose()?,
+        match to.as_deref() {
+            Some("now") => Some(now.end),
+            _ => to.as_ref().map(read).transpose()?,
+        },
+    );
+    let times = TimeRange {
+        min: from.unwrap_or(default.min),
+        max: to.map_or(default.max, |to| to - 1),
+    };
+    if times.is_empty() {
+        return Err(Failure::invalid(format!(
+            "the range ends before its start, {}",
+            format_time(times.min)
+        )));
+    }
+    Ok(times)
+}
+
+pub fn ending_now_unless_told(times: TimeRange, now: Now) -> TimeRange {
+    let max = if times.max == Nanos::MAX {
+        now.end.max(times.min)
+    } else {
+        times.max
+    };
+    TimeRange { max, ..times }
+}

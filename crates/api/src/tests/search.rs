@@ -1,0 +1,25 @@
+//! Searches that are run from within the node.
+
+use serde_json::{Value as Json, json};
+use stratum_model::Tenant;
+
+use super::{PROTOBUF, ready_node, send, two_spans};
+use crate::search::{Principal, Request, TableRequest, run};
+
+#[tokio::test]
+async fn a_search_runs_without_http_and_for_its_tenant_alone() {
+    let node = ready_node().await;
+    send(&node, "POST /v1/traces", &[PROTOBUF], two_spans(&node)).await;
+    let ask = async |tenant: Tenant, query: &str| {
+        let request = json!({ "query": query, "signal": "spans" });
+        let request: Request<TableRequest> = serde_json::from_value(request).unwrap();
+        let person = "a rule".into();
+        let answer = run(&node, Principal { tenant, person }, request).await;
+        answer.map(|it| serde_json::from_slice::<Json>(&it.0).unwrap()["rows"].take())
+    };
+    let count = "| stats count()";
+    assert_eq!(ask(Tenant::default(), count).await, Ok(json!([[1]])));
+    assert_eq!(ask("other".parse().unwrap(), count).await, Ok(json!([[0]])));
+    let mistake = ask(Tenant::default(), "a kind:big").await.unwrap_err();
+    assert_eq!((mistake.status.as_u16(), mistake.at), (400, Some(7..10)));
+}
