@@ -153,7 +153,9 @@ impl<'a, 's> Matcher<'a, 's> {
             return self.keep(file, original, None);
         }
         let is_related = |it: &KnownFile| {
-            (it.seen.folder == file.seen.folder || it.text.whole == file.text.whole)
+            (it.seen.folder == file.seen.folder
+                || it.text.whole == file.text.whole
+                || names::extends(&file.seen.name, &it.seen.name))
                 && names::program(&it.label.name) == names::program(&file.original_name)
         };
         let alike = overlapping(&|it| is_related(it) && file.agrees_with(it));
