@@ -1,7 +1,7 @@
 # Which lines of a file are the same lines
 
 `stratum ingest` sends every line at every run, and the node stores each uid once. So all depends on the uid. It must be equal for a line in a file that has grown, or was rotated, packed or copied,
-and must differ for equal lines that are different events. [docs/cli.md](../docs/cli.md#ingest) has the rule as users need it, and `crates/cli/src/ingest/identity/` the code.
+and must differ for equal lines that are different events. [docs/cli.md](../docs/cli.md#ingest) has the rule as users need it, and `crates/cli/src/ingest/file_identity/` the code.
 
 ## How a line is read is no part of it
 
@@ -13,12 +13,110 @@ The node knows a log with a uid by its service, time and body too, since careles
 | Ask the store what it has, as c796b1d did for zones | Needs a key that may read, and a query for each request |
 | Keep the old id, from a frozen parser, for ever | An id expires by its own time, which would no longer be its row's |
 
-So the loader names each line, and the node hashes [that name alone](../docs/interface.md#lines-of-files). To find what earlier loaders stored, one frozen copy of their reading (`former.rs`) tells the node which other ids to look up.
-It can be deleted once no store has their rows. Such logs go to a route of their own, since an older node would ignore the name and store them again.
+So the loader names each line, and the node hashes [that name alone](../docs/interface.md#lines-of-files). Until afa2340c, a frozen copy of earlier loaders' reading also told the node which other ids to look up.
+Such logs go to a route of their own, since an older node would ignore the name and store them again.
 
-c796b1d loaded 619 real sample logs of many layouts, 182,147 lines. This loader then added no row.
+c796b1d loaded 619 real sample logs of many layouts, 182,147 lines. The loader of 9246220c then added no row.
 
-## Text that could recur needs evidence
+## A file is new unless it is shown to be known
+
+**The problem.** Two machines ran one job, and each loaded its own 320 equal lines. Only 320 rows were stored, and both commands exited with 0. The design (see [below](#the-design-before-openings-claims-and-replicas)) took
+long or dated equal text for a copy, unless names, folders or times suggested replicas. Two rounds had each added such guesses, to 3,121 lines, and each round's testers found new losses between them.
+A guess that something is a copy loses data when it is wrong. A guess that it is new only doubles it.
+
+**The rule.** The burden of proof is reversed. A file's own mark is in the uid of every line, and a file gets another's mark only for one of four reasons:
+
+| it is | shown by |
+|---|---|
+| the same file | inode and birth, all the known text, and either no write since, or growth with the first block unmoved |
+| the one successor | the known file has left; rotation could give the name and the folder; the same events |
+| a copy under the same name | only `.gz`, `.zst` or `.bak` differs; the same events |
+| unique text | eight different fractions of a second in dated lines, which keeps its uids of before on every machine |
+
+*The same events* means that one writer cannot have written the text twice: the last write is kept to the nanosecond, or the text has two dates, or [a follower](following.md) saw the rotation.
+Names never show that two files are one. They only keep the times of *two* writers from counting.
+
+A known file passes to one successor. That bounds a mistake: if the wrong file takes the mark, the true successor is stored as new, and the count of each line is still right.
+
+It takes 1,939 lines with their unit tests, of which the rules are `evidence.rs`.
+
+### Options
+
+| option | outcome |
+|---|---|
+| Hash the host's name into every uid | Not built. A container's name changes at each start, and equal files on one machine are still lost |
+| Keep the claims, and mend the guesses once more | Not built. Another machine's equal file and a copy leave the same evidence, so each guess has a history that it loses |
+| Let undated text pass to any successor that begins with it | Not built. It would end most of the cost below, but a nightly job that makes its file anew with `failed` and one line more loses a line at each unseen rotation. The tests have that history |
+| Successors only in the same folder | The first plan. It stores every generation of an `olddir` again. Now another folder counts if the log goes on at its path, its own folder has no rotated files, and the other has no log of that name |
+| Only dates show one writer | The first plan. Logback's usual layout has no date, and would be stored again at every packing. Eight times of day to the millisecond count too, unless they begin in minute 0, as a stopwatch's do |
+| Never join two files that both exist | The first plan. `gzip -k`, `zcat` and a load during logrotate's `compress` then double a generation. One name has one writer, so those count |
+| A successor must have all the known text | The first plan. `copytruncate`'s copy is shorter if a load fell between the copy and the truncation. Digests of the first 1, 2, 4 ... lines now verify at least half of a shorter file |
+| Drop the check for unique text that soon parts | It would have made a loss that the design before did not have. Kept: such files keep their own marks |
+| 256 files of state, by first line | Replaced by one journal. A file must also be found by its inode when it is empty, or a later text in the same blocks passes for growth; and a follower must see cheaply what other processes have added |
+
+**A wrong guess: waiting for a write to end.** A write sets a file's time before its length. A look in between sees a new time with the old text, which is a rewrite, and so a new file. The loader slept 20 ms for that.
+It mattered little while long text passed for a copy, and would now store a whole live file again whenever a write stalls. The kernel holds the inode's lock from the one to the other, so the loader now waits for that lock
+with `lseek(SEEK_DATA)` and a read. `a_file_that_is_appended_to_never_seems_to_be_written_over` failed within 0.2 s with a plain `fstat`, and passed 12 of 12 times each on ext4 and tmpfs with the wait. XFS and btrfs are from memory of their code, and were not run.
+
+### What cannot be told apart
+
+| one history | another, with the same evidence | our side |
+|---|---|---|
+| a file has grown | it was replaced unseen by all its text and more, in the same blocks or with the same times | grown. **This is the one loss.** To keep would store every growing log again at every load |
+| touched, or fetched again without its time | a job wrote the same again, or it is another machine's | keep |
+| copied, as by logrotate's `copy` | a replica's, or another machine's | keep |
+| undated text grew and was packed, or was copied by `copytruncate` or `renamecopy` | it was made anew with that text, and rotated | keep |
+| a file ends with `on` for good | an unseen writer adds `e` later | store it, and later the whole |
+
+`file_identity/tests/histories.txt` has both histories of each but the last, and those of the earlier tests with their new counts.
+
+### The state of 9246220c
+
+It is read once. Each note gives the lines that had a mark, a name or the program as their scope, and those keep their uids. Later lines get a mark of the file's own, so two machines that shared uids part from there on.
+A note of whole-second text did not say how long its file was, so there the old uids hold for all that the file has when it is next seen. Lines that were left out before stay missing.
+
+### Measured
+
+Random histories on a real node, with the real logrotate in 17 settings and 13 other schemes, loaded in place, side by side or from mirrors:
+
+| | histories | lost lines | doubled lines |
+|---|--:|--:|--:|
+| nine kinds of text, none of them unique | 120 | 0 | 33 |
+| the same, on other seeds | 120 | 0 | 37 |
+| those seeds with 9246220c | 120 | 0 | 2 |
+| two machines, text that repeats, and chores such as `touch`, `cp` and `tar` | 80 | 0 | 58 |
+| 9246220c makes the first loads | 120 | 0 | 34 |
+
+In the last, the first load after the upgrade added no row in any history. 40,003 lines of unique text that 9246220c had loaded added none either, without its state.
+
+**That is the cost, and it is large.** Of the first row's 33, 19 have no times. Of the 14 with dates, 5 come from logrotate's `copy` and the other 9 are in mirrors; they were not traced, but a stale file beside its successor, or text within one second, would explain them.
+In the second row, two dated histories that were loaded in place doubled lines. Both put their archives in a subfolder, as Log4j can, which counts only once the log has a new file at its path.
+The sweep gives each generation a line of its own, so it cannot show the losses of 9246220c.
+The command says so, and dates with milliseconds or `--follow` avoid it.
+
+Three outside scripts no longer hold, on purpose:
+
+| script | why |
+|---|---|
+| `ingest-doubles-a-file-rotated-with-a-date` | It loads two files of equal whole-second text that both exist. Two replicas leave the same |
+| `ingest-doubles-a-mirrored-file-that-has-a-link-or-a-copy` | Its control uses logrotate's `copy` on text without dates |
+| `ingest-doubles-short-files-that-scp-p-fetches` | Its controls let text without times grow, and then pack or fetch it |
+
+### Where the time goes
+
+1,000,000 lines of about 85 bytes, twice each in turn, on a machine with a load of 40. The new build had our crates at `opt-level` 1 and the old one at 3, so the gain is understated, and no figure here is exact.
+
+| the command's CPU | 9246220c | now | `--follow` |
+|---|--:|--:|--:|
+| with dates to the millisecond | 20.7 s, 19.6 s | 11.2 s, 10.8 s | 6.8 s |
+| without times | 16.3 s, 16.6 s | 14.5 s, 14.1 s | 9.7 s |
+
+The gain should be that of parsing each line once and not twice. Text without times is searched for one in every line, in both passes. In a profile of the dated load, BLAKE3 takes about 14%, zstd 3%,
+and the kernel 20%, mostly to switch threads. A load hands each line to another thread through a channel, which the follower does not, and that is the likely reason for its lead. To hand over lines in chunks is the next thing to try.
+
+## The design before: openings, claims and replicas
+
+It is in commit 9246220c, and afa2340c removed it. This part is as it was written then.
 
 A first rule went by text alone: a text that starts another is that file. It left out a nightly `backup failed` in 108 of 150 histories. The rule of c796b1d marked only the lines that a file shared with another known one, and took one shared time for proof.
 
@@ -27,7 +125,7 @@ That alone would store a growing file without times again at every run in a cont
 
 [Equal openings](bugs/N-equal-openings-of-a-file.md#still-open) lists what no loader can tell apart.
 
-## Measured
+### Measured
 
 Random histories on real nodes: 13 kinds of text, the real logrotate in 17 settings and 13 other schemes, loaded in place, side by side or from mirrors. Chores back up, unpack, touch, pack, restore, move and delete rotated files.
 
@@ -62,9 +160,7 @@ The tests of that pass, 18 in `copies`, `peers` and `rewrites`, were seen to fai
 
 Of the mirrors' 17, 14 have only times of day, and 3 are java.util.logging's. In 300 histories each, an upgrade midway from 831e09a or from c796b1d lost no line.
 
-`ingest::identity::tests::sweep` is a smaller one without a node.
-
-## Cost
+### Cost
 
 2,000,000 short lines with times, on a very busy machine:
 

@@ -1,8 +1,8 @@
 # CL5: The Collector cuts buffered lines in two, and misses a file that was rotated while it was down
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::rotation::a_line_that_is_written_in_two_pieces_is_one_log`, `files_that_were_rotated_while_the_collector_was_down_are_read_to_their_ends`, `a_copy_that_is_shorter_than_what_was_read_is_not_read_again`; open: `known_issue_a_file_that_equals_its_rotated_predecessor_is_not_read`, `known_issue_a_last_line_without_a_newline_goes_with_its_file`
+- **Test:** `cli::follow::rotation::a_deleted_file_is_read_to_its_last_line`, `cli::follow::restarts::what_was_rotated_while_it_was_down_is_read_though_no_pattern_matches_it`
 
 ## How it showed
 A program that writes through stdio had one line of each buffer stored as two. Lines that were written between the last poll and a rotation were never stored: 6,158 of 395,000 in a run with restarts and both modes of logrotate.
@@ -42,3 +42,6 @@ What is left is to tell files apart by their inodes. That takes a change in the 
 
 ## Review
 A second engineer ran logrotate on 40 busy files. With `create` each line was there once; `copytruncate` [doubles a file now and then](N-the-collector-reads-a-short-copy-again.md), and [a link to the day's file](N-the-collector-reads-a-file-and-its-link.md) always does. The changed tests are as strict as before, but for `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`, whose banner now fits the fingerprint. Its case is `known_issue_a_shorter_file_that_follows_one_with_the_same_16_kib_is_skipped`.
+
+## How it ended
+[`stratum ingest --follow`](../following.md) has replaced `file_log` as our way to ship files. It sends the last line of a file that leaves, and reads rotated files, packed ones too.

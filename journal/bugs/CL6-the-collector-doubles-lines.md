@@ -1,8 +1,8 @@
 # CL6: The Collector doubles lines with other dates, files that were away, and files with a banner after an upgrade
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::a_fine_time_counts_whatever_the_layout_of_its_date`, `rotation::a_file_that_is_away_for_some_polls_keeps_its_position`; open: `rotation::known_issue_a_file_that_is_away_for_long_is_read_again`, `known_issue_an_idle_file_keeps_the_shorter_fingerprint_of_earlier_settings`
+- **Test:** `cli::follow::restarts::a_file_that_was_away_is_not_stored_again`
 
 ## How it showed
 After a kill, lines with Tomcat's, klog's or American dates were stored twice. A folder that was away for 1.5 s was read again from its start. After `fingerprint_size` was raised, a new file with an idle one's banner took its position.
@@ -22,3 +22,6 @@ To sort the files by `mtime` lets the idle one claim its position first. But it 
 
 ## Review
 A second engineer read the wider pattern of dates, and renamed files while the Collector was down. Nothing was doubled.
+
+## How it ended
+[`stratum ingest --follow`](../following.md) has replaced `file_log` as our way to ship files. A file's label outlasts its absence.

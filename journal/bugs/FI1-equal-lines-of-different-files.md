@@ -1,8 +1,8 @@
 # FI1: Equal lines of different files or machines are stored once
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an outside tester, finding 5; it repeated on c796b1d
-- **Test:** `ingest::identity::tests::equal_text_that_could_recur_is_kept_for_each_file`, `workers_that_are_first_seen_side_by_side_are_no_copies`, `equal_long_text_is_kept_for_each_file_that_is_known_to_be_another`, `equal_files_of_one_second_are_kept_though_each_is_deleted_once_it_is_loaded`, `sweep::no_history_loses_a_line_or_doubles_one_that_could_not_recur`; open: `known_issue_without_notes_two_machines_equal_long_files_are_stored_once`, and the others of [equal openings](N-equal-openings-of-a-file.md)
+- **Test:** `ingest::file_identity::tests::histories`, `cli::files::two_machines_equal_long_files_are_both_stored`
 
 ## How it showed
 Three machines' equal `backup.log` kept 2 of 6 lines, three `app.log` that differ later 5 of 9, and `worker.1.log` to `worker.3.log` 30 of 60. The exit code was 0, and nothing was said.
@@ -22,3 +22,6 @@ So no loader can keep both. Unless chance is ruled out, the command says how man
 
 ## Review
 A second engineer tried some 45 histories beside c796b1d on real nodes. [Ten kinds lost lines](N-ingest-takes-peers-for-copies.md), five of them new. The changed tests of `cli::files` differ only as the rule does.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. Each machine's file has a mark of its own on every line, unless its text is unique.

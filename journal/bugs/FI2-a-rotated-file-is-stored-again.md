@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an outside tester, finding 1; it repeated on c796b1d. Testers of c796b1d found the other names
-- **Test:** `ingest::identity::tests::distinctive_text_is_stored_once_under_any_name_of_its_program`, `in_one_service_a_copy_may_have_any_name_but_that_of_another_worker`, `a_renumbered_archive_is_the_same_file`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 `ceph-osd.0.log` was stored again as `ceph-osd.0.log.1.gz`, `app.log` as `app.log-202701.gz`, and each archive that Log4j renumbered.
@@ -16,3 +16,6 @@ The tests have the names of three scripts, which fail on c796b1d and now pass.
 
 ## Review
 A second engineer tried upgrades of rotated, linked and growing files, an old leader beside a new node, and killed nodes and commands in mid-load. No line was lost or doubled. But `program` [took a process's number for a date](N-ingest-takes-peers-for-copies.md).
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. Text in whole seconds needs the load state for this now, and text without times must keep its inode or its last write.

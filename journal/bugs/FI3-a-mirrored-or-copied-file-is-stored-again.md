@@ -1,8 +1,8 @@
 # FI3: A file without dates is stored again in a mirror, beside a newer copy, or after `scp -p`
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** a tester of c796b1d
-- **Test:** `ingest::identity::tests::a_link_or_a_newer_copy_beside_a_file_doubles_nothing`, `a_copy_with_its_time_is_the_same_file`, `a_file_that_stays_behind_in_a_mirror_has_only_one_successor`, `sweep::no_history_loses_a_line_or_doubles_one_that_could_not_recur`; open: `known_issue_a_file_without_times_that_is_rotated_by_copy_is_stored_again`, `peers::known_issue_a_long_copy_from_before_an_earlier_loaders_last_run_is_stored_again`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 A mirror with a link to the file of the day had 2,000 rows of 800 lines after four runs. A rotated file was stored again once `app.log.1.bak` lay beside it. Seven nights of two lines, fetched by `scp -p`, made 26 rows.
@@ -23,3 +23,6 @@ c796b1d kept no note of a file that it took for a copy, and under `copytruncate`
 A second engineer ran 240 random histories that upgrade from c796b1d midway: none lost lines, and the four that doubled some rotate by `copy`. Mirrors without times [doubled renumbered files](N-a-renumbered-file-in-a-mirror-is-doubled.md).
 
 A further one found [an ordinary double under `copytruncate`](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md), which is fixed.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. Logrotate's `copy` leaves what `copytruncate` leaves if the same lines are written again, and a file without times that grows in a mirror what a replaced one does. Both are stored again, so more of this bug is back, on purpose. Files that c796b1d read are rotated away before an upgrade.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an outside tester, finding 6; it repeated on c796b1d. Testers of c796b1d found the other formats
-- **Test:** `ingest::unpack::tests::all_valid_gzip_and_zstd_is_read`, `only_text_passes`, `cli::files::a_file_that_cannot_be_read_to_its_end_stops_no_other`, `ingest::identity::tests::zeros_that_a_program_allocates_ahead_are_no_text`
+- **Test:** `ingest::unpack::tests::all_valid_gzip_and_zstd_is_read`, `only_text_passes`, `cli::files::a_file_that_cannot_be_read_to_its_end_stops_no_other`, `ingest::file_identity::tests::histories`
 
 ## How it showed
 The output of pzstd, UTF-16, lzma, tar and what was packed twice became rows of nonsense, with exit 0. A `.gz` that was cut short stored none of its last request's lines, and stopped all later files.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of c796b1d
-- **Test:** `ingest::identity::tests::no_number_of_files_that_begin_alike_is_too_many`
+- **Test:** `ingest::file_identity::tests::no_number_of_files_that_begin_alike_is_too_many`
 
 ## How it showed
 1,010 logs of builds with one banner had 20,000 rows too many after a second run.

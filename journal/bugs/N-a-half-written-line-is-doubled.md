@@ -1,7 +1,7 @@
 # N: `stratum ingest` stores half a line, and later the whole of it
 
-- **State:** partly fixed
-- **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`, `a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished`, `another_users_file_may_have_a_writer_unless_root_looks`, `half_a_line_of_a_fresh_file_is_held_back_if_it_grows_while_it_is_watched`; open: `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too`
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
+- **Test:** `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole`, `a_last_line_that_ends_where_a_buffer_does_waits_until_the_file_is_finished`, `half_a_line_whose_writer_cannot_be_seen_is_stored_and_later_the_whole`
 
 ## How it showed
 A program that buffers its output leaves its file ending within a line for most of the time. Since [E03](E03-ingest-doubles-files.md)'s fix, each run stored that fragment, and the next run the whole line.
@@ -30,3 +30,6 @@ If a program closes its file within a line, or writes it from another machine or
 A second engineer read the first sign and ran its test. Another read the later signs, and found no line that is left out without a message. The proof holds.
 The test of the wait of 2 s passes in a function for the sleep, which appends to the file, so it depends on no timing.
 A third engineer took the wait out, and saw that test fail.
+
+## How it ended
+A file that ends with `on` for good looks like one to which an unseen writer adds `e` later. So a load stores the half, and later the whole. A follower waits an hour first.

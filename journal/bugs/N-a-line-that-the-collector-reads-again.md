@@ -1,7 +1,7 @@
 # N: A line that the recommended Collector reads again after a kill is stored twice
 
-- **State:** partly fixed
-- **Test:** `go::collector::lines_with_fine_times_that_are_read_again_are_stored_once_for_each_host`, `a_file_that_is_made_anew_within_a_second_keeps_its_equal_lines`, `the_lines_of_each_start_of_a_machine_without_a_clock_are_kept`; open: `go::collector::known_issue_lines_without_fine_times_that_are_read_again_are_doubled`
+- **State:** fixed
+- **Test:** `cli::follow::sweep::no_history_of_logrotate_and_kills_loses_a_line`
 
 ## How it showed
 A check from outside killed the Collector of `deploy/collector.yaml` six times while it tailed a file. In one run of four, 100 of 13,680 lines were stored twice. None was lost.
@@ -33,3 +33,6 @@ A second engineer reviewed the first fix and found the loss. The present one was
 A third engineer lost and doubled no line with fine times through logrotate's `create` and `copytruncate`, with equal lines in one file and in two, and across a change from 646a48f's settings. In two runs with 13 kills under other faults, no line in whole seconds was lost. None was doubled in one, and 100 were in the other.
 The proof is for offset 0, which left a fix to try: to name a batch in whole seconds by 18 of its lines, beyond the file's first megabyte. Two files of 20,001 lines that differed only in a pid, as under a clock that repeats itself, then lost 3,900 lines. The present settings lost none, and stay.
 The changed test of rereads is as strict for fine times, since it needs each of its six formats. For whole seconds it has become the known issue.
+
+## How it ended
+[`stratum ingest --follow`](../following.md) has replaced `file_log` as our way to ship files. A line has the same uid at every reading.

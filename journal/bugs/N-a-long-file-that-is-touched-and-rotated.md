@@ -1,8 +1,8 @@
 # N: A long file without dates is stored again if it is touched or grows as it is renamed
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** a tester of 08b98cd
-- **Test:** `ingest::identity::tests::rewrites::a_long_file_may_be_touched_and_then_rotated`, `without_births_long_text_stays_with_its_inode_unless_the_names_rule_that_out`, which fail with the rules of 08b98cd; open: `known_issue_a_long_file_that_is_touched_and_read_and_rotated_is_stored_again`, `known_issue_without_births_a_file_without_dates_that_grows_and_gets_any_name_is_stored_again`, `known_issue_what_zcat_makes_of_a_file_without_dates_is_stored_again_if_the_archive_is_removed`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 20,000 lines made 40,000 rows after `touch app.log` and a rotation, or after `zcat app.log.1.gz > app.log.1` if the archive was then removed. Without times of birth, so did a file that grew and became `app.log.2` or `app-done.log`. c796b1d stores most of these once.
@@ -24,3 +24,6 @@ These leave the same files as [a history with new lines](N-a-new-long-file-is-ta
 
 ## Review
 A second engineer ran 11 histories on three file systems with three releases. The first form of this fix [lost lines in three ways](N-a-new-long-file-is-taken-for-a-touched-one.md), so it was narrowed, and the tests of the cases above became `known_issue_` tests.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. Length is no evidence, so a file that is written over and rotated keeps its lines. One that is touched and rotated leaves the same, and is stored again.

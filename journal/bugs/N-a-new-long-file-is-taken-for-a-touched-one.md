@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of the fix of [a long file that is touched and rotated](N-a-long-file-that-is-touched-and-rotated.md)
-- **Test:** `ingest::identity::tests::rewrites::a_long_file_that_is_written_over_and_then_rotated_keeps_its_equal_lines`, `equal_long_text_may_be_rotated_to_the_place_of_an_archive_that_is_gone`, and the row `job-eu.log` of `without_births_long_text_stays_with_its_inode_unless_the_names_rule_that_out`. Each was seen to fail without the fix
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 A job wrote the same 300 different lines, without times, on two nights. The second night's were left out, and the command said that it took them for a copy. 08b98cd keeps them.
@@ -18,3 +18,6 @@ Each rule presumed a copy where both histories leave the same files.
 
 ## Cost
 [The other histories](N-a-long-file-that-is-touched-and-rotated.md#still-open) are stored again, as by 08b98cd, and the command says so.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. The history is still tested.

@@ -1,8 +1,8 @@
 # N: A file that is made anew and renamed at once passes for a copy of the last one
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a reviewer of the loader's fixes; it repeated on c796b1d and 08b98cd
-- **Test:** `ingest::identity::tests::rewrites::known_issue_an_equal_file_that_is_made_anew_and_renamed_in_one_tick_is_taken_for_a_copy`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 `job.log` was loaded and deleted. A program wrote a new one with the same lines, without dates, and at once renamed it to `job.log.1`. Its 3 or 300 lines were left out, in silence. With 50 ms before the rename, all are stored.
@@ -16,3 +16,6 @@ Both histories leave the same files. Two rules were weighed, and neither was bui
 - A file that has the deleted one's inode number was not copied from it. But a mirror that is emptied and fetched again gets such numbers by chance, and would be doubled now and then.
 
 Have the job state a date and a time, or load the file before it is renamed.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. It has another inode, another last write and no dates, so it is new.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of 831e09a. c796b1d stored it once
-- **Test:** `ingest::identity::tests::copies::a_renamed_file_may_be_loaded_after_its_successor`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 `app.log` grew and was renamed. `stratum ingest app.log; stratum ingest app.log.1` then made 10,015 rows of 5,015 lines.
@@ -15,3 +15,6 @@ It counts unless that file had the same inode. The tester's script failed on 831
 
 ## Review
 A second engineer ran random histories on bindfs, which has no times of birth, and found [a loss](N-a-reused-inode-is-taken-for-a-rename.md).
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. The history is still tested.

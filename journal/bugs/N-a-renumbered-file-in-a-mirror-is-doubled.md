@@ -1,8 +1,8 @@
 # N: A short file that is renumbered in a mirror without times is stored again
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** a tester of the fix of FI3
-- **Test:** `ingest::identity::tests::peers::a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_one`; open: `copies::known_issue_a_short_dated_file_that_stays_in_a_mirror_under_another_counter_is_stored_again`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 `scp` or `rsync -r` fetched `app.log.2`, whose dated lines had been loaded as `app.log.1`. They were stored again if the new `app.log.1` was shorter. Lines were doubled in 20 of 120 random histories with such mirrors, and by c796b1d in none.
@@ -18,3 +18,6 @@ A shared date now also joins a name to one that adds a date to it, and a file to
 
 ## Still open
 A short file is doubled if its text stays in the mirror under a name with another counter, such as `app.1.log` beside `app.2.log`. Two workers' files are the same, to the second. The command says so. Fetch with `scp -p` or `rsync -t`.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. A copy without its time leaves what another worker's equal file does, and is stored again.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of 831e09a; it repeated on 08b98cd, and random histories found the rest
-- **Test:** `ingest::identity::tests::numbers`, whose `replicas_…` tests fail with the rules of 08b98cd
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 Replicas wrote equal lines to files in one folder, which the real logrotate rotated. Of 500 random histories, 103 lost one replica's lines with exit 0, most of them in silence.
@@ -23,3 +23,6 @@ A copy under such a name is stored again, with a warning, if its times are in wh
 
 ## Review
 A second engineer ran 200 random histories of single files with names such as `ceph-osd.0.log` and `10.0.0.1.log`, upgraded from 08b98cd midway. None lost a line. Three [doubled a few lines without dates under `renamecopy`](N-renamecopy-is-doubled-file-by-file.md), and the one that was traced does so on 08b98cd too.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. The history is still tested.

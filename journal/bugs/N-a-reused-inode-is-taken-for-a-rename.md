@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of the fix of [a renamed file](N-a-renamed-file-is-doubled-after-its-successor.md)
-- **Test:** `ingest::identity::tests::rewrites::without_births_an_inode_shows_a_rename_only_where_rotation_could_have_made_it`
+- **Test:** `ingest::file_identity::tests::without_births_only_its_path_shows_that_an_inode_was_not_used_again`
 
 ## How it showed
 On bindfs, rotation deleted `app.log.1`, which had `started`. The next `app.log` got its inode, and had `started` and `failed`. Only `failed` was stored, and nothing was said.

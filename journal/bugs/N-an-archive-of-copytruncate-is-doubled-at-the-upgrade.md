@@ -1,8 +1,8 @@
 # N: After the upgrade from c796b1d, an archive of `copytruncate` is stored again
 
-- **State:** fixed
+- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
 - **Found by:** a tester of the fix of FI3; it repeated on 08b98cd
-- **Test:** `ingest::identity::tests::peers::an_archive_of_copytruncate_is_known_though_an_earlier_loader_forgot_the_inode`, which was seen to fail without the fix
+- **Test:** none: the code for those loaders went in afa2340c
 
 ## How it showed
 c796b1d loaded two generations of 20 equal lines without dates, which logrotate rotated with `copytruncate` and `delaycompress`. The next load made 60 rows of 40 lines.

@@ -1,8 +1,8 @@
 # N: `stratum ingest` stores once the lines with which two generations of a file begin alike
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** an engineer who was fixing other bugs. A reading of this file on c796b1d found the fix that was left
-- **Test:** all of `cli::files` and `ingest::identity::tests`; open: `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again`, `known_issue_a_file_that_is_overwritten_with_its_lines_and_more_seems_to_have_grown`, `ingest::identity::tests::known_issue_a_long_file_that_is_overwritten_with_equal_text_is_taken_for_a_copy`, `known_issue_without_notes_two_machines_equal_long_files_are_stored_once`, `known_issue_without_notes_a_short_file_is_stored_again_as_it_grows`, `known_issue_equal_dated_files_that_are_fetched_to_one_path_are_stored_once`, `known_issue_a_truncated_file_that_gets_its_long_text_again_and_more_seems_to_have_grown`, `peers::known_issue_a_longer_file_that_is_written_anew_and_packed_unseen_seems_to_have_grown`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 `backup-20270101.log` and `backup-20270102.log` each hold `backup failed`, without a time. One line was stored. So it was for `shop/error.log` and `bank/error.log`.
@@ -90,3 +90,6 @@ A second engineer found the tests that use `fine_lines_of` less strict: with its
 
 A further one fetched 13 kinds of history in 9 ways, on ext4. The moved block keeps the lines of a job that overwrites its file, which c796b1d and 831e09a lose in silence. It doubles, and says so, a short file that has grown and is written out whole by `cp`, `>`, `ed` or vim's `backupcopy=yes`.
 The loss is the worse, so that rule stays. The rule for a touch lost lines, and is gone. The two tests that now write in place are as strict as they were where blocks show nothing, and `rewrites` has the truncation.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. A file that is written over with equal text, or made anew without times and packed, is new. Two things remain. A file that is replaced unseen by all its text and more, in the same blocks or with the same times, leaves what growth leaves, and is taken as grown. A touched file leaves what a job leaves that writes the same again, and is stored again.

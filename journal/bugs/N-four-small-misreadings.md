@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** testers of 831e09a; all four repeated on 08b98cd
-- **Test:** the rows "Docker, of…" and "Python, levelno" of `ingest::reading::tests::the_common_layouts_are_read_rightly`, `ingest::identity::tests::numbers::a_leading_date_is_no_part_of_the_service`, `ingest::unpack::tests::only_text_passes`. Each was seen to fail without its fix
+- **Test:** the rows "Docker, of…" and "Python, levelno" of `ingest::reading::tests::the_common_layouts_are_read_rightly`, `ingest::file_identity::tests::a_leading_date_is_no_part_of_the_service`, `ingest::unpack::tests::only_text_passes`. Each was seen to fail without its fix
 
 | how it showed | cause | fix |
 |---|---|---|

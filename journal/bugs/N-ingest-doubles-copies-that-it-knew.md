@@ -1,8 +1,8 @@
 # N: `stratum ingest` stores copies again that c796b1d knew
 
-- **State:** partly fixed
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** a reviewer of the fix of FI1
-- **Test:** `ingest::identity::tests::copies::fractions_that_could_not_recur_show_a_copy_wherever_it_lies`, and the rest of that module; open: its `known_issue_a_short_log_with_times_of_day_that_begins_in_minute_0_is_stored_again`, `rewrites::known_issue_what_zcat_makes_of_one_dated_line_is_stored_again`, and `numbers::known_issue_a_copy_with_a_number_before_its_extension_is_stored_again`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 831e09a stores each of these twice.
@@ -33,3 +33,6 @@ Equal times of day at uneven steps are stored once, though a simulation with one
 
 ## Review
 A second engineer ran 800 random histories on new seeds, also with `scp` and `rsync --inplace`. None lost a line that 831e09a keeps, but further ones found [a loss](N-an-unpacked-copy-takes-its-archives-note.md). The former `known_issue_` case of a shorter copy is covered by `cli::files`.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. A copy whose original stays leaves what a replica's or another machine's equal file does. It is stored again unless its text is unique, or only `.gz` or `.bak` tells the names apart.

@@ -1,8 +1,8 @@
 # N: `stratum ingest` ignores the zone or the half of the day that a line states
 
-- **State:** partly fixed
+- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
 - **Found by:** an engineer who was fixing other bugs. A reading of this file on c796b1d found the fix that was left
-- **Test:** `ingest::reading::tests::the_common_layouts_are_read_rightly`, `cli::reloads::lines_that_646a48f_misread_are_not_stored_again`, `misread_lines_are_not_stored_again_without_the_notes`, `a_line_is_not_stored_again_when_it_is_read_otherwise`, `cli::files::a_line_with_its_own_uid_is_not_taken_for_that_of_twelve_hours_before`; open: `cli::reloads::known_issue_a_misread_line_with_its_own_uid_is_stored_again_without_the_notes`
+- **Test:** `cli::files::a_line_is_not_stored_again_when_it_is_read_otherwise`, `a_line_with_its_own_uid_is_not_taken_for_that_of_twelve_hours_before`
 
 ## How it showed
 Lines with `11:00:00+02`, `03:00:00 PST` or `11:00:00 PM` were stored hours off, and so were those with `UTC` under `--zone`.
@@ -27,3 +27,6 @@ A misread line that brings its own `log.record.uid` is stored again, unless c796
 The rows are the same in both histories, and one wants the line kept. So it is kept.
 
 62a37f9 left no notes, and those of 646a48f name no file. After either, [a file's opening](../file-identity.md) is stored again once.
+
+## How it ended
+The zone is read. What was left concerned files that loaders older than 9246220c had read, and those are rotated away before an upgrade.

@@ -1,8 +1,8 @@
 # N: `stratum ingest` takes files with equal text for copies, on a likeness of names or times
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the fix of FI1
-- **Test:** all of `ingest::identity::tests::peers`; open: its `known_issue_replicas_in_lockstep_that_are_loaded_in_turn_from_folders_without_numbers`, and `numbers::known_issue_a_replica_that_is_fetched_after_the_one_without_a_number_is_taken_for_its_copy`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 In each of these, one file's lines were stored, with exit 0 and no message. c796b1d got the first five right.
@@ -46,3 +46,6 @@ Found by a reading of the list of leads, by variants of an outside tester's find
 ## Review
 A second engineer ran 60 random histories of three replicas, and found that [those first loaded after their rotation were stored once](N-rotated-replicas-are-stored-once.md).
 The changed case in `opening.rs` states the new rule for times of day, which [doubled some copies](N-ingest-doubles-copies-that-it-knew.md) that the old one knew.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. Whole seconds no longer join two files that both exist under different names, or that lie in the folders of two logs.

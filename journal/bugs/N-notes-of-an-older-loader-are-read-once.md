@@ -1,8 +1,8 @@
 # N: What an older `stratum ingest` loads after the upgrade is stored again
 
-- **State:** fixed
+- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
 - **Found by:** a reviewer of the fix of FI1
-- **Test:** `ingest::identity::tests::peers::what_an_earlier_loader_notes_after_the_upgrade_is_taken_over_too`
+- **Test:** none: the code for those loaders went in afa2340c
 
 ## How it showed
 The command of c796b1d loaded a new file after this one had run once, as after a rollback. This one then stored that file's opening again.

@@ -1,8 +1,8 @@
 # N: A file that `renamecopy` has rotated twice is stored again if it is loaded alone
 
-- **State:** open
+- **State:** proved: no fix is possible for what is left, and [a rule](../../docs/guarantees.md) states it
 - **Found by:** a reviewer of the loader's fixes, in 3 of 200 random histories; it repeated on 08b98cd
-- **Test:** `ingest::identity::tests::rewrites::known_issue_a_file_that_renamecopy_has_rotated_twice_is_stored_again_if_it_is_loaded_alone`
+- **Test:** `ingest::file_identity::tests::histories`
 
 ## How it showed
 `job.log`, without dates, was loaded. logrotate rotated it twice with `renamecopy`, and `job.log.2` was then loaded alone. Its 3 or 300 lines were stored again, and the command said so. They are stored once if `job.log.1` is named in the same run, or if there is a load after each rotation.
@@ -12,3 +12,6 @@
 
 ## Still open
 To look at every neighbour would cure this. It was not done, since any `cp job.log job.log.old`, or [a rename in one tick](N-a-rename-in-one-tick-passes-for-a-copy.md), gives the same sign, and more runs would then lose lines. The loss is the worse.
+
+## How it ended
+[A file is new unless it is shown to be known](../file-identity.md#a-file-is-new-unless-it-is-shown-to-be-known) since afa2340c, which replaced the rules above. A copy of text without times leaves what a later generation with equal lines does, and is stored again. A follower sees the rotation, and stores it once.

@@ -1,8 +1,8 @@
 # N: Replicas that c796b1d took for one file go on lacking lines after the upgrade
 
-- **State:** fixed
+- **State:** ended: [rolling upgrades begin at 9246220c](../feature-level.md#what-was-deleted)
 - **Found by:** a reviewer, whose 60 random histories with an upgrade midway all lacked lines
-- **Test:** `ingest::identity::tests::peers::workers_that_an_earlier_loader_took_for_one_keep_their_further_lines`, `only_one_replica_is_looked_up_where_an_earlier_loader_stored_only_one`
+- **Test:** none: the code for those loaders went in afa2340c
 
 ## How it showed
 Three replicas wrote equal lines, and were loaded by c796b1d and then by 831e09a. Of 40 such histories, 33 lacked lines from before the upgrade, and 7 lacked later ones too.

@@ -1,8 +1,8 @@
 # N: Under `copytruncate` the Collector loses lines of a writer that does not append
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the fix of CL5
-- **Test:** `go::collector::rotation::files_are_polled_five_times_a_second`, `outages::the_lines_of_many_quiet_files_are_sent_together`; open: `rotation::known_issue_a_copy_that_begins_with_a_hole_is_not_read`
+- **Test:** `cli::follow::rotation::holes_cost_no_line`
 
 ## How it showed
 `program > app.log` was rotated 12 times. Of 1,257 lines, 175 were lost, where the settings of c796b1d lost 56.
@@ -21,3 +21,6 @@ The first two tests do not pass with the settings of 79a50df.
 
 ## Still open
 The lines of the last 200 ms before each rotation. No setting tells two files that begin with the same 16 KiB apart: [four were tried](CL5-the-collector-cuts-and-misses-lines.md#what-was-tried), and three lose or double more. Write with `>>`, or rotate by renaming.
+
+## How it ended
+[`stratum ingest --follow`](../following.md) has replaced `file_log` as our way to ship files. It sees the truncation, and reads the rest from the copy. What logrotate cuts off unread is in no file.

@@ -1,8 +1,8 @@
 # N: The Collector stores a file's first 16 KiB twice if `app.log` is a link to it
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a tester of the fix of CL5
-- **Test:** `go::collector::rotation::lines_without_times_are_stored_once_though_their_file_has_a_link`, `lines_with_times_are_stored_once_though_their_file_has_a_link`, `a_link_is_excluded_only_while_its_file_is_read_under_another_name`, `a_link_is_read_if_the_settings_exclude_its_file`; open: `known_issue_without_the_script_a_short_file_and_a_link_to_it_are_both_stored`
+- **Test:** `cli::follow::rotation::all_names_of_one_file_are_one`
 
 ## How it showed
 A program wrote to `app.log.20270104`, and `app.log` was a link to that, as cronolog and `rotatelogs -L` keep it. Until each file reached 16 KiB, nearly every line was stored twice: 110,100 rows for 58,500 lines. The settings of c796b1d stored each once.
@@ -26,3 +26,6 @@ Without dated names in `include`, lines are lost at the rotations of logrotate's
 ## Review
 A second engineer renamed files while they were polled, and after a kill. [Both doubled lines](N-resolving-links-doubles-rotated-files.md) on machines that had no link.
 A third tried 38 odd names, 1,000 links, upgrades and a frozen node. [The restart could take a minute](N-the-collectors-script-stops-listening.md), and [the script failed on some machines](N-the-collectors-script-fails-on-some-machines.md). Ten new links doubled 21 lines with times, where 831e09a, which had seen an earlier link, doubled none.
+
+## How it ended
+[`stratum ingest --follow`](../following.md) has replaced `file_log` as our way to ship files. Two names of one inode are one file.

@@ -1,8 +1,8 @@
 # N: Under `copytruncate` the Collector now and then stores a file again
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a tester of the fix of CL5
-- **Test:** `go::collector::rotation::known_issue_a_shorter_copy_of_under_16_kib_is_read_again`
+- **Test:** `cli::follow::rotation::a_copy_that_is_shorter_than_what_was_read_is_not_stored_again`
 
 ## How it showed
 logrotate rotated 40 busy files 14 times with `copytruncate`. Of 63,218 lines, 159 were doubled and 54 lost. The settings of c796b1d doubled none and lost 1,664 of 64,294. With `create`, each line was there once. Each is one run.
@@ -25,3 +25,6 @@ None.
 
 ## Still open
 All of it. Rotate by renaming.
+
+## How it ended
+[`stratum ingest --follow`](../following.md) has replaced `file_log` as our way to ship files. The copy takes the label of the file that was seen to be emptied.

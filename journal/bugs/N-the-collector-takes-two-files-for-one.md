@@ -1,7 +1,7 @@
 # N: The recommended Collector takes files that begin alike for one
 
-- **State:** partly fixed
-- **Test:** `go::collector::files_with_one_long_banner_are_both_read`, `a_shorter_file_that_follows_one_with_the_same_8_kib_is_read`, `files_that_begin_alike_among_hundreds_are_not_read_at_every_poll`; open: `go::collector::known_issue_a_file_that_begins_with_the_16_kib_of_another_is_not_read`, `known_issue_files_that_begin_alike_in_two_batches_are_read_at_every_poll`
+- **State:** fixed
+- **Test:** `cli::follow::rotation::a_file_that_equals_its_predecessor_is_stored_too`, `a_shorter_file_that_follows_one_with_the_same_banner_is_stored`
 
 ## How it showed
 Two files began with the same long banner, and no line of one of them was stored. A file that was written twice with `job ok` gave one row. docs/collector.md named neither loss.
@@ -31,3 +31,6 @@ Files of 3 to 2,000 lines that were read with 646a48f's settings, and then with 
 
 A third engineer found that `on_truncate` had caused a bug. With 700 files between two that began alike, the two shared a position, and the shorter passed for truncated at every poll: 14,910 rows were doubled in 15 s, without end. With the higher `max_concurrent_files` none was, among 700 or 3,000 files, and one of the two is left unread, as among few.
 A fourth read that change, found no fault, and did not run the Collector.
+
+## How it ended
+[`stratum ingest --follow`](../following.md) has replaced `file_log` as our way to ship files. It knows a file by its inode.
