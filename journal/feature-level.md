@@ -47,3 +47,7 @@ Five things are still written, because 9246220c reads their absence as an older 
 - `simulation::upgrades` strips the level from two nodes' calls, pauses them across the raise under load, and recovers with the manifest or the commits lost.
 - `operation::upgrading` does it with the real binary of 9246220c, on a bucket and on a folder. Four senders repeat each batch at another node. Two nodes go to the new release, back and there again; an old standby, query node and ingester sleep through the raise. Each record was there once.
   Building that release from history would add nine minutes to the suite, so the test takes `STRATUM_OLD_BIN`, and is skipped without it.
+- By hand, once, with generated logs and spans on the stand-in for S3, with its latencies and errors, and merges and deletions going on: three nodes went to the new release by SIGTERM, and back and there again by SIGKILL. `stratum upgrade` was refused while a fourth, old node ran, and succeeded while that was paused.
+  It then answered nothing. All 10.8 million records were there by count, after 175 retries, and `verify` passed: the old release's after the rollback, and the new one's at the end. A first attempt proved less, since its load ended before the rollback.
+
+Of the checks from outside, `cursors-from-before-the-upgrade-are-called-no-cursors` is ended on purpose: a cursor of e3ae1b8 now gets a 400, not a 410. It and the three others that need that release's binary were not run.
