@@ -176,7 +176,7 @@ pub async fn pass_on_if_outdone(
 
 /// The address of a query node that is better off than this one, and has not been `tried`.
 async fn better_peer(catalog: &Catalog, is_timed: bool, tried: &[String]) -> String {
-    let peer = catalog.until_outdone(is_timed, |peer| {
+    let peer = catalog.until_peer_is_healthier(is_timed, |peer| {
         peer.roles.iter().any(|role| role == "query") && !tried.contains(&peer.address)
     });
     peer.await.address

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use stratum_model::checksum;
 
 use crate::{
+    env::Bucket,
     error::{CatalogError, Result},
-    world::Bucket,
 };
 
 /// Bytes can be damaged on their way, too.

@@ -1,7 +1,7 @@
 //! The catalog at one version, without its past: what a backup holds, and what a recovery or a
-//! restore begins a new ledger with.
+//! restore begins a new metadata DB with.
 //!
-//! A new kind of row in the ledger needs a field here, and a line in [`Image::read`] and in
+//! A new kind of row in the metadata DB needs a field here, and a line in [`Image::read`] and in
 //! [`Image::write`]. Backups then have it.
 
 use std::sync::Arc;
@@ -12,11 +12,11 @@ use stratum_model::{Entry, Version};
 use stratum_wire::message;
 
 use crate::{
+    env::{Batch, MetadataDb},
     error::Result,
     leader::rows,
     provenance::Provenance,
     state::{Head, Position, Record, State},
-    world::{Batch, Ledger},
 };
 
 const RECORDS_PER_WRITE: usize = 50_000;
@@ -49,12 +49,16 @@ impl Image {
         }
     }
 
-    /// `state` and `history` must have been read from this same view of the `ledger`.
-    pub async fn read(ledger: &dyn Ledger, state: &State, history: Provenance) -> Result<Self> {
-        let segments = ledger.get(&rows::ID_MANIFEST_KEY).await?;
+    /// `state` and `history` must have been read from this same view of the `metadata_db`.
+    pub async fn read(
+        metadata_db: &dyn MetadataDb,
+        state: &State,
+        history: Provenance,
+    ) -> Result<Self> {
+        let segments = metadata_db.get(&rows::ID_MANIFEST_KEY).await?;
         let segments: Manifest = rows::decode(&segments.unwrap_or_default())?;
         let first = Version(segments.archived_through.0.saturating_add(1));
-        let packs = ledger.scan(rows::id_pack_key(first)).await?;
+        let packs = metadata_db.scan(rows::id_pack_key(first)).await?;
         let packs = packs.and_then(async |row| rows::decode::<Pack>(&row));
         Ok(Self {
             segments,
@@ -63,11 +67,11 @@ impl Image {
         })
     }
 
-    /// The head comes last, and nodes refuse a ledger without one. So this can be cut short.
-    pub async fn write(&self, ledger: &dyn Ledger) -> Result<()> {
+    /// The head comes last, and nodes refuse a metadata DB without one. So this can be cut short.
+    pub async fn write(&self, metadata_db: &dyn MetadataDb) -> Result<()> {
         for records in self.records.chunks(RECORDS_PER_WRITE) {
             let row = |it: &Record| (rows::record_key(it.position()), Some(rows::encode(it)));
-            ledger.write(records.iter().map(row).collect()).await?;
+            metadata_db.write(records.iter().map(row).collect()).await?;
         }
         let Provenance { epochs, baseline } = &self.history;
         let packs = (self.packs.iter()).map(|it| (rows::id_pack_key(it.version), rows::encode(it)));
@@ -79,7 +83,7 @@ impl Image {
         ];
         let last = packs.chain(epochs).chain(single_rows);
         let last: Batch = last.map(|(key, value)| (key, Some(value))).collect();
-        ledger.write(last).await
+        metadata_db.write(last).await
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Arc<Entry>> {

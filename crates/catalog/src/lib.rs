@@ -1,6 +1,6 @@
 //! Which files exist: commits, snapshots, leadership and who is in the cluster.
 //!
-//! One node leads. It holds a lease in the bucket, writes operations in groups to a ledger
+//! One node leads. It holds a lease in the bucket, writes operations in groups to a metadata DB
 //! (SlateDB, in the bucket too) and feeds the changes to the others. [`Catalog`] hides which node
 //! that is.
 //!
@@ -27,14 +27,14 @@
 //! | `protocol` | what nodes say to the leader |
 //! | `freezes` | notices that this machine's clocks have all stood still |
 //! | `running_time` | a stopwatch in the lease, which no step of a clock moves |
-//! | `world` | all that the catalog needs from outside, as traits |
+//! | `env` | all that the catalog needs from outside, as traits |
 //! | `checksummed` | control objects that can tell that they are damaged |
-//! | `identity` | tells one store from two in the same place |
+//! | `store_id` | tells one store from two in the same place |
 //! | `provenance` | tells the objects of this history from those of another |
-//! | `rebuild` | checkpoints, and which files are live if the ledger is lost |
+//! | `rebuild` | checkpoints, and which files are live if the metadata DB is lost |
 //! | `leader` | decides, writes, feeds and collects |
 //! | `election` | who may lead |
-//! | `image` | the catalog at one version, as a new ledger begins with it |
+//! | `image` | the catalog at one version, as a new metadata DB begins with it |
 //! | `backup` | copies one snapshot to another place, and makes a store of that |
 //! | `node` | finds the leader, follows it, stands in when it is gone, and judges its own health |
 //! | `system` | the real world: SlateDB, the store, HTTP |
@@ -47,10 +47,10 @@ mod catalog;
 mod checksummed;
 mod config;
 mod election;
+mod env;
 mod error;
 mod freezes;
 mod gaps;
-mod identity;
 mod image;
 mod leader;
 mod node;
@@ -63,9 +63,9 @@ mod settings;
 #[cfg(test)]
 mod simulation;
 mod state;
+mod store_id;
 mod system;
 mod watched;
-mod world;
 
 pub use backup::{Backup, BackupProgress, FileCopier, back_up};
 pub use catalog::{
@@ -73,7 +73,7 @@ pub use catalog::{
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
-pub use protocol::{Node, Sought};
+pub use protocol::{NodeInfo, RowRange};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
 pub use settings::Settings;

@@ -21,8 +21,8 @@ pub const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
 /// A request to another node, with what shows that the two are of one store.
 #[derive(Clone, Debug)]
 pub struct Call {
-    /// The caller's token: see `node::place`.
-    pub place: u64,
+    /// The caller's token: see `node::store_instance`.
+    pub instance_token: u64,
     /// The versions that the caller builds on. A leader whose history lacks one does nothing.
     pub known: Vec<Revision>,
     pub request: Request,
@@ -31,7 +31,7 @@ pub struct Call {
     /// The highest [`Level`] that the caller knows. No node of a store above it answers.
     pub level_max: u32,
 }
-message!(Call { 1 place, 2 known, 3 request, 40 uploads, 180 level_max });
+message!(Call { 1 instance_token, 2 known, 3 request, 40 uploads, 180 level_max });
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -40,7 +40,7 @@ pub enum Request {
     /// The heartbeat of every node, and the change feed of those that pass a cursor. If the node is
     /// `in_touch`, having got its last answer, the leader waits for news before it gives the next.
     Follow {
-        node: Node,
+        node: NodeInfo,
         cursor: Option<Cursor>,
         in_touch: bool,
     },
@@ -82,7 +82,7 @@ pub enum Request {
     /// Asks any node for its last heartbeat, with the running time carried on by its own clock.
     Stopwatch,
     /// Asks for the live data files on which stored ids of such rows may rest.
-    Holders(Arc<Sought>),
+    FilesOverlapping(Arc<RowRange>),
 }
 oneof!(Request {
     1 Apply(operation),
@@ -101,19 +101,19 @@ oneof!(Request {
     50 Confirm,
     70 Date,
     110 Stopwatch,
-    130 Holders(rows),
+    130 FilesOverlapping(rows),
 });
 
 /// What is known of some stored rows.
 #[derive(Clone, Debug)]
-pub struct Sought {
+pub struct RowRange {
     pub tenant: Tenant,
     pub signal: Signal,
     pub times: TimeRanges,
     /// None, if they may be of any.
     pub services: Vec<String>,
 }
-message!(Sought { 1 tenant, 2 signal, 3 times, 4 services });
+message!(RowRange { 1 tenant, 2 signal, 3 times, 4 services });
 
 #[derive(Clone, Debug)]
 pub enum Reply {
@@ -123,7 +123,7 @@ pub enum Reply {
     Status {
         heartbeat: Heartbeat,
         leader: String,
-        nodes: Vec<Node>,
+        nodes: Vec<NodeInfo>,
         backlog: Option<usize>,
         /// Objects that compactors are working on.
         claimed: usize,
@@ -137,7 +137,7 @@ pub enum Reply {
     NotLeader,
     Totals(Totals),
     Known(Box<Known>),
-    Peers(Vec<Node>),
+    Peers(Vec<NodeInfo>),
     Timed {
         /// `None` if the bucket did not answer.
         read_time: Option<Duration>,
@@ -176,22 +176,22 @@ oneof!(Reply {
 
 /// A member of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Node {
+pub struct NodeInfo {
     pub address: String,
     pub roles: Vec<String>,
     pub merge_memory_bytes: Option<u64>,
     pub may_lead: bool,
     pub holds_files: bool,
     /// Whether it has found itself worse off than its peers.
-    pub is_sick: bool,
+    pub is_unhealthy: bool,
     /// Always true. A leader at the base level takes a node without it for one of format 3.
     pub tags_files: bool,
     /// As in a [`Call`].
     pub level_max: u32,
 }
-message!(Node { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_sick, 130 tags_files, 180 level_max });
+message!(NodeInfo { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_unhealthy, 130 tags_files, 180 level_max });
 
-pub(crate) fn least_merge_memory(nodes: &[Node]) -> Option<u64> {
+pub(crate) fn least_merge_memory(nodes: &[NodeInfo]) -> Option<u64> {
     nodes
         .iter()
         .filter_map(|node| node.merge_memory_bytes)
@@ -222,7 +222,7 @@ pub struct Heartbeat {
     pub is_read_only: bool,
     /// Whether it only seems to, because they time out and then land.
     pub is_merely_slow: bool,
-    /// Whether, besides, its ledger is sound, so that a commit would succeed.
+    /// Whether, besides, its metadata DB is sound, so that a commit would succeed.
     pub still_commits: bool,
     /// Changes with the answer to [`Request::Peers`].
     pub peers_digest: u64,
@@ -357,7 +357,7 @@ impl Change {
     }
 }
 
-/// What became of an operation. The ledger keeps it, to answer a copy alike.
+/// What became of an operation. The metadata DB keeps it, to answer a copy alike.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Applied(Version),

@@ -20,10 +20,10 @@ mod evidence;
 mod file_ids;
 mod holds;
 mod id;
-mod identity;
 mod index;
 mod matches;
 mod receipt;
+mod record_ids;
 mod row_ids;
 mod selection;
 mod set;
@@ -32,16 +32,16 @@ mod stored_rows;
 pub use file_ids::{FileIds, HeldRows, LatestStamps};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use id::{Id, IdKind};
-pub use identity::{
-    Identity, IdentityBuilder, Part, Shape, TooManyIds,
-    line::{named_line, strip_line},
-};
 pub use index::{
     Archiver, IdExport, IdIndex, IdObject, Lookup, Manifest, NextPack, Now, Pack, SegmentName,
     SegmentStore, Unavailable, Update,
 };
 pub use matches::Match;
 pub use receipt::{Notes, Receipt};
+pub use record_ids::{
+    Identity, IdentityBuilder, Part, Shape, TooManyIds,
+    line::{named_line, strip_line},
+};
 pub use row_ids::RowIds;
 pub use selection::{Known, Selection};
 pub use set::{IdSet, Ids, Item};

@@ -13,7 +13,7 @@ use stratum_model::{Nanos, Signal, Tenant, TimeRange};
 use crate::{
     Id, IdKind, Identity,
     digest::{Hasher, Tag},
-    identity::PARTS_MAX,
+    record_ids::PARTS_MAX,
 };
 
 /// Gives ids to rows, one after another.

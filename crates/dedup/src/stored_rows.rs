@@ -6,7 +6,7 @@ use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
 use crate::{
     Id, IdKind, IdentityBuilder, Ids, RowIds, Shape,
-    identity::{line, value_of},
+    record_ids::{line, value_of},
 };
 
 /// Far fewer than a request may have ids.
@@ -26,7 +26,7 @@ pub struct StoredRowIds {
 
 impl StoredRowIds {
     /// The attribute by which a log names itself.
-    pub const UID_KEY: &str = crate::identity::UID_KEY;
+    pub const UID_KEY: &str = crate::record_ids::UID_KEY;
 
     pub fn new(tenant: &Tenant, signal: Signal) -> Self {
         Self {

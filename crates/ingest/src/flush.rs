@@ -1,7 +1,7 @@
 //! Stores one batch, in these steps:
 //!
 //! 1. Ask the leader about the batch's ids. Requests that it has stored are acknowledged once
-//!    their rows are seen to be there (`audit`). Those that meet another batch's hold are put aside
+//!    their rows are seen to be there (`retry_check`). Those that meet another batch's hold are put aside
 //!    until the rest are done, and by then are mostly stored.
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
@@ -41,12 +41,12 @@ use tracing::{Instrument, Span};
 
 use crate::{
     Ack, WriteError, adoption,
-    audit::{Auditor, Claim},
     copies::Promise,
     cpu_pool::CpuPool,
     duplicates::Duplicates,
     intake::Request,
     pressure::Pressure,
+    retry_check::{Claim, RetryChecker},
     stalls::Stalls,
     time_check::TimeCheck,
 };
@@ -57,8 +57,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 /// Before asking again, when nothing else could be done. A commit takes about as long.
 const ASK_PAUSE: Duration = Duration::from_millis(80);
-/// How long requests that repeat nothing wait for the audit of others, so as to share a file with them.
-const AUDIT_WAIT_MAX: Duration = Duration::from_millis(500);
+/// How long requests that repeat nothing wait for the retry check of others, so as to share a file with them.
+const RETRY_CHECK_WAIT_MAX: Duration = Duration::from_millis(500);
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 const RECOVERED: &str = "the catalog was recovered while this request was stored";
 /// What encoding may take: this for the open row group, and the next for the file and its copy.
@@ -76,7 +76,7 @@ pub(crate) struct Member {
 pub(crate) struct Flusher {
     pub catalog: Catalog,
     pub store: Store,
-    pub auditor: Auditor,
+    pub retry_checker: RetryChecker,
     pub encoding: CpuPool,
     pub pressure: Pressure,
 }
@@ -199,7 +199,7 @@ impl Flusher {
         let tenant = &object.tenant.clone();
         let answer_retries = async {
             let (with_claims, claims, mut passed) = split_by_claim(retries, &known);
-            let verdicts = self.auditor.check(tenant, history, claims).await;
+            let verdicts = self.retry_checker.check(tenant, history, claims).await;
             passed.extend(refuse_unsound(with_claims, verdicts));
             for member in passed {
                 let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
@@ -208,7 +208,9 @@ impl Flusher {
             }
         };
         let store_new = async {
-            let members = self.audit(tenant, (&known, history), new, flush).await;
+            let members = self
+                .retry_check(tenant, (&known, history), new, flush)
+                .await;
             if !members.is_empty() {
                 let selection = select(&members, &known.stored);
                 self.store(object, flush, members, selection).await;
@@ -221,7 +223,7 @@ impl Flusher {
 
     /// Refuses the members whose stored rows may be lost, and returns the others. If that takes long,
     /// those that repeat nothing go on alone.
-    async fn audit(
+    async fn retry_check(
         &self,
         tenant: &Tenant,
         (known, history): (&Known, Option<Revision>),
@@ -229,10 +231,10 @@ impl Flusher {
         flush: &mut Flush,
     ) -> Vec<Member> {
         let (with_claims, claims, mut passed) = split_by_claim(members, known);
-        let check = self.auditor.check(tenant, history, claims);
+        let check = self.retry_checker.check(tenant, history, claims);
         let verdicts = match passed.is_empty() {
             true => Ok(check.await),
-            false => timeout(AUDIT_WAIT_MAX, check).await,
+            false => timeout(RETRY_CHECK_WAIT_MAX, check).await,
         };
         match verdicts {
             Ok(verdicts) => passed.extend(refuse_unsound(with_claims, verdicts)),

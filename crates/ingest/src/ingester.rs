@@ -14,7 +14,6 @@ use tracing::{Instrument, Span};
 
 use crate::{
     Ack, Intake, Reservation, WriteError,
-    audit::Auditor,
     batch::Batcher,
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
@@ -24,6 +23,7 @@ use crate::{
     linger::Linger,
     memory::Budget,
     pressure::Pressure,
+    retry_check::RetryChecker,
     time_check::RejectionCheck,
 };
 
@@ -68,7 +68,7 @@ impl Ingester {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let batcher = Batcher {
             flusher: Flusher {
-                auditor: Auditor::new(catalog.clone(), store.clone()),
+                retry_checker: RetryChecker::new(catalog.clone(), store.clone()),
                 catalog,
                 store,
                 encoding: CpuPool::new(config.cores),

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! 1. An [`Ack`] follows a durable commit of the request's rows, by this write or by an earlier one
-//!    (`ack`), whose files are then seen to be sound (`audit`).
+//!    (`ack`), whose files are then seen to be sound (`retry_check`).
 //! 2. A request with an id is stored once, however many copies arrive and wherever
 //!    (`stratum_dedup`, `copies`, `flush`).
 //! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU
@@ -12,7 +12,6 @@
 
 mod ack;
 mod adoption;
-mod audit;
 mod batch;
 mod copies;
 mod cpu_limit;
@@ -25,7 +24,8 @@ mod intake;
 mod linger;
 mod memory;
 mod pressure;
-mod slow_audits;
+mod retry_check;
+mod slow_retry_checks;
 mod stalls;
 mod time_check;
 

@@ -20,7 +20,6 @@ use stratum_store::{
 use tokio::time::Instant;
 
 use crate::{
-    audit::Auditor,
     batch::Batcher,
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
@@ -28,6 +27,7 @@ use crate::{
     linger::Linger,
     memory::Budget,
     pressure::{self, Pressure},
+    retry_check::RetryChecker,
     *,
 };
 
@@ -93,7 +93,7 @@ impl Cluster {
     fn flusher(&self) -> Flusher {
         let store = Store::from_object_store(self.bucket.clone());
         Flusher {
-            auditor: Auditor::new(self.catalog.clone(), store.clone()),
+            retry_checker: RetryChecker::new(self.catalog.clone(), store.clone()),
             catalog: self.catalog.clone(),
             store,
             encoding: CpuPool::new(1),

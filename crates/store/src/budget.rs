@@ -24,7 +24,7 @@ use tokio::{
 use crate::{
     error::{Result, StoreError},
     reads::Reads,
-    retry::SLOW_DOWN_PATIENCE,
+    retry::SLOW_DOWN_TIMEOUT,
     throttle::fourfolds,
 };
 
@@ -101,7 +101,7 @@ impl Budget {
             turn
         };
         metrics::counter!("stratum_store_delayed_gets_total").increment(1);
-        match timeout(SLOW_DOWN_PATIENCE, turn).await {
+        match timeout(SLOW_DOWN_TIMEOUT, turn).await {
             Ok(Ok(())) => Ok(()),
             _ => Err(StoreError::SlowDown(
                 "this node wants more GETs than it is allowed".to_owned(),

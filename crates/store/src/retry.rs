@@ -17,7 +17,7 @@ const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// A bucket that says to slow down is up, so it is asked less often and for longer. This is a third
 /// of a query's default timeout.
-pub(crate) const SLOW_DOWN_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const SLOW_DOWN_TIMEOUT: Duration = Duration::from_secs(10);
 const SLOW_DOWN_PAUSE_MIN: Duration = Duration::from_millis(100);
 const SLOW_DOWN_PAUSE_MAX: Duration = Duration::from_secs(1);
 
@@ -74,7 +74,7 @@ pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
         metrics::counter!("stratum_store_failures_total", "operation" => operation).increment(1);
         let (is_hopeless, pause_max) = if matches!(error, StoreError::SlowDown(_)) {
             pause = pause.max(SLOW_DOWN_PAUSE_MIN);
-            (began.elapsed() >= SLOW_DOWN_PATIENCE, SLOW_DOWN_PAUSE_MAX)
+            (began.elapsed() >= SLOW_DOWN_TIMEOUT, SLOW_DOWN_PAUSE_MAX)
         } else {
             attempts += 1;
             let is_spent = attempts == ATTEMPTS_MAX || timeouts == TIMEOUTS_MAX;

@@ -36,7 +36,7 @@ use tokio::time::Instant;
 use crate::retry::within;
 
 /// Five times S3's p99 for a first byte.
-const PATIENCE_MIN: Duration = Duration::from_millis(750);
+const TIMEOUT_MIN: Duration = Duration::from_millis(750);
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// About a quarter of what S3 gives one request.
 const BYTES_PER_SECOND_USUAL: f64 = 20e6;
@@ -86,8 +86,8 @@ impl Link {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_second)
     }
 
-    fn patience(&self, bytes: usize) -> Duration {
-        PATIENCE_MIN.max(self.round_trip * 2) + self.upload_time(bytes)
+    fn time_limit(&self, bytes: usize) -> Duration {
+        TIMEOUT_MIN.max(self.round_trip * 2) + self.upload_time(bytes)
     }
 
     /// A request with a body of so many `bytes` was answered, and `took` so long.
@@ -95,7 +95,7 @@ impl Link {
         if bytes < self.telling_bytes {
             self.round_trip = took;
         } else {
-            let half_rate = bytes as f64 / 2.0 / took.saturating_sub(PATIENCE_MIN).as_secs_f64();
+            let half_rate = bytes as f64 / 2.0 / took.saturating_sub(TIMEOUT_MIN).as_secs_f64();
             self.bytes_per_second = half_rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_USUAL);
             self.cut_off_after = None;
         }
@@ -212,8 +212,8 @@ impl Client {
             return self.pooled().execute(request).await;
         }
         let mut first = pin!(attempt(self.pooled(), request.clone()));
-        let patience = self.link.lock().patience(bytes);
-        if let Ok(reply) = within(patience, &mut first).await {
+        let time_limit = self.link.lock().time_limit(bytes);
+        if let Ok(reply) = within(time_limit, &mut first).await {
             return reply;
         }
         if self.is_for_data {
@@ -235,7 +235,7 @@ impl Client {
             return reply;
         }
         // A conditional PUT may have been refused because of its twin.
-        match within(patience, other).await {
+        match within(time_limit, other).await {
             Ok(other) if is_final(&other) || reply.is_err() => other,
             _ => reply,
         }
@@ -304,7 +304,7 @@ mod tests {
         let client = transfers.connect(&ClientOptions::new()).unwrap();
         for _ in 0..20 {
             let read = client.execute(HttpRequest::new(HttpRequestBody::empty()));
-            if tokio::time::timeout(PATIENCE_MIN, read).await.is_ok() {
+            if tokio::time::timeout(TIMEOUT_MIN, read).await.is_ok() {
                 return;
             }
         }

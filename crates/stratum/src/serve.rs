@@ -405,7 +405,9 @@ async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
     loop {
         if let Ok(nodes) = catalog.nodes().await {
             let others = nodes.into_iter().filter(|node| {
-                node.address != own && !node.is_sick && node.roles.contains(&Role::Query.name())
+                node.address != own
+                    && !node.is_unhealthy
+                    && node.roles.contains(&Role::Query.name())
             });
             engine.set_peers(&own, &others.map(|node| node.address).collect::<Vec<_>>());
         }

@@ -7,10 +7,10 @@ use stratum_dedup::{IdObject, SegmentName, SegmentStore};
 use stratum_model::{Entry, ObjectName};
 
 use crate::{
+    env::Bucket,
     error::{CatalogError, Result},
     image::Image,
     leader::Leadership,
-    world::Bucket,
 };
 
 /// The lease is read before each such request.

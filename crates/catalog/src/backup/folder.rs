@@ -10,11 +10,11 @@ use stratum_model::{SnapshotNumber, Version};
 
 use crate::{
     checksummed,
+    env::{Bucket, Condition},
     error::{CatalogError, Result},
     image::Image,
     leader::{CopyName, Mark},
     rebuild::Checkpoint,
-    world::{Bucket, Condition},
 };
 
 pub const FOLDER: &str = "backup";

@@ -1,6 +1,6 @@
 //! Copies one snapshot of a store, which may be running, to another place.
 //!
-//! Every object that a snapshot lists is immutable, and the ledger can be read at one version without
+//! Every object that a snapshot lists is immutable, and the metadata DB can be read at one version without
 //! disturbing its leader. So the store need not know of a backup, and is only read:
 //!
 //! 1. Take the lead of the target, which keeps out nodes and other backups.
@@ -11,7 +11,7 @@
 //! 5. Delete what only earlier images listed.
 //!
 //! Invariant: the target has every data file and every id that its newest image lists. So a run can be
-//! killed at any point, and the last finished backup stays whole. It has no ledger: `restore` writes
+//! killed at any point, and the last finished backup stays whole. It has no metadata DB: `restore` writes
 //! one when a node first leads there.
 
 mod contents;
@@ -37,12 +37,12 @@ pub use self::{
 };
 use crate::{
     election,
+    env::Bucket,
     error::{CatalogError, Result},
     image::Image,
-    leader::{Leadership, Surroundings},
+    leader::{Context, Leadership},
     state::State,
     system::{self, ClusterManifest, StoreBucket},
-    world::Bucket,
 };
 
 /// A backup that is faster than the store's writes needs a few. One that is slower never ends.
@@ -64,7 +64,7 @@ pub async fn back_up(
 
 pub(crate) async fn back_up_in(
     store: &dyn Bucket,
-    target: Surroundings,
+    target: Context,
     files: &dyn FileCopier,
     progress: &(dyn Fn(BackupProgress) + Sync),
 ) -> Result<Backup> {
@@ -128,7 +128,7 @@ async fn check_target(target: &dyn Bucket, manifest: &ClusterManifest) -> Result
         ClusterManifest::find(target).await?,
     );
     let is_empty = found.is_none() && target.objects().try_next().await?.is_none();
-    if target.has_ledger().await? || folder.is_none() && !is_empty {
+    if target.has_metadata_db().await? || folder.is_none() && !is_empty {
         return refuse("a store, or a backup on which a node has run");
     }
     if found.is_some_and(|it| !it.is_of_same_store(manifest)) {

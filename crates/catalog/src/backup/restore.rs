@@ -2,7 +2,7 @@
 //!
 //! 1. Delete what a run that was killed has left. A newer file would make the catalog look old.
 //! 2. Write the checkpoint and the commit's copy that a recovery would need.
-//! 3. Write the ledger, its head last.
+//! 3. Write the metadata DB, its head last.
 //! 4. Delete `backup/`.
 //!
 //! It can be killed at any step, and the next leader begins again. The outcome is what a copy of the
@@ -15,33 +15,33 @@ use stratum_model::{Kind, Nanos};
 
 use super::{contents::Contents, folder::Folder};
 use crate::{
+    env::Bucket,
     error::{CatalogError, Result},
     image::Image,
-    leader::{CommitCopy, CopyName, Leadership, Surroundings, rows},
+    leader::{CommitCopy, Context, CopyName, Leadership, rows},
     rebuild::Checkpoint,
-    world::Bucket,
 };
 
 /// Who finds the backup.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restorer {
     /// It refuses a backup that is not whole.
-    Node,
+    NodeInfo,
     /// It takes what there is, and then judges that like any damaged store.
     Recovery,
 }
 
 /// Does nothing unless the store is a backup.
 pub async fn restore(
-    around: &Surroundings,
+    context: &Context,
     leadership: &Arc<Leadership>,
     restorer: Restorer,
 ) -> Result<()> {
-    let bucket = &*around.bucket;
+    let bucket = &*context.bucket;
     let Some(folder) = Folder::of_backup(bucket).await? else {
         return Ok(());
     };
-    if around.config.is_visitor {
+    if context.config.is_visitor {
         return Err(CatalogError::Unusable(
             "it is a backup, which only `stratum backup` changes. To use it, start a node on it"
                 .into(),
@@ -66,7 +66,7 @@ pub async fn restore(
     let lost_ids = ids.iter().find(|it| !contents.copies_of(it).any(|has| has));
     let lost_ids = lost_ids.map(|it| it.name()).or(lost_list);
     let lost = (lost_file.map(|it| it.object.to_string())).or(lost_ids.map(|it| it.to_string()));
-    if let Some(lost) = lost.filter(|_| restorer == Restorer::Node) {
+    if let Some(lost) = lost.filter(|_| restorer == Restorer::NodeInfo) {
         return Err(CatalogError::Unusable(format!(
             "it is a backup that lacks {lost}. If it is being copied, wait until that is done. \
              Otherwise run `stratum backup` again, or if the original is lost, `stratum recover --keep-all`"
@@ -74,11 +74,11 @@ pub async fn restore(
     }
 
     let now = bucket.now().await?;
-    leadership.until_ledger_may_open().await;
-    let ledger = bucket.open_ledger(now, leadership.clone()).await?;
+    leadership.until_metadata_db_may_open().await;
+    let metadata_db = bucket.open_metadata_db(now, leadership.clone()).await?;
     let write = async {
         // An earlier attempt has come this far, or this node has slept through another's.
-        if ledger.get(&rows::HEAD_KEY).await?.is_some() {
+        if metadata_db.get(&rows::HEAD_KEY).await?.is_some() {
             return Ok(());
         }
         (contents.delete_files_outside(&image, bucket, leadership)).await?;
@@ -87,8 +87,8 @@ pub async fn restore(
                 .delete_ids_outside(&ids, bucket, leadership)
                 .await?;
         }
-        write_evidence(bucket, &image, around, now).await?;
-        image.write(&*ledger).await?;
+        write_evidence(bucket, &image, context, now).await?;
+        image.write(&*metadata_db).await?;
         tracing::warn!(
             snapshot = image.head.number().0,
             "restored a backup: this is now a store of its own, and a backup no longer"
@@ -96,7 +96,7 @@ pub async fn restore(
         Ok(())
     };
     let written: Result<()> = write.await;
-    ledger.close().await;
+    metadata_db.close().await;
     written?;
     // The snapshot goes last, or the rest would pass for a backup that was never finished.
     for name in &folder.names {
@@ -109,18 +109,18 @@ pub async fn restore(
 async fn write_evidence(
     bucket: &dyn Bucket,
     image: &Image,
-    around: &Surroundings,
+    context: &Context,
     now: Nanos,
 ) -> Result<()> {
     let Image { head, history, .. } = image;
     let ids = image.packs.iter().map(|it| it.ids.clone()).collect();
     let (state, ids) = (image.state(), (&image.segments, ids));
-    Checkpoint::save(bucket, &state, ids, around.settings, history.clone()).await?;
+    Checkpoint::save(bucket, &state, ids, context.settings, history.clone()).await?;
     let copy = CommitCopy {
         checkpoint: Some(head.version),
         names_all_files: true,
         epochs: history.epochs.last().copied().into_iter().collect(),
-        ..CommitCopy::of(head, around.settings, now)
+        ..CommitCopy::of(head, context.settings, now)
     };
     (CopyName::new(head.version, head.epoch).write(bucket, &copy)).await
 }

@@ -2,11 +2,11 @@
 
 use super::folder::Folder;
 use crate::{
+    env::Bucket,
     error::Result,
     image::Image,
     leader::{self, Known},
     state::State,
-    world::Bucket,
 };
 
 /// The current state. It fails where a node would refuse the store.
@@ -28,12 +28,14 @@ pub async fn read_image(bucket: &dyn Bucket, last: &mut Option<State>) -> Result
         ..Known::default()
     };
     let found = leader::inspect(bucket, known).await?;
-    Image::read(&*found.ledger, last.insert(found.state), found.history).await
+    Image::read(&*found.metadata_db, last.insert(found.state), found.history).await
 }
 
 async fn image_of_backup(bucket: &dyn Bucket) -> Result<Option<Image>> {
     match Folder::of_backup(bucket).await? {
-        Some(folder) if !bucket.has_ledger().await? => folder.read_image(bucket).await.map(Some),
+        Some(folder) if !bucket.has_metadata_db().await? => {
+            folder.read_image(bucket).await.map(Some)
+        }
         _ => Ok(None),
     }
 }

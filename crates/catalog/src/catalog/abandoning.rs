@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use super::handle::Catalog;
-use crate::{rebuild::Markers, world::within};
+use crate::{env::within, rebuild::Markers};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Before each attempt, in seconds.
@@ -23,8 +23,8 @@ impl Catalog {
     /// neither with this file nor with another. If the bucket is failing too, this goes on in the
     /// background for a minute or two, and then the file is kept by a recovery as any other upload is.
     pub async fn abandon(&self, file: ObjectName) {
-        let (bucket, (done, ended)) = (self.link.around.bucket.clone(), oneshot::channel::<()>());
-        self.link.around.host.spawn(Box::pin(async move {
+        let (bucket, (done, ended)) = (self.link.context.bucket.clone(), oneshot::channel::<()>());
+        self.link.context.host.spawn(Box::pin(async move {
             let _until_it_ends = done;
             for pause in PAUSES {
                 sleep(Duration::from_secs(pause)).await;

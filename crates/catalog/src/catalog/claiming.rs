@@ -22,7 +22,7 @@ impl Catalog {
     /// `None` if any of the entries is gone or in another claim, or the leader cannot be asked.
     pub async fn claim(&self, entries: Vec<Arc<Entry>>) -> Option<Claim> {
         let (link, released) = (self.link.clone(), self.stop.child_token());
-        let id = link.around.host.random();
+        let id = link.context.host.random();
         let request = Request::Claim { id, entries };
         let Ok(Reply::Done(true)) = link.call(&request, TIMEOUT).await else {
             return None;
@@ -31,7 +31,7 @@ impl Catalog {
         let claim = Claim {
             _release_on_drop: released.clone().drop_guard(),
         };
-        self.link.around.host.spawn(Box::pin(async move {
+        self.link.context.host.spawn(Box::pin(async move {
             while released
                 .run_until_cancelled(sleep(CLAIM_LIFETIME / 4))
                 .await

@@ -12,13 +12,13 @@ use super::clock::{Clock, Now};
 use crate::{
     backup,
     config::Config,
+    env::{Bucket, within},
     error::{CatalogError, Result},
-    leader::Surroundings,
+    leader::Context,
     node::{self, Contact, Heard, Link, Wanted},
     settings::Settings,
     state::{Level, Revision, Snapshot},
     system::{self, ClusterManifest, Process, StoreBucket},
-    world::{Bucket, within},
 };
 
 /// Outlasts a takeover several times over.
@@ -74,7 +74,7 @@ impl Catalog {
         // opened.
         let (peers, own_peers) = (Peers::new(secret), Peers::new(secret));
         let host = Arc::new(Process::new(own_peers));
-        let around = Surroundings {
+        let context = Context {
             host,
             bucket,
             replica: Arc::default(),
@@ -82,13 +82,13 @@ impl Catalog {
             settings: *settings,
             is_new_store,
         };
-        let catalog = Self::start_in(around, peers, &cancel);
+        let catalog = Self::start_in(context, peers, &cancel);
         let (keep, stop) = (
             keep_manifest(catalog.link.clone(), manifest),
             catalog.stop.clone(),
         );
         let keep = async move { stop.run_until_cancelled(keep).await.unwrap_or_default() };
-        catalog.link.around.host.spawn(Box::pin(keep));
+        catalog.link.context.host.spawn(Box::pin(keep));
         Ok(catalog)
     }
 
@@ -110,7 +110,7 @@ impl Catalog {
 
     /// False if [`Config::may_raise_format`] forbids it.
     pub fn may_lead(&self) -> bool {
-        self.link.around.config.may_lead
+        self.link.context.config.may_lead
     }
 
     /// Whether the store has a catalog, and can be read just now.
@@ -119,7 +119,7 @@ impl Catalog {
         within(
             Duration::from_secs(3),
             "looking for a catalog",
-            bucket.has_ledger(),
+            bucket.has_metadata_db(),
         )
         .await
             == Ok(true)
@@ -133,10 +133,10 @@ impl Catalog {
         catalog
     }
 
-    pub(crate) fn start_in(around: Surroundings, peers: Peers, cancel: &CancellationToken) -> Self {
+    pub(crate) fn start_in(context: Context, peers: Peers, cancel: &CancellationToken) -> Self {
         let (host, link) = (
-            around.host.clone(),
-            Arc::new(Link::new(around, peers.clone())),
+            context.host.clone(),
+            Arc::new(Link::new(context, peers.clone())),
         );
         let catalog = Self {
             link,
@@ -148,7 +148,7 @@ impl Catalog {
         host.spawn(Box::pin(async move {
             let all = futures::future::join5(
                 node::follow(&link),
-                node::prove_places(&link),
+                node::prove_store_instances(&link),
                 node::watch_health(&link),
                 node::watch_for_full_bucket(&link),
                 node::watch_dates(&link),
@@ -216,7 +216,7 @@ impl Catalog {
     }
 
     pub fn settings_as_created(&self) -> Settings {
-        self.link.around.settings
+        self.link.context.settings
     }
 
     /// The store's own, whatever this node was started with. The retention is the last that it heard of.
@@ -258,7 +258,7 @@ impl Catalog {
     /// lost file that was put back, so it would stay until it expired.
     pub async fn check_name(&self, object: &ObjectName) -> Result<()> {
         let mut heard = self.latest()?;
-        while self.link.around.host.age(heard.asked) > SILENCE_BEFORE_UPLOAD_MAX {
+        while self.link.context.host.age(heard.asked) > SILENCE_BEFORE_UPLOAD_MAX {
             heard = self.heard_afresh(TAKEOVER).await?;
         }
         if heard.heartbeat.version.may_be_recovered_since(object.began) {
@@ -269,12 +269,12 @@ impl Catalog {
         Ok(())
     }
 
-    pub(super) async fn heard_afresh(&self, patience: Duration) -> Result<Heard> {
-        let host = &self.link.around.host;
+    pub(super) async fn heard_afresh(&self, time_limit: Duration) -> Result<Heard> {
+        let host = &self.link.context.host;
         let began = host.now();
         loop {
             match self.link.heard_afresh(ATTEMPT_TIMEOUT).await {
-                Err(_) if host.since(began) < patience && !self.stop.is_cancelled() => {
+                Err(_) if host.since(began) < time_limit && !self.stop.is_cancelled() => {
                     self.link.pause().await;
                 }
                 result => return result,
@@ -289,11 +289,11 @@ impl Catalog {
 
     /// The same, without waiting.
     pub fn now_by(&self, clock: Clock) -> Now {
-        clock.now_for_query(self.link.around.host.wall_clock())
+        clock.now_for_query(self.link.context.host.wall_clock())
     }
 
     fn carry_on(&self, heard: Heard) -> Clock {
-        let host = &self.link.around.host;
+        let host = &self.link.context.host;
         Clock::carried_on(&heard.heartbeat, heard.answered, host.now())
     }
 
@@ -356,7 +356,7 @@ impl Catalog {
 
     /// Changes whenever this node learns of a newer version's files.
     pub fn changes(&self) -> watch::Receiver<Version> {
-        self.link.around.replica.subscribe()
+        self.link.context.replica.subscribe()
     }
 
     /// The newest revision whose files this node has. A reader that will come back keeps it, and
@@ -366,10 +366,10 @@ impl Catalog {
     /// Call it after the read: a node that outlives a restore learns of it by reading. The leader is
     /// asked only if another has led since `earlier`, and this node did not see that for itself.
     pub async fn revision_since(&self, earlier: Option<Revision>) -> Result<Option<Revision>> {
-        let own = self.link.around.replica.revision();
+        let own = self.link.context.replica.revision();
         if let Some((own, earlier)) = own.zip(earlier)
             && own.epoch != earlier.epoch
-            && !self.link.around.replica.has_passed(earlier)
+            && !self.link.context.replica.has_passed(earlier)
             // The rows were read from `own`, which this node may drop for another history as it waits.
             && !node::is_in_history(&self.link, &[own, earlier], &self.stop).await?
         {
@@ -394,14 +394,14 @@ impl Catalog {
 /// While this node leads, writes the manifest and the spare anchor again if something deletes them.
 async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
     let period = link
-        .around
+        .context
         .settings
         .sweep_period()
         .min(Duration::from_mins(1));
     loop {
         tokio::time::sleep(period).await;
-        let bucket = &*link.around.bucket;
-        if link.around.config.may_lead {
+        let bucket = &*link.context.bucket;
+        if link.context.config.may_lead {
             bucket.renew_anchor(link.leads()).await.ok();
         }
         if !link.leads() {
@@ -418,6 +418,6 @@ async fn keep_manifest(link: Arc<Link>, mut manifest: ClusterManifest) {
 
 impl fmt::Debug for Catalog {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "Catalog({})", self.link.around.config.advertise)
+        write!(formatter, "Catalog({})", self.link.context.config.advertise)
     }
 }

@@ -8,7 +8,7 @@ use super::handle::Catalog;
 use crate::{
     error::{CatalogError, Result},
     node::Health,
-    protocol::Node,
+    protocol::NodeInfo,
 };
 
 /// A request that takes this long is cause to look.
@@ -22,10 +22,10 @@ impl Catalog {
     /// Why load balancers should prefer this node's peers, if they should. A fault that all nodes
     /// share is no such reason.
     pub fn ailment(&self) -> Option<String> {
-        if let Err(error) = self.link.around.bucket.check_in_place() {
+        if let Err(error) = self.link.context.bucket.check_in_place() {
             return Some(error.to_string());
         }
-        let now = self.link.around.host.now();
+        let now = self.link.context.host.now();
         self.link.readiness_asked.update(|it| *it = Some(now));
         let ailment = self.link.health.read(Health::ailment);
         ailment.map(|it| it.to_string())
@@ -39,7 +39,7 @@ impl Catalog {
     /// Tells that this node has just refused a write for want of processor. Its leader is then
     /// likely to be as busy, and is not deposed for being slow to answer.
     pub fn note_overload(&self) {
-        let now = self.link.around.host.now();
+        let now = self.link.context.host.now();
         self.link.overloaded.update(|it| *it = Some(now));
     }
 
@@ -80,14 +80,18 @@ impl Catalog {
 
     /// To be raced against a query. Ends once a peer that `fits` is known to be better off than
     /// this node, which may be at once. Only if the query `is_timed` is its slowness cause to look.
-    pub async fn until_outdone(&self, is_timed: bool, fits: impl Fn(&Node) -> bool) -> Node {
+    pub async fn until_peer_is_healthier(
+        &self,
+        is_timed: bool,
+        fits: impl Fn(&NodeInfo) -> bool,
+    ) -> NodeInfo {
         let pick = |health: &Health| {
             let peers: Vec<_> = health
                 .better_peers()
                 .iter()
                 .filter(|peer| fits(peer))
                 .collect();
-            let random = self.link.around.host.random() as usize;
+            let random = self.link.context.host.random() as usize;
             Some(peers[random.checked_rem(peers.len())?].clone())
         };
         match self.link.health.read(pick) {

@@ -7,11 +7,11 @@ use stratum_model::{Entry, Tenant, TimeRange};
 
 use super::handle::{ATTEMPT_TIMEOUT, Catalog};
 use crate::{
+    env::within,
     error::Result,
     node::Link,
-    protocol::{Heartbeat, Reply, Request, Sought},
+    protocol::{Heartbeat, Reply, Request, RowRange},
     state::Revision,
-    world::within,
 };
 
 /// Stands for one batch, so that it does not meet its own holds when it asks again.
@@ -32,7 +32,7 @@ impl Catalog {
     }
 
     pub fn random(&self) -> u64 {
-        self.link.around.host.random()
+        self.link.context.host.random()
     }
 
     /// The times at which a recovery has given rows their own ids, for want of those of their requests.
@@ -49,12 +49,12 @@ impl Catalog {
 
     /// The live data files that may hold such `rows`, if those were stored in that `history` before this call. It
     /// asks until a leader answers, and fails if that has another.
-    pub async fn holders(
+    pub async fn files_overlapping(
         &self,
-        rows: Sought,
+        rows: RowRange,
         history: Option<Revision>,
     ) -> Result<Vec<Arc<Entry>>> {
-        let request = Request::Holders(Arc::new(rows));
+        let request = Request::FilesOverlapping(Arc::new(rows));
         loop {
             match self
                 .link

@@ -7,11 +7,11 @@ use tokio::time::timeout;
 
 use super::handle::Catalog;
 use crate::{
+    env::within,
     error::Result,
     node::Link,
-    protocol::{Node, Reply, Request, least_merge_memory},
+    protocol::{NodeInfo, Reply, Request, least_merge_memory},
     state::Totals,
-    world::within,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Status {
     /// Its advertised address.
     pub leader: Option<String>,
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeInfo>,
     pub version: Version,
     pub snapshot: SnapshotNumber,
     pub totals: Totals,
@@ -43,12 +43,12 @@ impl Catalog {
                 contact.latest
             }
         })?;
-        Some(link.around.host.since(heard.answered))
+        Some(link.context.host.since(heard.answered))
     }
 
     /// How many data files are still as they were flushed, if this node holds the list.
     pub fn flushed_files(&self) -> u64 {
-        let state = self.link.around.replica.get();
+        let state = self.link.context.replica.get();
         state.map_or(0, |state| state.file_index().uncompacted)
     }
 
@@ -72,7 +72,7 @@ impl Catalog {
     }
 
     /// Those that the leader has heard from in the last few seconds.
-    pub async fn nodes(&self) -> Result<Vec<Node>> {
+    pub async fn nodes(&self) -> Result<Vec<NodeInfo>> {
         match self
             .link
             .call(
@@ -89,12 +89,12 @@ impl Catalog {
     }
 
     pub async fn status(&self) -> Status {
-        let (link, around) = (&self.link, &self.link.around);
+        let (link, context) = (&self.link, &self.link.context);
         let mut status = Status {
             nodes: vec![link.node()],
             ..Status::default()
         };
-        let asked = around.host.now();
+        let asked = context.host.now();
         let reply = link
             .call(
                 &Request::Status {
@@ -124,10 +124,10 @@ impl Catalog {
         (status.version, status.totals) = (heard.heartbeat.version, heard.heartbeat.totals);
         status.snapshot = heard.heartbeat.number();
         if link.holds_files() {
-            let caught_up = timeout(TIMEOUT, around.replica.reached(status.version)).await;
-            let state = caught_up.ok().or_else(|| around.replica.get());
+            let caught_up = timeout(TIMEOUT, context.replica.reached(status.version)).await;
+            let state = caught_up.ok().or_else(|| context.replica.get());
             let planned = state.map_or(0, |state| {
-                (around.config.backlog)(
+                (context.config.backlog)(
                     &state.snapshot(),
                     clock.now,
                     least_merge_memory(&status.nodes),

@@ -15,9 +15,9 @@ impl Catalog {
     ///
     /// Mostly their ingester died. But after a restore that spared `data/`, they may have been acknowledged.
     pub async fn undecided_uploads(&self, named_by: Version) -> Result<Option<Vec<ObjectName>>> {
-        let around = &self.link.around;
-        let Some(state) = around.replica.get().filter(|_| around.config.may_lead) else {
-            return Ok((!around.config.may_lead).then(Vec::new));
+        let context = &self.link.context;
+        let Some(state) = context.replica.get().filter(|_| context.config.may_lead) else {
+            return Ok((!context.config.may_lead).then(Vec::new));
         };
         let floor = state.head().timeline.commit_floor;
         let Some(leader) = self.link.leader() else {
@@ -30,7 +30,7 @@ impl Catalog {
         }
         let recent = state.records_from(Position::after(floor));
         let known: HashSet<_> = recent.map(|it| &it.entry.object).collect();
-        let (mut listing, mut uploads) = (around.bucket.objects(), Vec::new());
+        let (mut listing, mut uploads) = (context.bucket.objects(), Vec::new());
         while let Some(file) = listing.try_next().await? {
             let is_recent = file.kind == Kind::Data && (floor..=named_by).contains(&file.began);
             if is_recent && has_file(&epochs, &file) && !known.contains(&file) {

@@ -38,7 +38,7 @@ impl Catalog {
         if before < Level::NEWEST {
             self.check_all_nodes_are_new().await?;
         }
-        let bucket = &*self.link.around.bucket;
+        let bucket = &*self.link.context.bucket;
         let (mut manifest, _) = ClusterManifest::load(bucket, None).await?;
         manifest.raise_format(bucket, Level::NEWEST).await?;
         if before < Level::NEWEST {
@@ -49,7 +49,7 @@ impl Catalog {
     }
 
     async fn check_all_nodes_are_new(&self) -> Result<()> {
-        let host = &self.link.around.host;
+        let host = &self.link.context.host;
         let (began, mut all_new_since) = (host.now(), None);
         loop {
             match self.term_if_all_nodes_are_new().await {

@@ -222,7 +222,7 @@ impl Catalog {
         let revision = revision.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
         Ok(OperationId {
             began: revision.version,
-            unique: file_unique(revision.epoch, self.link.around.host.random()),
+            unique: file_unique(revision.epoch, self.link.context.host.random()),
         })
     }
 
@@ -237,7 +237,7 @@ impl Catalog {
         mut change: Change,
         replacement: impl Fn() -> Option<Change>,
     ) -> Result<Outcome> {
-        let host = &self.link.around.host;
+        let host = &self.link.context.host;
         let (mut is_first_attempt, began) = (true, host.now());
         loop {
             let request = Request::Apply(Arc::new(Operation {

@@ -10,8 +10,8 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::{
+    env::{Bucket, Condition, Host, within},
     leader::Leader,
-    world::{Bucket, Condition, Host, within},
 };
 
 const PATH: &str = "cluster/complaint";

@@ -1,4 +1,4 @@
-//! Checks that the bucket still honours conditional PUTs, on which the lease and the ledger's
+//! Checks that the bucket still honours conditional PUTs, on which the lease and the metadata DB's
 //! fencing both rest. One that did when the nodes started may stop, for example behind a new proxy.
 //!
 //! The probe is two PUTs that must be refused: one creates an object that exists, and the other
@@ -12,9 +12,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::{
+    env::{Bucket, Condition, Tag, within},
     error::{CatalogError, Result},
-    leader::Surroundings,
-    world::{Bucket, Condition, Tag, within},
+    leader::Context,
 };
 
 const PATH: &str = "probe/conditions";
@@ -55,23 +55,23 @@ pub async fn probe(bucket: &dyn Bucket) -> Result<()> {
 }
 
 /// For a leader. Returns once a probe has failed.
-pub async fn until_ignored(around: &Surroundings) -> CatalogError {
-    if around.bucket.folder().is_some() {
+pub async fn until_ignored(context: &Context) -> CatalogError {
+    if context.bucket.folder().is_some() {
         return std::future::pending().await;
     }
-    let (mut probed_at, mut skips) = (around.replica.version(), 0);
+    let (mut probed_at, mut skips) = (context.replica.version(), 0);
     loop {
         sleep(PERIOD).await;
-        if around.replica.version() == probed_at && skips < IDLE_SKIPS {
+        if context.replica.version() == probed_at && skips < IDLE_SKIPS {
             skips += 1;
             continue;
         }
-        while let Err(error) = probe(&*around.bucket).await {
+        while let Err(error) = probe(&*context.bucket).await {
             if !error.is_retryable() {
                 return error;
             }
             sleep(RETRY_PAUSE).await;
         }
-        (probed_at, skips) = (around.replica.version(), 0);
+        (probed_at, skips) = (context.replica.version(), 0);
     }
 }

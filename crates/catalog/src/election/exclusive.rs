@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use super::elector::{Claim, Elector, Found};
 use crate::{
     error::{CatalogError, Result},
-    leader::{Leadership, Surroundings},
+    leader::{Context, Leadership},
 };
 
 /// For a holder to leave, or for the bucket to answer.
@@ -18,11 +18,11 @@ const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 /// Does the `work` as the leader. Fails if another process leads, or takes over meanwhile.
 pub async fn exclusively<T, F: Future<Output = Result<T>>>(
-    around: &Surroundings,
+    context: &Context,
     mut elector: Box<dyn Elector>,
     work: impl FnOnce(Arc<Leadership>) -> F,
 ) -> Result<T> {
-    let leadership = Arc::new(take_the_lead(around, &mut *elector).await?);
+    let leadership = Arc::new(take_the_lead(context, &mut *elector).await?);
     let work = async {
         leadership.until_valid().await?;
         work(leadership.clone()).await
@@ -39,10 +39,10 @@ pub async fn exclusively<T, F: Future<Output = Result<T>>>(
     outcome
 }
 
-async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Result<Leadership> {
-    let (began, mut renewals) = (around.host.now(), 0);
+async fn take_the_lead(context: &Context, elector: &mut dyn Elector) -> Result<Leadership> {
+    let (began, mut renewals) = (context.host.now(), 0);
     loop {
-        let is_last = around.host.since(began) > LEASE_WAIT;
+        let is_last = context.host.since(began) > LEASE_WAIT;
         match elector.look(Claim::Free).await {
             Ok(Found::Won(leadership)) => return Ok(*leadership),
             Ok(Found::Holder {
@@ -52,8 +52,8 @@ async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Resu
             }) => {
                 renewals += u32::from(has_changed);
                 let is_alive = is_last && renewals >= RENEWALS_OF_A_LIVE_HOLDER;
-                if is_alive || around.bucket.folder().is_some() {
-                    return Err(held_by(&address, around));
+                if is_alive || context.bucket.folder().is_some() {
+                    return Err(held_by(&address, context));
                 }
             }
             Err(error) if is_last || !error.is_retryable() => return Err(error),
@@ -64,8 +64,8 @@ async fn take_the_lead(around: &Surroundings, elector: &mut dyn Elector) -> Resu
 }
 
 /// Commands all have the same address, at which nothing listens.
-fn held_by(address: &str, around: &Surroundings) -> CatalogError {
-    CatalogError::Unusable(match address == around.config.advertise {
+fn held_by(address: &str, context: &Context) -> CatalogError {
+    CatalogError::Unusable(match address == context.config.advertise {
         true => "another command is writing to it: wait until that has ended".into(),
         false => format!("the node at {address} is running on it: stop every node first"),
     })

@@ -3,7 +3,7 @@
 //! No time in it decides who leads. The holder keeps asking the bucket whether it still has it (`renewal`), and
 //! counts on each yes for `validity` from *before* it asked. So a rival may take it at any moment,
 //! in two steps. It writes itself in as the successor, which ends the holder's yeses, and opens the
-//! ledger. A little more than that *after* its write, it writes itself in as the leader, and only then answers.
+//! metadata DB. A little more than that *after* its write, it writes itself in as the leader, and only then answers.
 //! Hence leaderships never overlap while monotonic clocks run within 8% of each other, and a
 //! suspension shows on the wall clock. Even if they do overlap, no answer is wrong: an ack, a fresh
 //! snapshot and a deletion each wait for a yes of their own.
@@ -31,10 +31,10 @@ use super::{
     elector::{Claim, Found},
 };
 use crate::{
+    env::{Condition, Tag, within},
     error::{CatalogError, Result},
-    leader::{Confirmation, Leadership, Surroundings},
+    leader::{Confirmation, Context, Leadership},
     running_time::RunningTime,
-    world::{Condition, Tag, within},
 };
 
 pub const PATH: &str = "cluster/lease.json";
@@ -99,12 +99,12 @@ impl Content {
         self.validity_ms = Some(validity.as_millis() as u64);
     }
 
-    pub async fn read(around: Surroundings) -> Result<Option<(Self, Tag)>> {
-        let found = within(READ_TIMEOUT, "reading the lease", around.bucket.read(PATH)).await?;
+    pub async fn read(context: Context) -> Result<Option<(Self, Tag)>> {
+        let found = within(READ_TIMEOUT, "reading the lease", context.bucket.read(PATH)).await?;
         let Some((bytes, tag)) = found else {
             return Ok(None);
         };
-        note_date(&around);
+        note_date(&context);
         let damaged =
             |error| CatalogError::Unusable(format!("{PATH} is damaged ({error}): delete it"));
         Ok(Some((
@@ -116,19 +116,19 @@ impl Content {
     /// `None` if the condition did not hold.
     pub async fn write(
         self,
-        around: Surroundings,
+        context: Context,
         condition: Condition,
     ) -> Result<Option<(Self, Tag)>> {
         let bytes = serde_json::to_vec(&self).expect("plain data always encodes");
-        let write = around.bucket.write(PATH, bytes.into(), condition);
+        let write = context.bucket.write(PATH, bytes.into(), condition);
         let tag = within(REQUEST_TIMEOUT, "writing the lease", write).await?;
-        note_date(&around);
+        note_date(&context);
         Ok(tag.map(|tag| (self, tag)))
     }
 }
 
 /// For every reply that can confirm the lease, so that a leader which is confirmed has the time.
-fn note_date(Surroundings { host, bucket, .. }: &Surroundings) {
+fn note_date(Context { host, bucket, .. }: &Context) {
     if let Some(date) = bucket.last_date() {
         (host.freezes()).notice(date, host.now(), |then| host.slept_since(then));
     }
@@ -136,17 +136,17 @@ fn note_date(Surroundings { host, bucket, .. }: &Surroundings) {
 
 /// Reads the lease for the date of the reply, which shows whether this machine has been frozen.
 /// Returns its [`RunningTime`], which is zero if it states none, or `None` if there was no reply.
-pub async fn look_for_freeze(around: &Surroundings) -> Option<Duration> {
-    let found = around.bucket.read(PATH).await.ok()?;
-    note_date(around);
+pub async fn look_for_freeze(context: &Context) -> Option<Duration> {
+    let found = context.bucket.read(PATH).await.ok()?;
+    note_date(context);
     let content = found.and_then(|(bytes, _)| serde_json::from_slice::<Content>(&bytes).ok());
     Some(Duration::from_millis(content.map_or(0, |it| it.running_ms)))
 }
 
 /// The same read, from which nothing is concluded.
-pub async fn read_date(around: &Surroundings) -> Option<Nanos> {
-    around.bucket.read(PATH).await.ok()?;
-    around.bucket.last_date()
+pub async fn read_date(context: &Context) -> Option<Nanos> {
+    context.bucket.read(PATH).await.ok()?;
+    context.bucket.last_date()
 }
 
 /// Of three readings of the lease or the lock: whether the second is the first, the last, or a
@@ -161,7 +161,7 @@ pub fn was_written_between(readings: [&[u8]; 3]) -> bool {
 }
 
 pub struct Lease {
-    pub(super) around: Surroundings,
+    pub(super) context: Context,
     pub(super) holder: u64,
     pub(super) serial: u64,
     /// The latest tag that this node knows, and since when.
@@ -177,15 +177,15 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(around: Surroundings) -> Self {
+    pub fn new(context: Context) -> Self {
         Self {
-            holder: around.host.random(),
+            holder: context.host.random(),
             running: RunningTime {
                 reading: Duration::ZERO,
-                at: around.host.now(),
+                at: context.host.now(),
             },
-            created_store: around.is_new_store.then(|| around.host.now()),
-            around,
+            created_store: context.is_new_store.then(|| context.host.now()),
+            context,
             serial: 0,
             seen: None,
             begins: None,
@@ -195,14 +195,14 @@ impl Lease {
     }
 
     pub(super) async fn read(&mut self) -> Result<Option<Content>> {
-        let Some((content, tag)) = Content::read(self.around.clone()).await? else {
+        let Some((content, tag)) = Content::read(self.context.clone()).await? else {
             self.seen = None;
             return Ok(None);
         };
         if self.seen.as_ref().is_none_or(|(seen, _)| *seen != tag) {
             let (reading, at) = (
                 Duration::from_millis(content.running_ms),
-                self.around.host.now(),
+                self.context.host.now(),
             );
             self.seen = Some((tag, at));
             if content.holder != self.holder {
@@ -218,9 +218,9 @@ impl Lease {
         self.serial += 1;
         self.version = self
             .version
-            .max(self.around.replica.version().unwrap_or_default());
+            .max(self.context.replica.version().unwrap_or_default());
         let content = Content {
-            address: is_held.then(|| self.around.config.advertise.clone()),
+            address: is_held.then(|| self.context.config.advertise.clone()),
             holder: self.holder,
             serial: self.serial,
             version: self.version.0,
@@ -228,7 +228,7 @@ impl Lease {
             successor: None,
             is_slow: false,
             validity_ms: None,
-            running_ms: self.running.read(self.around.host.now()).as_millis() as u64,
+            running_ms: self.running.read(self.context.host.now()).as_millis() as u64,
         };
         let tag = self.seen.as_ref().map(|(tag, _)| tag.clone());
         (content, tag.map_or(Condition::Absent, Condition::Unchanged))
@@ -241,15 +241,15 @@ impl Lease {
     }
 
     async fn replace(&mut self, (content, condition): (Content, Condition)) -> Result<bool> {
-        let Some((_, tag)) = content.write(self.around.clone(), condition).await? else {
+        let Some((_, tag)) = content.write(self.context.clone(), condition).await? else {
             return Ok(false);
         };
-        self.seen = Some((tag, self.around.host.now()));
+        self.seen = Some((tag, self.context.host.now()));
         Ok(true)
     }
 
     pub(super) async fn look_once(&mut self, claim: Claim) -> Result<Found> {
-        let (host, is_wanted) = (self.around.host.clone(), claim != Claim::Nothing);
+        let (host, is_wanted) = (self.context.host.clone(), claim != Claim::Nothing);
         let (asked, before) = (host.now(), self.seen.clone());
         let Some(content) = self.read().await? else {
             return if is_wanted {
@@ -263,7 +263,7 @@ impl Lease {
             content.address.is_none() && content.successor.is_none() && !content.was_absent;
         let validity = content.validity();
         // A successor writes nothing while it waits.
-        let patience = match content.successor {
+        let time_limit = match content.successor {
             Some(_) => TAKEOVER_WAIT + validity - VALIDITY_MIN,
             None => TAKEOVER_WAIT,
         };
@@ -273,7 +273,7 @@ impl Lease {
             .filter(|_| content.holder != self.holder);
         let wait = match &self.seen {
             Some((_, since)) if content.was_absent || rival.is_some() && !is_lost => {
-                patience.saturating_sub(host.since(*since))
+                time_limit.saturating_sub(host.since(*since))
             }
             _ => Duration::ZERO,
         };
@@ -303,7 +303,7 @@ impl Lease {
     async fn create(&mut self) -> Result<Found> {
         let probed = self.probe().await?;
         self.check_recent(probed)?;
-        let (host, created) = (self.around.host.clone(), self.created_store);
+        let (host, created) = (self.context.host.clone(), self.created_store);
         let is_first = || created.is_some_and(|created| host.age(created) < HEAD_START);
         let (sent, was_first) = (host.now(), is_first());
         let is_won = self.write(was_first).await? && is_first();
@@ -316,7 +316,7 @@ impl Lease {
 
     /// After a write that was `sent` then. A `predecessor` may go on answering for that long.
     async fn won(&mut self, sent: Instant, predecessor: Option<Duration>) -> Result<Found> {
-        let host = self.around.host.clone();
+        let host = self.context.host.clone();
         self.begins = predecessor.map(|validity| host.now() + validity * 13 / 12);
         let confirmation = Confirmation {
             asked: sent,
@@ -349,19 +349,19 @@ impl Lease {
     }
 
     pub(super) fn disown(&mut self) {
-        self.holder = self.around.host.random();
+        self.holder = self.context.host.random();
     }
 
     /// Returns when the probe was sent.
     pub(super) async fn probe(&mut self) -> Result<Instant> {
-        let host = &self.around.host;
+        let host = &self.context.host;
         if let Some((result, sent)) = &self.probed
             && host.age(*sent) < PROBE_VALIDITY
         {
             return result.clone().map(|()| *sent);
         }
         let sent = host.now();
-        let result = conditions::probe(&*self.around.bucket).await;
+        let result = conditions::probe(&*self.context.bucket).await;
         if !result.as_ref().is_err_and(CatalogError::is_retryable) {
             self.probed = Some((result.clone(), sent));
         }
@@ -370,7 +370,7 @@ impl Lease {
 
     /// This node may have been paused while it waited for the probe's answer.
     fn check_recent(&self, probed: Instant) -> Result<()> {
-        if self.around.host.age(probed) > conditions::TIMEOUT {
+        if self.context.host.age(probed) > conditions::TIMEOUT {
             return Err(CatalogError::unavailable(
                 "the probe of the bucket is out of date",
             ));

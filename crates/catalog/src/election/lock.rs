@@ -42,7 +42,7 @@ use tokio::time::{Instant, sleep};
 use super::elector::{Claim, Elector, Found};
 use crate::{
     error::{CatalogError, Result},
-    leader::{Leadership, Surroundings},
+    leader::{Context, Leadership},
 };
 
 pub const PATH: &str = "cluster/leader.lock";
@@ -66,7 +66,7 @@ struct Content {
 type Challenge = (u64, i64, i64);
 
 pub struct Lock {
-    around: Surroundings,
+    context: Context,
     folder: PathBuf,
     path: PathBuf,
     /// In the file, at the last look.
@@ -114,9 +114,9 @@ fn deposed() -> io::Error {
 }
 
 impl Lock {
-    pub fn new(around: Surroundings, folder: &Path) -> Self {
+    pub fn new(context: Context, folder: &Path) -> Self {
         Self {
-            around,
+            context,
             folder: folder.into(),
             path: folder.join(PATH),
             version_seen: None,
@@ -166,7 +166,7 @@ impl Lock {
     /// Whether the file names another node. Some mounts number their files by name, and so show no
     /// other sign that it was replaced.
     fn is_taken(&self) -> bool {
-        (self.read()).is_some_and(|it| it.address != self.around.config.advertise)
+        (self.read()).is_some_and(|it| it.address != self.context.config.advertise)
     }
 
     /// Brings the file up to date, if it is not, and returns its version.
@@ -180,11 +180,11 @@ impl Lock {
         }
         let (old, own) = (
             self.read(),
-            self.around.replica.version().unwrap_or_default(),
+            self.context.replica.version().unwrap_or_default(),
         );
         let version = old.as_ref().map_or(0, |old| old.version).max(own.0);
         let new = Content {
-            address: self.around.config.advertise.clone(),
+            address: self.context.config.advertise.clone(),
             version,
             may_be_deposed: true,
         };
@@ -222,7 +222,7 @@ impl Lock {
             return None;
         }
         File::create_new(self.folder.join(CHALLENGE_PATH)).ok();
-        let (challenge, host) = (self.find_challenge()?, &self.around.host);
+        let (challenge, host) = (self.find_challenge()?, &self.context.host);
         let answered = self.challenge.take_if(|(earlier, _)| *earlier != challenge);
         self.has_answered = answered.is_some();
         let (_, since) = *self.challenge.get_or_insert((challenge, host.now()));
@@ -259,7 +259,7 @@ impl Lock {
         let held = Arc::downgrade(&file);
         self.held = Some((folder, file));
         let version = self.update().inspect_err(|_| self.held = None)?;
-        let mut leadership = Leadership::new(self.around.host.clone(), 0, version);
+        let mut leadership = Leadership::new(self.context.host.clone(), 0, version);
         leadership.holds_lock = Box::new(move || {
             (held.upgrade()).is_some_and(|file| is_still_at(&mut file.lock(), &path))
         });
@@ -285,7 +285,7 @@ impl Lock {
 impl Elector for Lock {
     async fn look(&mut self, claim: Claim) -> Result<Found> {
         let kept_folder = self.kept_folder.take();
-        self.around.bucket.check_in_place()?;
+        self.context.bucket.check_in_place()?;
         match (claim != Claim::Nothing).then(|| self.try_take(kept_folder)) {
             // Only to learn whether the leader runs.
             None if is_locked(&self.path) => _ = self.ignored_challenge(),
@@ -315,7 +315,7 @@ impl Elector for Lock {
         loop {
             sleep(UPDATE_PERIOD).await;
             leadership.time_led();
-            self.around.bucket.check_in_place()?;
+            self.context.bucket.check_in_place()?;
             if !self.is_held() || self.is_taken() {
                 return Ok(());
             }
@@ -325,7 +325,7 @@ impl Elector for Lock {
     }
 
     async fn leave(&mut self) -> Result<()> {
-        let updated = self.around.bucket.check_in_place().and_then(|()| {
+        let updated = self.context.bucket.check_in_place().and_then(|()| {
             if self.is_taken() {
                 return Ok(());
             }
@@ -352,7 +352,7 @@ mod tests {
 
     fn elector(folder: &Path, address: &str) -> Lock {
         let store = Store::open(folder.to_str().unwrap()).unwrap();
-        let around = Surroundings {
+        let context = Context {
             host: Arc::new(Process::new(Peers::new(""))),
             bucket: Arc::new(StoreBucket::new(store)),
             replica: Arc::default(),
@@ -363,7 +363,7 @@ mod tests {
             settings: Default::default(),
             is_new_store: false,
         };
-        Lock::new(around, folder)
+        Lock::new(context, folder)
     }
 
     async fn wins(lock: &mut Lock, claim: Claim) -> bool {

@@ -18,16 +18,16 @@ pub use elector::{Claim, Elector, Found};
 pub use exclusive::exclusively;
 pub use lease::{look_for_freeze, read_date, was_written_between};
 
-use crate::{leader::Surroundings, world::Bucket};
+use crate::{env::Bucket, leader::Context};
 
 /// Of the lease or the lock.
 pub fn path(bucket: &dyn Bucket) -> &'static str {
     bucket.folder().map_or(lease::PATH, |_| lock::PATH)
 }
 
-pub fn elector(around: &Surroundings) -> Box<dyn Elector> {
-    match around.bucket.folder() {
-        Some(folder) => Box::new(lock::Lock::new(around.clone(), folder)),
-        None => Box::new(lease::Lease::new(around.clone())),
+pub fn elector(context: &Context) -> Box<dyn Elector> {
+    match context.bucket.folder() {
+        Some(folder) => Box::new(lock::Lock::new(context.clone(), folder)),
+        None => Box::new(lease::Lease::new(context.clone())),
     }
 }

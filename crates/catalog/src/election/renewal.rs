@@ -19,9 +19,9 @@ use super::{
     lease::{Content, Lease, REQUEST_TIMEOUT, VALIDITY_MIN},
 };
 use crate::{
+    env::{Condition, Tag},
     error::Result,
     leader::{Confirmation, Leadership},
-    world::{Condition, Tag},
 };
 
 /// Some stores refuse to write one name more than once a second.
@@ -80,7 +80,7 @@ struct Renewal<'a> {
 
 /// Returns once another node has the lease, and fails if the bucket ignores conditions.
 pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
-    let around = lease.around.clone();
+    let context = lease.context.clone();
     let won = leadership.confirmation.read(|it| it.map(|it| it.asked));
     let won = won.expect("a lease is won with a confirmation");
     let mut renewal = Renewal {
@@ -101,9 +101,9 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
     let (mut requests, mut last_sent, mut is_writing) = (FuturesUnordered::new(), won, false);
     let mut demands_sent = 0;
     loop {
-        let now = around.host.now();
+        let now = context.host.now();
         // Only a condition would keep the write of a leader that has lapsed from a rival's lease.
-        let age = around.host.age(renewal.confirmed);
+        let age = context.host.age(renewal.confirmed);
         let may_write = !is_writing && age < WRITE_WITHIN;
         let demands = leadership.demands();
         let next_read = if demands > demands_sent {
@@ -124,9 +124,9 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
             let request = if is_write {
                 (is_writing, renewal.next_write) = (true, now + WRITE_PERIOD);
                 let (content, condition) = renewal.next_content(now);
-                let write = content.write(around.clone(), condition);
+                let write = content.write(context.clone(), condition);
                 // The predecessor may have overwritten the lease since this node last read it.
-                let (bucket, is_first) = (around.bucket.clone(), renewal.lease.begins.is_some());
+                let (bucket, is_first) = (context.bucket.clone(), renewal.lease.begins.is_some());
                 let probe = async move {
                     if is_first {
                         conditions::probe(&*bucket).await
@@ -138,7 +138,7 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
                     .map_ok(|(written, ())| written)
                     .boxed()
             } else {
-                Content::read(around.clone()).boxed()
+                Content::read(context.clone()).boxed()
             };
             requests.push(request.map(move |reply| (is_write, now, demands, reply)));
             (last_sent, demands_sent) = (now, demands);
@@ -152,9 +152,9 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
         };
         if is_write {
             is_writing = false;
-            if around.host.since(asked) < REQUEST_TIMEOUT * 9 / 10 {
+            if context.host.since(asked) < REQUEST_TIMEOUT * 9 / 10 {
                 renewal.lateness = renewal.lateness.saturating_sub(1);
-            } else if around.host.since(renewal.landed) < LANDING_GAP_MAX {
+            } else if context.host.since(renewal.landed) < LANDING_GAP_MAX {
                 renewal.lateness = LATENESS_MAX.min(renewal.lateness + 1);
             }
             let has_failed = !matches!(reply, Ok(Some(_)));
@@ -221,7 +221,7 @@ impl Renewal<'_> {
         demands: u64,
         is_write: bool,
     ) -> Result<bool> {
-        let (now, leadership) = (self.lease.around.host.now(), self.leadership);
+        let (now, leadership) = (self.lease.context.host.now(), self.leadership);
         let is_overtaken = asked < self.confirmed;
         let (content, tag) = match found {
             Some((content, tag)) if content.holder == self.lease.holder => (content, tag),
@@ -249,7 +249,7 @@ impl Renewal<'_> {
                 self.lease.confirm().await?;
                 // No read left during the probe. One must be answered before the next write, or on a
                 // slow bucket that too finds the leadership lapsed, and so on for ever.
-                let after_a_read = self.lease.around.host.now() + READ_PERIOD;
+                let after_a_read = self.lease.context.host.now() + READ_PERIOD;
                 self.next_write = self.next_write.max(after_a_read);
             }
             (self.sound_serial, self.lease.seen) = (content.serial, Some((tag, now)));

@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use stratum_model::{DAY, MINUTE, Nanos, nanos};
 use tokio::{sync::Notify, time::Instant};
 
-use super::{leadership::Leadership, surroundings::Surroundings};
+use super::{context::Context, leadership::Leadership};
 use crate::{
+    env::Host,
     error::{CatalogError, Result},
     state::{DISAGREEMENT_MIN, Head, Observation, READING_LAG_MAX},
     watched::Watched,
-    world::Host,
 };
 
 /// Monotonic clocks drift by well under a second in this time.
@@ -38,16 +38,16 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub async fn take(around: &Surroundings) -> Result<Self> {
-        let (host, asked) = (&around.host, around.host.now());
-        let (time, arrived) = (around.bucket.now().await?, host.now());
+    pub async fn take(context: &Context) -> Result<Self> {
+        let (host, asked) = (&context.host, context.host.now());
+        let (time, arrived) = (context.bucket.now().await?, host.now());
         if host.age(asked) > READING_TIME_MAX {
             return Err(CatalogError::unavailable("the bucket's time came too late"));
         }
         Ok(Self {
             time,
             arrived,
-            is_of_folder: around.bucket.folder().is_some(),
+            is_of_folder: context.bucket.folder().is_some(),
         })
     }
 }

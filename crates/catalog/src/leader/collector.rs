@@ -36,16 +36,16 @@ use parking_lot::Mutex;
 use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
 
 use super::{
-    clocks::Clocks, commit_copies::CommitCopies, epochs::Epochs, ids::StoredIds,
-    leadership::Leadership, surroundings::Surroundings,
+    clocks::Clocks, commit_copies::CommitCopies, context::Context, epochs::Epochs, ids::StoredIds,
+    leadership::Leadership,
 };
 use crate::{
+    env::Condition,
     error::Result,
-    identity,
     provenance::Provenance,
     rebuild::{Checkpoint, Markers, may_share_rows},
     state::{Head, Position, Record, State},
-    world::Condition,
+    store_id,
 };
 
 /// As many as the store deletes in one round of requests.
@@ -96,7 +96,7 @@ impl Garbage {
 type Unknown = BTreeMap<String, Duration>;
 
 pub struct Collector {
-    around: Surroundings,
+    context: Context,
     leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
@@ -108,7 +108,7 @@ pub struct Collector {
 
 impl Collector {
     pub fn new(
-        around: Surroundings,
+        context: Context,
         leadership: Arc<Leadership>,
         clocks: Arc<Clocks>,
         garbage: Arc<Garbage>,
@@ -116,7 +116,7 @@ impl Collector {
     ) -> Self {
         Self {
             ids,
-            around,
+            context,
             leadership,
             clocks,
             garbage,
@@ -150,7 +150,7 @@ impl Collector {
 
         let to_delete: HashSet<_> = removed.iter().map(|it| &it.entry.object).collect();
         let mut unlisted = BTreeSet::new();
-        let mut listing = self.around.bucket.objects_with_lengths();
+        let mut listing = self.context.bucket.objects_with_lengths();
         while let Some((object, bytes)) = listing.try_next().await? {
             if let Some(shown) = retained.get_mut(&object) {
                 *shown = Some(bytes.unwrap_or(u64::MAX));
@@ -166,7 +166,7 @@ impl Collector {
         drop(retained);
         let removed = without_last_copies(removed, &missing, state.head()).await;
 
-        let (bucket, provenance) = (&*self.around.bucket, epochs.provenance(state.version()));
+        let (bucket, provenance) = (&*self.context.bucket, epochs.provenance(state.version()));
         let markers: Markers = unlisted.iter().cloned().collect();
         let old_markers = Markers::list(bucket).await?;
         // A full store refuses them, and deleting what is unknown may make room.
@@ -177,7 +177,7 @@ impl Collector {
             self.ids.archive_through(floor).await?;
             // It replaces the older checkpoints.
             self.leadership.until_seen_afresh().await;
-            let (settings, history) = (self.around.settings, provenance.clone());
+            let (settings, history) = (self.context.settings, provenance.clone());
             let segments = self.ids.manifest();
             Checkpoint::save(bucket, &state, (&segments, Vec::new()), settings, history).await?;
             copies.rely_on_checkpoint(state.version());
@@ -214,7 +214,7 @@ impl Collector {
             .retain(|object| object.began >= floor);
         self.collect_unknown(unknown, &missing, &head, &provenance)
             .await?;
-        let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
+        let (bucket, grace) = (&*self.context.bucket, self.context.settings.grace);
         old_markers.remove(bucket, &markers).await?;
         (old_markers.remove_abandoned(bucket, &markers, floor)).await?;
         bucket.remove_unfinished(grace).await
@@ -257,7 +257,7 @@ impl Collector {
         if floor == Version(0) {
             return Ok(());
         }
-        let (bucket, grace) = (&*self.around.bucket, self.around.settings.grace);
+        let (bucket, grace) = (&*self.context.bucket, self.context.settings.grace);
         let damaged = self.list_damaged(head).await?;
         let before = match &mut self.unknown {
             Some(unknown) => unknown,
@@ -320,7 +320,7 @@ impl Collector {
         }
         // A recovery lists none of the files that merges had replaced, but takes their ids.
         self.ids.archive_through(floor).await?;
-        identity::check_unmixed(bucket).await?;
+        store_id::check_unmixed(bucket).await?;
         for object in &due {
             tracing::warn!(%object, "deleting an unknown object");
         }
@@ -331,7 +331,7 @@ impl Collector {
     async fn list_damaged(&self, head: &Head) -> Result<Vec<String>> {
         let mut paths = match head.version.0 < Version::RECOVERY_GAP {
             true => Vec::new(),
-            false => self.around.bucket.list(DAMAGED_FOLDER).await?,
+            false => self.context.bucket.list(DAMAGED_FOLDER).await?,
         };
         let original = |path: &str| ObjectName::parse(path.split_once('/')?.1);
         paths.retain(|path| original(path).is_some());
@@ -344,7 +344,7 @@ impl Collector {
         let mut garbage: HashSet<_> = objects.iter().collect();
         let mut unchecked = Position::FIRST;
         for objects in objects.chunks(DELETE_OBJECTS_MAX) {
-            let state = self.around.replica.get().expect("a leader has a state");
+            let state = self.context.replica.get().expect("a leader has a state");
             for record in state.records_from(unchecked) {
                 let object = &record.entry.object;
                 if is_retained(record, &state) && garbage.remove(object) {
@@ -357,7 +357,7 @@ impl Collector {
             let objects = objects.iter().filter(|object| garbage.contains(object));
             let objects: Vec<_> = objects.cloned().collect();
             self.leadership.until_seen_afresh().await;
-            self.around.bucket.delete(&objects).await?;
+            self.context.bucket.delete(&objects).await?;
             metrics::counter!("stratum_catalog_objects_deleted_total")
                 .increment(objects.len() as u64);
         }

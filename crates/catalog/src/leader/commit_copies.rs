@@ -16,15 +16,15 @@ use tokio::time::timeout;
 
 use super::{
     commit_copy::{CommitCopy, CopyName, REQUEST_TIMEOUT, with_retries},
+    context::Context,
     epochs::Epochs,
-    surroundings::Surroundings,
 };
 use crate::{
+    env::within,
     error::{CatalogError, Result},
     protocol::{Change, Operation},
     state::{Head, Level, Position, Record, State},
     watched::Watched,
-    world::within,
 };
 
 /// Half a minute of flushes, or 16 kB of a copy. Compaction takes them within ten seconds.
@@ -52,7 +52,7 @@ where
 
 /// One leader's copies.
 pub struct CommitCopies {
-    around: Surroundings,
+    context: Context,
     epochs: Epochs,
     opened: Nanos,
     /// Lowest first. All but the last are superseded.
@@ -79,7 +79,7 @@ struct Named {
 impl CommitCopies {
     /// `found` are the highest in the bucket, lowest first, and `checkpoint` is its newest.
     pub fn new(
-        around: Surroundings,
+        context: Context,
         epochs: Epochs,
         opened: Nanos,
         found: &[CopyName],
@@ -91,8 +91,8 @@ impl CommitCopies {
         Self {
             kept_with_data: Mutex::new(with_data.copied()),
             owes_one_with_data: false.into(),
-            has_leftovers: (!around.is_new_store || !found.is_empty()).into(),
-            around,
+            has_leftovers: (!context.is_new_store || !found.is_empty()).into(),
+            context,
             epochs,
             opened,
             stored,
@@ -103,7 +103,7 @@ impl CommitCopies {
         }
     }
 
-    /// Whether the copy that tidying spares is that of the ledger's last version, by the leader that
+    /// Whether the copy that tidying spares is that of the metadata DB's last version, by the leader that
     /// wrote it. A deposed leader's copy of the same version tells of another retention and other files.
     pub fn end_at(&self, head: &Head) -> bool {
         self.of_last_version(head).is_some()
@@ -124,13 +124,13 @@ impl CommitCopies {
         owes
     }
 
-    /// Fails unless the bucket still has the copy of the ledger's `last` version. Otherwise this node's
+    /// Fails unless the bucket still has the copy of the metadata DB's `last` version. Otherwise this node's
     /// endpoint may now lead to a replica that lags, where no later version could ever be read.
     pub async fn check_last_is_there(&self, last: &Head) -> Result<()> {
         let Some(path) = self.of_last_version(last).map(CopyName::path) else {
             return Ok(());
         };
-        let look = || self.around.bucket.has_path(&path);
+        let look = || self.context.bucket.has_path(&path);
         if with_hedging("looking for the last commit", look).await? {
             return Ok(());
         }
@@ -143,7 +143,7 @@ impl CommitCopies {
     /// would be missing from the original.
     pub async fn check_bucket_is_no_copy(&self) -> Result<()> {
         let look = || async {
-            match self.around.bucket.check_is_no_copy().await {
+            match self.context.bucket.check_is_no_copy().await {
                 Err(error) if error.is_retryable() => Err(error),
                 verdict => Ok(verdict),
             }
@@ -151,14 +151,14 @@ impl CommitCopies {
         with_hedging("reading the anchor", look).await?
     }
 
-    /// The operations of the version after the ledger's `last`, if that has a copy. They were decided
+    /// The operations of the version after the metadata DB's `last`, if that has a copy. They were decided
     /// on the same state, so they need no second look. Of several leaders only the latest can have
     /// had its write acknowledged.
     pub async fn to_apply_again(&self, last: Version) -> Result<Vec<Arc<Operation>>> {
         let mut copies = Vec::new();
         for name in self.stored.read(Clone::clone) {
             if name.version > last {
-                copies.push(name.read(&*self.around.bucket).await?.ok_or_else(|| {
+                copies.push(name.read(&*self.context.bucket).await?.ok_or_else(|| {
                     CatalogError::Unusable(format!(
                         "catalog/ lacks the version of {}, which is damaged. Nothing has been \
                          deleted. Stop every node, and run `stratum recover`",
@@ -208,12 +208,14 @@ impl CommitCopies {
         let mut copy = CommitCopy {
             operations,
             names_all_files: true,
-            ..CommitCopy::of(head, self.around.settings, self.opened)
+            ..CommitCopy::of(head, self.context.settings, self.opened)
         };
         self.name_files(state, names, &mut copy);
         copy.epochs = (self.epochs).since(copy.checkpoint.unwrap_or_default(), head.version);
         (copy.epochs).drain(..copy.epochs.len().saturating_sub(EPOCHS_MAX));
-        let writes = names.iter().map(|it| it.write(&*self.around.bucket, &copy));
+        let writes = names
+            .iter()
+            .map(|it| it.write(&*self.context.bucket, &copy));
         try_join_all(writes).await.map(drop)
     }
 
@@ -271,7 +273,7 @@ impl CommitCopies {
 
     /// Removes those that [`Self::keep_tidying`] has missed.
     pub async fn sweep(&self) -> Result<()> {
-        let state = self.around.replica.get().expect("a leader has a state");
+        let state = self.context.replica.get().expect("a leader has a state");
         let is_needed = needed_with_data(&state).await;
         let released = self.kept_with_data.lock().take_if(|it| !is_needed(it));
         self.has_leftovers.fetch_or(released.is_some(), Relaxed);
@@ -285,7 +287,7 @@ impl CommitCopies {
         };
         // There is no such copy. But while deletes are refused, a listing would only take ever longer.
         self.remove(CopyName::new(Version(0), last.epoch)).await?;
-        let mut names = CopyName::list(&*self.around.bucket).await?;
+        let mut names = CopyName::list(&*self.context.bucket).await?;
         self.has_leftovers.store(false, Relaxed);
         names.retain(|name| name.version < last.version);
         // An earlier leader may have written it.
@@ -313,7 +315,7 @@ impl CommitCopies {
 
     async fn remove(&self, name: CopyName) -> Result<()> {
         let path = name.path();
-        let removal = self.around.bucket.remove(&path);
+        let removal = self.context.bucket.remove(&path);
         let removed = within(REQUEST_TIMEOUT, "removing a commit's copy", removal).await;
         removed.inspect_err(|_| self.has_leftovers.store(true, Relaxed))
     }

@@ -1,12 +1,12 @@
-//! A second copy of the ledger's last write, outside `catalog/`: `commits/<version>-<epoch>`.
+//! A second copy of the metadata DB's last write, outside `catalog/`: `commits/<version>-<epoch>`.
 //!
-//! The high-water mark follows an ack, so for a moment nothing but the ledger knows of a commit. Were
+//! The high-water mark follows an ack, so for a moment nothing but the metadata DB knows of a commit. Were
 //! that write lost while every node died, the store would look just as if they had died before it.
 //! Waiting for the mark would double the time of a commit. So instead the version's operations are
-//! written here *beside* the ledger's write, and nothing is published until both are durable.
+//! written here *beside* the metadata DB's write, and nothing is published until both are durable.
 //!
 //! A copy proves that the version before its own was durable. Its own may never have been, so a new
-//! leader whose ledger ends there cannot tell a lost write from one that a crash cut short. It need
+//! leader whose metadata DB ends there cannot tell a lost write from one that a crash cut short. It need
 //! not: it applies the operations again. If they were not acknowledged, their senders were told that
 //! they may yet be applied.
 //!
@@ -37,12 +37,12 @@ use tokio::time::sleep;
 
 use crate::{
     checksummed,
+    env::{Bucket, Condition, transfer_time, within},
     error::Result,
     protocol::Operation,
     provenance::{Epoch, Loss},
     settings::Settings,
     state::{Head, Level, Revision},
-    world::{Bucket, Condition, transfer_time, within},
 };
 
 /// Without the data, and with it.
@@ -57,7 +57,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct CommitCopy {
     /// Those that it applied, in order.
     pub operations: Vec<Arc<Operation>>,
-    /// The bucket's time when that leader opened the ledger.
+    /// The bucket's time when that leader opened the metadata DB.
     pub opened: Nanos,
     /// As the store was created.
     pub settings: Settings,

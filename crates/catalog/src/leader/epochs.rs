@@ -3,7 +3,7 @@
 //! Two leaders can write at once only if the bucket ignores conditional PUTs. Their rows then
 //! overwrite each other, and what is left may well add up. So each leader has one row that no other
 //! writes, its *epoch*, and updates it with every version. In one history the epochs follow each
-//! other. If two claim a version, or none does, the ledger is a mixture.
+//! other. If two claim a version, or none does, the metadata DB is a mixture.
 
 use std::sync::Arc;
 
@@ -12,10 +12,10 @@ use stratum_model::Version;
 
 use super::rows;
 use crate::{
+    env::{Batch, MetadataDb},
     error::{CatalogError, Result},
     provenance::{Baseline, Epoch, Provenance},
     state::Revision,
-    world::{Batch, Ledger},
 };
 
 /// A deposed leader's write may be late by this many takeovers, and still be noticed. An
@@ -33,15 +33,15 @@ pub struct Epochs {
 }
 
 impl Epochs {
-    /// Of a ledger whose head is at `version`.
-    pub async fn read(ledger: &dyn Ledger, version: Version, own_id: u64) -> Result<Self> {
-        let rows = ledger.scan(rows::epoch_key(Version(0), 0)).await?;
+    /// Of a metadata DB whose head is at `version`.
+    pub async fn read(metadata_db: &dyn MetadataDb, version: Version, own_id: u64) -> Result<Self> {
+        let rows = metadata_db.scan(rows::epoch_key(Version(0), 0)).await?;
         let earlier = rows.and_then(async |row| rows::decode::<Epoch>(&row));
         let earlier: Vec<_> = earlier.try_collect().await?;
         let first = earlier.first().map_or(version, |it| it.first);
         let baseline = match first.0 < Version::RECOVERY_GAP {
             true => None,
-            false => ledger.get(&rows::BASELINE_KEY).await?,
+            false => metadata_db.get(&rows::BASELINE_KEY).await?,
         };
         Ok(Self {
             earlier,

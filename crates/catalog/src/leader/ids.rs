@@ -1,5 +1,5 @@
 //! The leader's side of telling retries from new data: it ties `stratum_dedup`'s index to the
-//! ledger.
+//! metadata DB.
 
 use std::{ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
@@ -17,25 +17,25 @@ use tokio::{
 
 use super::{
     clocks::Clocks,
+    context::Context,
     id_room::{Admitted, IdRoom},
     leadership::Leadership,
     rows,
-    surroundings::Surroundings,
 };
 use crate::{
+    env::{Batch, Condition, Horizon, MetadataDb},
     error::{CatalogError, Result},
     protocol::{Change, Reply},
     provenance::first_segment_unique,
     state::Head,
-    world::{Batch, Condition, Horizon, Ledger},
 };
 
 /// How often the archiver looks for work. Looking costs no request.
 const ARCHIVER_PAUSE: Duration = Duration::from_millis(500);
-/// It mostly takes that pause, an upload and a write of the ledger.
+/// It mostly takes that pause, an upload and a write of the metadata DB.
 const HURRY_TIMEOUT: Duration = Duration::from_secs(30);
 const HURRY_LOOK_PERIOD: Duration = Duration::from_millis(100);
-/// Only a hint of what to read ahead. It may be missing, or older than the manifest in the ledger.
+/// Only a hint of what to read ahead. It may be missing, or older than the manifest in the metadata DB.
 const MANIFEST_COPY_PATH: &str = "ids/manifest";
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 /// With the commit itself, within the time that its sender allows for one attempt.
@@ -50,33 +50,33 @@ const IN_FLIGHT_BYTES: RangeInclusive<usize> = 32 << 20..=512 << 20;
 
 pub struct StoredIds {
     index: Arc<IdIndex>,
-    around: Surroundings,
+    context: Context,
     holds: Mutex<Holds>,
     in_flight: IdRoom,
     carrying_on: Arc<Semaphore>,
 }
 
 impl StoredIds {
-    pub fn new(around: &Surroundings) -> Self {
+    pub fn new(context: &Context) -> Self {
         let (least, most) = IN_FLIGHT_BYTES.into_inner();
-        let in_flight_bytes_max = (around.config.id_memory_bytes / 4).clamp(least, most);
+        let in_flight_bytes_max = (context.config.id_memory_bytes / 4).clamp(least, most);
         Self {
             index: Arc::new(IdIndex::new(
-                around.bucket.id_segments(),
-                around.config.id_memory_bytes,
+                context.bucket.id_segments(),
+                context.config.id_memory_bytes,
             )),
-            around: around.clone(),
+            context: context.clone(),
             holds: Mutex::default(),
             in_flight: IdRoom::new(in_flight_bytes_max),
             carrying_on: Arc::new(Semaphore::new(1)),
         }
     }
 
-    /// Fills the cache while the ledger is being opened, which takes a second or two. Nothing
+    /// Fills the cache while the metadata DB is being opened, which takes a second or two. Nothing
     /// depends on it.
     pub async fn warm(&self) {
         let copy = self
-            .around
+            .context
             .bucket
             .read(MANIFEST_COPY_PATH)
             .await
@@ -88,12 +88,12 @@ impl StoredIds {
     }
 
     /// Reads the manifest and the packs after it, but no segment.
-    pub async fn recover(&self, ledger: &dyn Ledger) -> Result<()> {
-        let manifest = ledger.get(&rows::ID_MANIFEST_KEY).await?;
+    pub async fn recover(&self, metadata_db: &dyn MetadataDb) -> Result<()> {
+        let manifest = metadata_db.get(&rows::ID_MANIFEST_KEY).await?;
         let manifest: Manifest = rows::decode(&manifest.unwrap_or_default())?;
         let first = Version(manifest.archived_through.0.saturating_add(1));
         self.index.restore(manifest);
-        let mut packs = ledger.scan(rows::id_pack_key(first)).await?;
+        let mut packs = metadata_db.scan(rows::id_pack_key(first)).await?;
         while let Some(pack) = packs.try_next().await? {
             self.index.replay(rows::decode(&pack)?);
             // The lease is renewed on these threads.
@@ -106,7 +106,7 @@ impl StoredIds {
     pub fn admit(&self, tenant: Option<&Tenant>, ids: &Ids) -> Option<Admitted> {
         let bytes = IdKind::ALL.map(|kind| ids[kind].memory_bytes());
         let tenant = tenant.cloned().unwrap_or_default();
-        (self.in_flight).admit(tenant, bytes.iter().sum(), self.around.host.now())
+        (self.in_flight).admit(tenant, bytes.iter().sum(), self.context.host.now())
     }
 
     /// For a commit of `ids`. `None` if they cannot be looked up just now.
@@ -150,7 +150,7 @@ impl StoredIds {
             return;
         };
         let (index, dropped_before) = (self.index.clone(), self.dropped_before());
-        self.around.host.spawn(Box::pin(async move {
+        self.context.host.spawn(Box::pin(async move {
             timeout(CARRY_ON_TIMEOUT, index.find(&ids, dropped_before))
                 .await
                 .ok();
@@ -211,7 +211,7 @@ impl StoredIds {
         (update, batch)
     }
 
-    /// Lets look-ups find what is durable with `head`, and says which rows of the ledger are
+    /// Lets look-ups find what is durable with `head`, and says which rows of the metadata DB are
     /// obsolete by then.
     pub fn publish(&self, update: Update, head: &Head, uptime: Duration) -> Horizon {
         self.index.publish(update, head.version, uptime);
@@ -221,9 +221,9 @@ impl StoredIds {
         }
     }
 
-    /// Moves ids out of the ledger, for as long as the term lasts.
+    /// Moves ids out of the metadata DB, for as long as the term lasts.
     pub async fn archive(&self, clocks: &Clocks, leadership: Arc<Leadership>, epoch: u64) {
-        let first = first_segment_unique(epoch, self.around.host.random());
+        let first = first_segment_unique(epoch, self.context.host.random());
         let mut archiver = Archiver::new(self.index.clone(), first);
         archiver.before_deleting = Box::new(move || {
             let leadership = leadership.clone();
@@ -249,7 +249,7 @@ impl StoredIds {
         let copy = rows::encode(&*self.index.manifest());
         timeout(
             COPY_TIMEOUT,
-            self.around
+            self.context
                 .bucket
                 .write(MANIFEST_COPY_PATH, copy, Condition::Always),
         )
@@ -258,7 +258,7 @@ impl StoredIds {
     }
 
     fn dropped_before(&self) -> Nanos {
-        self.around
+        self.context
             .replica
             .get()
             .map_or(Nanos::MIN, |state| state.head().timeline.dropped_before())
@@ -289,7 +289,7 @@ mod tests {
     async fn known_issue_a_small_leader_admits_a_call_of_any_size() {
         // What a node of 256 MiB has, if it has another role too.
         let id_memory_bytes = 32 << 20;
-        let stored = StoredIds::new(&Surroundings {
+        let stored = StoredIds::new(&Context {
             host: Arc::new(Process::new(Peers::new(""))),
             bucket: Arc::new(StoreBucket::new(Store::in_memory())),
             replica: Arc::default(),

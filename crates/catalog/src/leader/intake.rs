@@ -1,7 +1,7 @@
 //! Readies an operation for the sequencer: looks for an earlier outcome and for its ids, alongside
 //! all the others.
 //!
-//! A refusal is written to the ledger so that no delayed attempt can succeed after its sender has
+//! A refusal is written to the metadata DB so that no delayed attempt can succeed after its sender has
 //! moved on. A sender that hears the answer to its first attempt has no other on its way. So if that
 //! repeats a stored id it is refused here, and costs no write. If the answer is lost, the next attempt
 //! is decided as though it were the only one.
@@ -20,9 +20,9 @@ use super::{
     rows,
 };
 use crate::{
+    env::MetadataDb,
     error::Result,
     protocol::{Change, Operation, Outcome, Reply},
-    world::Ledger,
 };
 
 /// Four seconds of the busiest cluster that we design for. More are told to come back.
@@ -59,7 +59,7 @@ impl Prepared {
 }
 
 pub struct Intake {
-    ledger: Arc<dyn Ledger>,
+    metadata_db: Arc<dyn MetadataDb>,
     ids: Arc<StoredIds>,
     garbage: Arc<Garbage>,
     locks: OperationLocks,
@@ -69,7 +69,7 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(
-        ledger: Arc<dyn Ledger>,
+        metadata_db: Arc<dyn MetadataDb>,
         ids: Arc<StoredIds>,
         garbage: Arc<Garbage>,
     ) -> (Self, mpsc::Receiver<Prepared>) {
@@ -77,7 +77,7 @@ impl Intake {
         let room = Arc::new(Semaphore::new(OPERATIONS_IN_FLIGHT_MAX));
         (
             Self {
-                ledger,
+                metadata_db,
                 ids,
                 garbage,
                 locks: OperationLocks::default(),
@@ -88,9 +88,9 @@ impl Intake {
         )
     }
 
-    /// An error is the ledger's. An `objection` is the reply in place of any outcome. It costs a request
+    /// An error is the metadata DB's. An `objection` is the reply in place of any outcome. It costs a request
     /// to the bucket, so it is not awaited if an earlier attempt was decided, or this one adds nothing. It
-    /// begins sooner only if the ledger is slow to tell that.
+    /// begins sooner only if the metadata DB is slow to tell that.
     pub async fn apply(
         &self,
         operation: Arc<Operation>,
@@ -109,7 +109,7 @@ impl Intake {
         let locked = self.locks.lock(operation.id).await;
         let (key, mut objection) = (rows::outcome_key(operation.id), pin!(maybe_done(objection)));
         // A read that misses the cache takes a round trip, as the objection does.
-        let earlier = match select(self.ledger.get(&key), &mut objection).await {
+        let earlier = match select(self.metadata_db.get(&key), &mut objection).await {
             Either::Left((earlier, _)) => earlier,
             Either::Right(((), read)) => read.await,
         };

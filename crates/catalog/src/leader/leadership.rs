@@ -24,10 +24,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    env::{Host, Permit},
     error::{CatalogError, Result},
     running_time::RunningTime,
     watched::Watched,
-    world::{Host, Permit},
 };
 
 /// Under a lock, a leader that has not looked at the time for this long was paused.
@@ -56,7 +56,7 @@ pub struct Leadership {
     host: Arc<dyn Host>,
     /// As the lease names this node.
     pub holder: u64,
-    /// When to open the ledger. By then a predecessor that is alive has learnt of this node and
+    /// When to open the metadata DB. By then a predecessor that is alive has learnt of this node and
     /// stopped writing, which matters only if the bucket begins to ignore conditions just now.
     pub opens: Instant,
     won: Instant,
@@ -71,8 +71,8 @@ pub struct Leadership {
     demands: AtomicU64,
     /// The time led, and when it was last added to.
     counted: Mutex<(Duration, Instant)>,
-    pub ledger_failed: CancellationToken,
-    /// Whether the bucket has refused a plain write since. A ledger may also fail by itself.
+    pub metadata_db_failed: CancellationToken,
+    /// Whether the bucket has refused a plain write since. A metadata DB may also fail by itself.
     pub lacks_room: AtomicBool,
     pub ended: CancellationToken,
     /// The catalog had durably reached this version when the leadership began.
@@ -95,7 +95,7 @@ impl Leadership {
             version_min,
             holds_lock: Box::new(|| true),
             confirmation: Watched::default(),
-            ledger_failed: ended.child_token(),
+            metadata_db_failed: ended.child_token(),
             lacks_room: AtomicBool::new(false),
             ended,
         }
@@ -177,7 +177,7 @@ impl Leadership {
     }
 
     /// Also waits for the lease to be read again, in case the predecessor has overwritten it.
-    pub async fn until_ledger_may_open(&self) {
+    pub async fn until_metadata_db_may_open(&self) {
         sleep(self.opens.saturating_duration_since(self.host.now())).await;
         let is_recent = |it: Confirmation| it.has_begun || it.asked > self.won;
         self.confirmation
@@ -195,9 +195,9 @@ impl Leadership {
             || (self.confirmation).read(|it| it.is_some_and(|it| it.renewals_are_late))
     }
 
-    /// Whether the ledger is sound and renewals land, even if they time out first.
+    /// Whether the metadata DB is sound and renewals land, even if they time out first.
     pub fn still_commits(&self) -> bool {
-        !self.ledger_failed.is_cancelled()
+        !self.metadata_db_failed.is_cancelled()
             && (self.confirmation).read(|it| it.is_some_and(|it| it.renewals_land))
     }
 
@@ -229,7 +229,7 @@ impl Leadership {
     }
 }
 
-/// The ledger is opened while a predecessor is still being waited out.
+/// The metadata DB is opened while a predecessor is still being waited out.
 #[async_trait]
 impl Permit for Leadership {
     async fn wait(&self) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Reads the state back from the ledger when a node begins to lead, and makes sure that it is this
+//! Reads the state back from the metadata DB when a node begins to lead, and makes sure that it is this
 //! store's newest.
 //!
 //! A catalog that was replaced with an older copy would answer without the newer records, and take
@@ -18,21 +18,19 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use stratum_model::{DAY, Nanos, ObjectName, Version};
 
-use super::{
-    commit_copy::CopyName, epochs::Epochs, rows, surroundings::Surroundings, watermark::Mark,
-};
+use super::{commit_copy::CopyName, context::Context, epochs::Epochs, rows, watermark::Mark};
 use crate::{
+    env::{Bucket, MetadataDb},
     error::{CatalogError, Result},
-    identity,
     provenance::Provenance,
     rebuild::{Checkpoint, Saved},
     state::{ClusterClock, DISAGREEMENT_MIN, Head, Position, State},
-    world::{Bucket, Ledger},
+    store_id,
 };
 
-/// Opening a ledger creates one, which must not happen where the real one is still to be copied in.
+/// Opening a metadata DB creates one, which must not happen where the real one is still to be copied in.
 pub async fn check_not_lost(bucket: &dyn Bucket, version_min: Version) -> Result<()> {
-    if bucket.has_ledger().await? {
+    if bucket.has_metadata_db().await? {
         Ok(())
     } else {
         check_new(bucket, version_min).await
@@ -47,7 +45,7 @@ async fn check_new(bucket: &dyn Bucket, version_min: Version) -> Result<()> {
     }
 }
 
-/// What a node knew of the catalog before it opened the ledger.
+/// What a node knew of the catalog before it opened the metadata DB.
 #[derive(Default)]
 pub struct Known {
     /// Only what came after it is read.
@@ -58,20 +56,20 @@ pub struct Known {
     pub version_min: Version,
 }
 
-/// `now` is the bucket's time. Also returns the copies of the ledger's last version and of the next,
+/// `now` is the bucket's time. Also returns the copies of the metadata DB's last version and of the next,
 /// and the newest checkpoint.
 pub async fn load(
-    around: &Surroundings,
-    ledger: &dyn Ledger,
+    context: &Context,
+    metadata_db: &dyn MetadataDb,
     known: Known,
     now: Nanos,
 ) -> Result<(State, Epochs, Vec<CopyName>, Option<Saved>)> {
-    let (bucket, epoch) = (&*around.bucket, around.host.random());
-    let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
+    let (bucket, epoch) = (&*context.bucket, context.host.random());
+    let Some(head) = metadata_db.get(&rows::HEAD_KEY).await? else {
         check_new(bucket, known.version_min).await?;
         return Ok((
-            empty_state(around, now),
-            Epochs::read(ledger, Version(0), epoch).await?,
+            empty_state(context, now),
+            Epochs::read(metadata_db, Version(0), epoch).await?,
             Vec::new(),
             None,
         ));
@@ -79,17 +77,17 @@ pub async fn load(
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
     let version = head.version;
     let (epochs, witnesses, state) = futures::try_join!(
-        Epochs::read(ledger, version, epoch),
+        Epochs::read(metadata_db, version, epoch),
         Witnesses::find(bucket, version, known.is_recent),
-        read(ledger, known.state.clone(), head.clone()),
+        read(metadata_db, known.state.clone(), head.clone()),
     )?;
     check(&state, &head, &epochs, &known, &witnesses)?;
     Ok((state, epochs, witnesses.copies, witnesses.checkpoint))
 }
 
-/// One view of the ledger, and what has been read from it.
+/// One view of the metadata DB, and what has been read from it.
 pub struct Inspection {
-    pub ledger: Arc<dyn Ledger>,
+    pub metadata_db: Arc<dyn MetadataDb>,
     pub state: State,
     pub history: Provenance,
 }
@@ -100,20 +98,20 @@ pub async fn inspect(bucket: &dyn Bucket, known: Known) -> Result<Inspection> {
     let witnesses = Witnesses::find(bucket, Version(0), known.is_recent).await?;
     let unled = || CatalogError::Unusable("no node has led it yet".into());
     check_not_lost(bucket, Version(0)).await?;
-    if !bucket.has_ledger().await? {
+    if !bucket.has_metadata_db().await? {
         return Err(unled());
     }
-    let ledger = bucket.read_ledger().await?;
-    let Some(head) = ledger.get(&rows::HEAD_KEY).await? else {
+    let metadata_db = bucket.read_metadata_db().await?;
+    let Some(head) = metadata_db.get(&rows::HEAD_KEY).await? else {
         check_new(bucket, Version(0)).await?;
         return Err(unled());
     };
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
-    let epochs = Epochs::read(&*ledger, head.version, 0).await?;
-    let state = read(&*ledger, known.state.clone(), head.clone()).await?;
+    let epochs = Epochs::read(&*metadata_db, head.version, 0).await?;
+    let state = read(&*metadata_db, known.state.clone(), head.clone()).await?;
     check(&state, &head, &epochs, &known, &witnesses)?;
     Ok(Inspection {
-        ledger,
+        metadata_db,
         state,
         history: epochs.provenance(head.version),
     })
@@ -141,7 +139,7 @@ impl Witnesses {
             CopyName::list_from(bucket, version),
             Checkpoint::newest(bucket),
             newest_file,
-            identity::check_unmixed(bucket),
+            store_id::check_unmixed(bucket),
         )?;
         Ok(Self {
             marks,
@@ -205,13 +203,17 @@ fn check(
     Ok(())
 }
 
-async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Result<State> {
+async fn read(
+    metadata_db: &dyn MetadataDb,
+    known: Option<State>,
+    head: Arc<Head>,
+) -> Result<State> {
     let mut state = known
         .filter(|known| known.version() >= head.timeline.read_floor)
         .unwrap_or_default();
     if state.version() < head.version {
         let first = rows::record_key(Position::after(state.version()));
-        let mut records = ledger.scan(first).await?;
+        let mut records = metadata_db.scan(first).await?;
         while let Some(record) = records.try_next().await? {
             state.apply(rows::decode(&record)?);
             tokio::task::consume_budget().await;
@@ -224,8 +226,8 @@ async fn read(ledger: &dyn Ledger, known: Option<State>, head: Arc<Head>) -> Res
 /// A new store has no time of its own to hold the bucket's against, so it asks this machine. If the
 /// two disagree it believes neither, and starts a day before both. It is then in doubt, and keeps
 /// what either would, until the bucket's time has held for the grace period.
-pub fn empty_state(around: &Surroundings, now: Nanos) -> State {
-    let own = around.host.wall_clock();
+pub fn empty_state(context: &Context, now: Nanos) -> State {
+    let own = context.host.wall_clock();
     let is_disputed = now.saturating_sub(own).saturating_abs() > DISAGREEMENT_MIN;
     let start = if is_disputed {
         now.min(own).saturating_sub(DAY)
@@ -234,8 +236,8 @@ pub fn empty_state(around: &Surroundings, now: Nanos) -> State {
     };
     let mut state = State::default();
     state.seal(Arc::new(Head {
-        retention: around.settings.retention,
-        level: around.config.new_store_level,
+        retention: context.settings.retention,
+        level: context.config.new_store_level,
         clock: ClusterClock::starting_at(start),
         ..Head::default()
     }));

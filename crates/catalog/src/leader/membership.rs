@@ -8,7 +8,7 @@ use std::{
 
 use tokio::time::Instant;
 
-use crate::protocol::Node;
+use crate::protocol::NodeInfo;
 
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -18,12 +18,12 @@ const PEERS_MAX: [(bool, usize); 2] = [(true, 16), (false, 3)];
 
 pub struct Membership {
     own_address: String,
-    heard: BTreeMap<String, (Node, Instant)>,
+    heard: BTreeMap<String, (NodeInfo, Instant)>,
     /// When another node last showed that it gets the leader's answers, or else when the leader
     /// began.
     pub last_company: Instant,
     swept: Instant,
-    pub peers: Vec<Node>,
+    pub peers: Vec<NodeInfo>,
     pub peers_digest: u64,
 }
 
@@ -39,7 +39,7 @@ impl Membership {
         }
     }
 
-    pub fn hear(&mut self, node: Node, in_touch: bool, now: Instant) {
+    pub fn hear(&mut self, node: NodeInfo, in_touch: bool, now: Instant) {
         if in_touch && node.address != self.own_address {
             self.last_company = now;
         }
@@ -49,7 +49,7 @@ impl Membership {
         }
     }
 
-    pub fn nodes(&mut self, now: Instant) -> Vec<Node> {
+    pub fn nodes(&mut self, now: Instant) -> Vec<NodeInfo> {
         self.drop_silent(now);
         self.heard.values().map(|(node, _)| node.clone()).collect()
     }

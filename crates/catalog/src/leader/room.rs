@@ -6,29 +6,29 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
-use super::{commit_copy::CopyName, leadership::Leadership, surroundings::Surroundings};
+use super::{commit_copy::CopyName, context::Context, leadership::Leadership};
 use crate::{
+    env::{Condition, within},
     error::Result,
-    world::{Condition, within},
 };
 
-/// As large as a write of the ledger under load.
+/// As large as a write of the metadata DB under load.
 const PROBE_BYTES: usize = 64 << 10;
 const PROBE_BYTES_MAX: usize = 64 << 20;
 pub const PROBE_PERIOD: Duration = Duration::from_millis(1500);
-/// As long as a write of the ledger may take.
+/// As long as a write of the metadata DB may take.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Writes a new object, since a full bucket may still let one be replaced. It is deleted if the
 /// bucket allows that.
-pub async fn probe(around: &Surroundings) -> Result<()> {
-    probe_with(around, PROBE_BYTES).await
+pub async fn probe(context: &Context) -> Result<()> {
+    probe_with(context, PROBE_BYTES).await
 }
 
 /// The room without which no node can begin to lead. If the last commit has its copy but is not known
-/// to be in the ledger, a new leader may have to write both again.
-pub async fn needed_to_lead(around: &Surroundings) -> usize {
-    let (bucket, known) = (&*around.bucket, around.replica.version());
+/// to be in the metadata DB, a new leader may have to write both again.
+pub async fn needed_to_lead(context: &Context) -> usize {
+    let (bucket, known) = (&*context.bucket, context.replica.version());
     let copies = CopyName::list(bucket).await.unwrap_or_default();
     let copy = match copies.last().filter(|it| Some(it.version) > known) {
         Some(copy) => bucket.read(&copy.path()).await.ok().flatten(),
@@ -38,11 +38,11 @@ pub async fn needed_to_lead(around: &Surroundings) -> usize {
         .clamp(PROBE_BYTES, PROBE_BYTES_MAX)
 }
 
-pub async fn probe_with(around: &Surroundings, bytes: usize) -> Result<()> {
-    let path = format!("probe/room-{:016x}", around.host.random());
-    let (bucket, (tell, told)) = (around.bucket.clone(), tokio::sync::oneshot::channel());
+pub async fn probe_with(context: &Context, bytes: usize) -> Result<()> {
+    let path = format!("probe/room-{:016x}", context.host.random());
+    let (bucket, (tell, told)) = (context.bucket.clone(), tokio::sync::oneshot::channel());
     // In a task of its own, to clean up after a caller that has given up.
-    around.host.spawn(Box::pin(async move {
+    context.host.spawn(Box::pin(async move {
         let write = bucket.write(&path, Bytes::from(vec![0; bytes]), Condition::Always);
         let written = within(PROBE_TIMEOUT, "a write", write).await;
         let exists = written.is_ok();
@@ -55,10 +55,10 @@ pub async fn probe_with(around: &Surroundings, bytes: usize) -> Result<()> {
 }
 
 /// Probes overlap, so that neither a slow link nor a lost request holds this up.
-pub async fn until_writable(around: &Surroundings, leadership: &Leadership) {
+pub async fn until_writable(context: &Context, leadership: &Leadership) {
     let mut probes = FuturesUnordered::new();
     loop {
-        probes.push(probe(around));
+        probes.push(probe(context));
         let mut period = Box::pin(sleep(PROBE_PERIOD));
         loop {
             match tokio::select! {

@@ -1,17 +1,17 @@
-//! How the catalog lies in the ledger. Values are Protocol Buffers, so they can gain fields.
+//! How the catalog lies in the metadata DB. Values are Protocol Buffers, so they can gain fields.
 //! Any other change needs a new format version.
 //!
 //! | key | value |
 //! |---|---|
 //! | `a` | the manifest of the ids that have been archived under `ids/` |
-//! | `ab` | what the recovery that began this ledger had seen |
+//! | `ab` | what the recovery that began this metadata DB had seen |
 //! | `d`, version | the ids that this version added, packed |
 //! | `e`, position | a record |
 //! | `h` | the head |
 //! | `h`, first version, id | an epoch |
 //! | `o`, began, unique | an operation's outcome |
 //!
-//! Packs and outcomes are never deleted one by one, which would double the writes: the ledger drops
+//! Packs and outcomes are never deleted one by one, which would double the writes: the metadata DB drops
 //! the obsolete ones as it compacts.
 
 use bytes::Bytes;
@@ -19,10 +19,10 @@ use stratum_model::Version;
 use stratum_wire::Message;
 
 use crate::{
+    env::Horizon,
     error::{CatalogError, Result},
     protocol::OperationId,
     state::{Head, Level, Position},
-    world::Horizon,
 };
 
 pub const ID_MANIFEST_KEY: Bytes = Bytes::from_static(b"a");

@@ -1,7 +1,7 @@
-//! The only writer of the ledger. Whatever arrives during one write goes into the next, as one
+//! The only writer of the metadata DB. Whatever arrives during one write goes into the next, as one
 //! version.
 //!
-//! Invariant: a version is durable, in the ledger and in its copy, before it is published, and
+//! Invariant: a version is durable, in the metadata DB and in its copy, before it is published, and
 //! published before any of its outcomes is told.
 
 use std::{sync::Arc, time::Duration};
@@ -22,20 +22,20 @@ use super::{
     watermark::Watermark,
 };
 use crate::{
+    env::{MetadataDb, transfer_time, within},
     error::Result,
     protocol::Outcome,
     settings::Settings,
     state::{Head, Replica, Skip, State},
-    world::{Ledger, transfer_time, within},
 };
 
 const GROUP_OPERATIONS_MAX: usize = 1024;
-/// The ledger retries for a long time. Past this, another node may have better luck.
+/// The metadata DB retries for a long time. Past this, another node may have better luck.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Sequencer {
     pub state: State,
-    pub ledger: Arc<dyn Ledger>,
+    pub metadata_db: Arc<dyn MetadataDb>,
     pub ids: Arc<StoredIds>,
     pub replica: Arc<Replica>,
     pub clocks: Arc<Clocks>,
@@ -52,7 +52,7 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// Ends with the first write that fails, for nobody knows what the ledger holds then.
+    /// Ends with the first write that fails, for nobody knows what the metadata DB holds then.
     pub async fn run(mut self, mut queue: mpsc::Receiver<Prepared>) -> Result<()> {
         loop {
             let mut group = Vec::new();
@@ -83,7 +83,7 @@ impl Sequencer {
     }
 
     pub async fn step(&mut self, group: Vec<Prepared>) -> Result<()> {
-        // A node that was paused on its way to leading may have opened the ledger after its
+        // A node that was paused on its way to leading may have opened the metadata DB after its
         // successor did. Fencing does not stop that node's writes; this does.
         self.leadership.until_valid().await?;
         let epoch = self.watermark.epochs.own_id;
@@ -124,7 +124,7 @@ impl Sequencer {
             let limit = WRITE_TIMEOUT + transfer_time(2 * bytes);
             let names = self.copies.names_for(state.head(), &applied);
             let copy = self.copies.write(&names, &state, applied);
-            // A recovery does not fence the old ledger, and a frozen machine trusts its old lease.
+            // A recovery does not fence the old metadata DB, and a frozen machine trusts its old lease.
             let lease = self.leadership.until_seen_afresh().map(Ok);
             let last = self.copies.check_last_is_there(self.state.head());
             let place = async {
@@ -133,7 +133,7 @@ impl Sequencer {
                     false => self.copies.check_bucket_is_no_copy().await,
                 }
             };
-            let write = try_join5(self.ledger.write(batch), copy, lease, last, place);
+            let write = try_join5(self.metadata_db.write(batch), copy, lease, last, place);
             within(limit, "writing the catalog", write).await?;
             log_settings(self.state.head(), state.head(), self.settings.grace);
             // If the bucket ignores conditions, a deposed leader's write is not fenced.
@@ -158,7 +158,7 @@ impl Sequencer {
         let horizon = self
             .ids
             .publish(id_update, self.state.head(), self.clocks.uptime());
-        self.ledger.forget(horizon);
+        self.metadata_db.forget(horizon);
         for (prepared, outcome) in group.into_iter().zip(outcomes) {
             prepared.outcome.send(outcome).ok();
         }

@@ -13,13 +13,12 @@ use stratum_model::{Entry, Kind, MovingRate, Nanos, nanos};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    claims::Claims, clocks::Clocks, collector::Garbage, epochs::Epochs, ids::StoredIds,
-    intake::Intake, leadership::Leadership, membership::Membership, surroundings::Surroundings,
-    transaction,
+    claims::Claims, clocks::Clocks, collector::Garbage, context::Context, epochs::Epochs,
+    ids::StoredIds, intake::Intake, leadership::Leadership, membership::Membership, transaction,
 };
 use crate::{
     protocol::{
-        Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, Sought, least_merge_memory,
+        Change, FOLLOW_HOLD, Heartbeat, Outcome, Reply, Request, RowRange, least_merge_memory,
     },
     state::{Cursor, Level, Page, Revision, State},
 };
@@ -34,7 +33,7 @@ const LAPSE_HOLD: Duration = Duration::from_millis(150);
 const READING_HOLD: Duration = Duration::from_millis(400);
 
 pub struct Leader {
-    around: Surroundings,
+    context: Context,
     pub leadership: Arc<Leadership>,
     clocks: Arc<Clocks>,
     ids: Arc<StoredIds>,
@@ -48,7 +47,7 @@ pub struct Leader {
 
 impl Leader {
     pub(super) fn new(
-        around: Surroundings,
+        context: Context,
         leadership: Arc<Leadership>,
         clocks: Arc<Clocks>,
         ids: Arc<StoredIds>,
@@ -57,11 +56,11 @@ impl Leader {
         intake: Intake,
     ) -> Self {
         let membership = Mutex::new(Membership::new(
-            around.config.advertise.clone(),
-            around.host.now(),
+            context.config.advertise.clone(),
+            context.host.now(),
         ));
         Self {
-            around,
+            context,
             leadership,
             clocks,
             ids,
@@ -91,7 +90,7 @@ impl Leader {
         // A leader that cannot write cannot read the bucket's clock either.
         let knows_time = async || {
             let attempted = leadership
-                .ledger_failed
+                .metadata_db_failed
                 .run_until_cancelled(self.clocks.until_attempted());
             timeout(READING_HOLD, attempted).await.is_ok()
         };
@@ -115,15 +114,15 @@ impl Leader {
 
     /// For a node that reaches this one, but is turned away.
     pub fn note_company(&self) {
-        self.membership.lock().last_company = self.around.host.now();
+        self.membership.lock().last_company = self.context.host.now();
     }
 
     pub fn time_alone(&self) -> Duration {
-        self.around.host.since(self.last_company())
+        self.context.host.since(self.last_company())
     }
 
     fn is_in_history(&self, known: Revision) -> bool {
-        let newest = self.around.replica.revision();
+        let newest = self.context.replica.revision();
         newest == Some(known)
             || newest.is_some_and(|newest| known.version < newest.version)
                 && self.epochs.writer(known.version).unwrap_or(0) == known.epoch
@@ -135,16 +134,18 @@ impl Leader {
         request: Request,
         objection: impl Future<Output = Option<Reply>>,
     ) -> Reply {
-        let now = self.around.host.now();
+        let now = self.context.host.now();
         match request {
             _ if !known.iter().all(|it| self.is_in_history(*it)) => Reply::AnotherHistory,
-            Request::Apply(_) if self.leadership.ledger_failed.is_cancelled() => Reply::Overloaded,
+            Request::Apply(_) if self.leadership.metadata_db_failed.is_cancelled() => {
+                Reply::Overloaded
+            }
             Request::Apply(operation) => {
                 if let Change::Commit { .. } = operation.change {
                     self.commits.lock().count(self.clocks.uptime());
                 }
                 match self.intake.apply(operation, objection).await {
-                    // It was found in the ledger, but its version could not be copied.
+                    // It was found in the metadata DB, but its version could not be copied.
                     Ok(Reply::Outcome(Outcome::Applied(version), _))
                         if version > self.state().version() =>
                     {
@@ -156,7 +157,7 @@ impl Leader {
                     Ok(reply) => reply,
                     Err(error) => {
                         tracing::warn!(%error, "could not read the catalog");
-                        self.leadership.ledger_failed.cancel();
+                        self.leadership.metadata_db_failed.cancel();
                         Reply::NotLeader
                     }
                 }
@@ -170,7 +171,7 @@ impl Leader {
                     .hold(holder, tenant.as_ref(), &ids, &self.clocks)
                     .await
             }
-            Request::Holders(rows) => Reply::Files(self.holders(&rows)),
+            Request::FilesOverlapping(rows) => Reply::Files(self.files_overlapping(&rows)),
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
             Request::Confirm => {
                 let seen = pin!(self.leadership.until_seen_afresh());
@@ -198,7 +199,7 @@ impl Leader {
                 )
             }
             Request::Status { with_backlog } => {
-                let (state, config) = (self.state(), &self.around.config);
+                let (state, config) = (self.state(), &self.context.config);
                 let heartbeat = self.heartbeat(&state);
 
                 let (nodes, claimed) = (
@@ -239,7 +240,7 @@ impl Leader {
         }
     }
 
-    fn holders(&self, rows: &Sought) -> Vec<Arc<Entry>> {
+    fn files_overlapping(&self, rows: &RowRange) -> Vec<Arc<Entry>> {
         let (snapshot, services) = (self.state().snapshot(), &rows.services);
         let of_times = |&times| snapshot.entries(&rows.tenant, rows.signal, Kind::Data, times);
         let files = rows.times.ranges().iter().flat_map(of_times);
@@ -252,20 +253,20 @@ impl Leader {
 
     async fn news_for(&self, cursor: Option<Cursor>) {
         match cursor {
-            Some(cursor) => drop(self.around.replica.reached(cursor.next.version).await),
+            Some(cursor) => drop(self.context.replica.reached(cursor.next.version).await),
             None => std::future::pending().await,
         }
     }
 
     fn state(&self) -> State {
-        self.around
+        self.context
             .replica
             .get()
             .expect("a leader publishes its state before it answers")
     }
 
     fn heartbeat(&self, state: &State) -> Heartbeat {
-        let host = &self.around.host;
+        let host = &self.context.host;
         let (bucket_time, uptime) = (self.clocks.bucket_now(), self.clocks.uptime());
         let stored = Heartbeat::of(state, bucket_time, uptime);
         let (clock, wall_clock) = (&state.head().clock, host.wall_clock());

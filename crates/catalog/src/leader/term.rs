@@ -1,7 +1,7 @@
-//! A leader's life: it opens the ledger, recovers, and then writes, collects and keeps time until
+//! A leader's life: it opens the metadata DB, recovers, and then writes, collects and keeps time until
 //! its leadership ends.
 //!
-//! A ledger that has failed must be opened again, which takes a write. So while the bucket refuses
+//! A metadata DB that has failed must be opened again, which takes a write. So while the bucket refuses
 //! those, as at its quota, the leader stays on and only reads. It has every version that was
 //! acknowledged, and its lease shows that nobody has added one.
 
@@ -15,6 +15,7 @@ use super::{
     clocks::{Clocks, Reading},
     collector::{Collector, Garbage},
     commit_copies::CommitCopies,
+    context::Context,
     ids::StoredIds,
     intake::{Intake, Prepared},
     leadership::Leadership,
@@ -22,36 +23,35 @@ use super::{
     room::until_writable,
     sequencer::Sequencer,
     service::Leader,
-    surroundings::Surroundings,
     watermark::Watermark,
 };
 use crate::{
+    env::{OPEN_TIMEOUT, within},
     error::{CatalogError, Result},
     state::{DISAGREEMENT_MIN, Skip},
-    world::{OPEN_TIMEOUT, within},
 };
 
 /// Enough to read ten million entries from scratch.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
 
-/// Leads until the leadership ends or the ledger fails, which ends it. Calls `announce` once it can
+/// Leads until the leadership ends or the metadata DB fails, which ends it. Calls `announce` once it can
 /// answer. `was_following` tells whether a leader confirmed this node's replica a moment ago.
 pub async fn lead(
-    around: Surroundings,
+    context: Context,
     leadership: Arc<Leadership>,
     was_following: bool,
     announce: impl FnOnce(Arc<Leader>),
 ) -> Result<()> {
     let _end_on_exit = leadership.ended.clone().drop_guard();
-    let ids = Arc::new(StoredIds::new(&around));
+    let ids = Arc::new(StoredIds::new(&context));
     let (ended, to_warm) = (leadership.ended.clone(), ids.clone());
-    around.host.spawn(Box::pin(async move {
+    context.host.spawn(Box::pin(async move {
         ended
             .run_until_cancelled(to_warm.warm())
             .await
             .unwrap_or_default()
     }));
-    let (state, version_min) = (around.replica.get(), leadership.version_min);
+    let (state, version_min) = (context.replica.get(), leadership.version_min);
     let is_cold = state.is_none();
     let known = Known {
         state,
@@ -60,19 +60,21 @@ pub async fn lead(
     };
     let prepare = within(OPEN_TIMEOUT, "opening the catalog", async {
         if is_cold {
-            check_not_lost(&*around.bucket, version_min).await?;
+            check_not_lost(&*context.bucket, version_min).await?;
         }
         let (reading, ()) =
-            try_join(Reading::take(&around), around.bucket.check_is_no_copy()).await?;
-        leadership.until_ledger_may_open().await;
+            try_join(Reading::take(&context), context.bucket.check_is_no_copy()).await?;
+        leadership.until_metadata_db_may_open().await;
         Ok(reading)
     });
     let open = async {
         let reading = prepare.await?;
-        let ledger = around.bucket.open_ledger(reading.time, leadership.clone());
-        Ok((ledger.await?, reading))
+        let metadata_db = context
+            .bucket
+            .open_metadata_db(reading.time, leadership.clone());
+        Ok((metadata_db.await?, reading))
     };
-    let Some((ledger, reading)) = leadership
+    let Some((metadata_db, reading)) = leadership
         .ended
         .run_until_cancelled(open)
         .await
@@ -83,12 +85,12 @@ pub async fn lead(
 
     let mut last_watermark = None;
     let serve = async {
-        let recovery = load(&around, &*ledger, known, reading.time);
-        let recovery = try_join(recovery, ids.recover(&*ledger));
+        let recovery = load(&context, &*metadata_db, known, reading.time);
+        let recovery = try_join(recovery, ids.recover(&*metadata_db));
         let ((state, epochs, copies, checkpoint), ()) =
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
         let copies = CommitCopies::new(
-            around.clone(),
+            context.clone(),
             epochs.clone(),
             reading.time,
             &copies,
@@ -98,13 +100,13 @@ pub async fn lead(
         let again = copies.to_apply_again(state.version());
         let again = within(OPEN_TIMEOUT, "reading the last commit", again).await?;
         leadership.until_valid().await?;
-        let watermark = Arc::new(Watermark::new(around.clone(), epochs));
+        let watermark = Arc::new(Watermark::new(context.clone(), epochs));
         last_watermark = Some(watermark.clone());
 
         let garbage = Arc::new(Garbage::default());
         garbage.want_checkpoint(checkpoint.is_some_and(|it| it.lacks_a_copy));
         let clocks = Arc::new(Clocks::new(
-            around.host.clone(),
+            context.host.clone(),
             leadership.clone(),
             state.head(),
             reading,
@@ -114,19 +116,19 @@ pub async fn lead(
         let is_recovered = state.head().epoch == 0;
         let owes_a_copy = !is_recovered && copies.take_over(&state);
         let may_be_restored = (is_cold || !was_following) && state.version() > Version(0);
-        let (wall_clock, epoch) = (around.host.wall_clock(), watermark.epochs.own_id);
+        let (wall_clock, epoch) = (context.host.wall_clock(), watermark.epochs.own_id);
         let mut sequencer = Sequencer {
             skip: may_be_restored.then(|| Skip::new(clocks.bucket_now(), wall_clock, epoch)),
             state,
-            ledger: ledger.clone(),
+            metadata_db: metadata_db.clone(),
             ids: ids.clone(),
-            replica: around.replica.clone(),
+            replica: context.replica.clone(),
             clocks: clocks.clone(),
             leadership: leadership.clone(),
             garbage: garbage.clone(),
             watermark: watermark.clone(),
             copies: copies.clone(),
-            settings: around.settings,
+            settings: context.settings,
             has_more_to_expire: false,
             // So that every file from now on is newer than a copy made while no node ran.
             must_write: is_cold || !is_copied || is_recovered || owes_a_copy,
@@ -135,9 +137,9 @@ pub async fn lead(
         let again = again.into_iter().map(Prepared::again);
         sequencer.step(again.collect()).await?;
 
-        let (intake, queue) = Intake::new(ledger.clone(), ids.clone(), garbage.clone());
+        let (intake, queue) = Intake::new(metadata_db.clone(), ids.clone(), garbage.clone());
         announce(Arc::new(Leader::new(
-            around.clone(),
+            context.clone(),
             leadership.clone(),
             clocks.clone(),
             ids.clone(),
@@ -147,7 +149,7 @@ pub async fn lead(
         )));
         let leading = leadership.clone();
         let chores = do_chores(
-            around.clone(),
+            context.clone(),
             leading.clone(),
             ids,
             clocks,
@@ -155,11 +157,11 @@ pub async fn lead(
             watermark,
             copies,
         );
-        around.host.spawn(Box::pin(async move {
+        context.host.spawn(Box::pin(async move {
             // The chores delete, which is safe only while no recovery can have made garbage live.
             let chores = leading.while_valid(chores);
             if leading
-                .ledger_failed
+                .metadata_db_failed
                 .run_until_cancelled(chores)
                 .await
                 .is_some()
@@ -168,11 +170,11 @@ pub async fn lead(
             }
         }));
         let stopped = leadership
-            .ledger_failed
+            .metadata_db_failed
             .run_until_cancelled(sequencer.run(queue));
         let result = stopped.await.unwrap_or(Ok(()));
-        leadership.ledger_failed.cancel();
-        until_writable(&around, &leadership).await;
+        leadership.metadata_db_failed.cancel();
+        until_writable(&context, &leadership).await;
         leadership.until_lease_could_be_taken().await;
         result
     };
@@ -181,7 +183,7 @@ pub async fn lead(
         .run_until_cancelled(serve)
         .await
         .unwrap_or(Ok(()));
-    // What a successor has written since makes this node's ledger look old.
+    // What a successor has written since makes this node's metadata DB look old.
     let result = result.map_err(|error| {
         if leadership.is_confirmed() {
             error
@@ -195,15 +197,15 @@ pub async fn lead(
             watermark.write_last().await.ok();
         }
     };
-    futures::join!(ledger.close(), mark);
+    futures::join!(metadata_db.close(), mark);
     result
 }
 
 /// Reads the bucket's clock. After a jump it does so more often, to notice soon if that is undone.
-async fn keep_time(around: &Surroundings, clocks: &Clocks) {
-    let (period, mut pause) = (around.settings.reading_period(), Duration::MAX);
+async fn keep_time(context: &Context, clocks: &Clocks) {
+    let (period, mut pause) = (context.settings.reading_period(), Duration::MAX);
     let mut last_lead: Nanos = 0;
-    while let Some(own) = around
+    while let Some(own) = context
         .replica
         .get()
         .map(|it| it.head().clock.time(clocks.uptime()))
@@ -227,8 +229,8 @@ async fn keep_time(around: &Surroundings, clocks: &Clocks) {
             .await
             .ok();
         pause = pause.saturating_add(pause / 4);
-        let began = around.host.now();
-        match Reading::take(around).await {
+        let began = context.host.now();
+        match Reading::take(context).await {
             Ok(reading) => clocks.adjust(reading),
             Err(error) => tracing::warn!(%error, "could not read the bucket's clock"),
         }
@@ -239,16 +241,16 @@ async fn keep_time(around: &Surroundings, clocks: &Clocks) {
     }
 }
 
-/// Returns if another leader has written beside this one. The next to open the ledger judges that.
+/// Returns if another leader has written beside this one. The next to open the metadata DB judges that.
 async fn collect(
-    around: &Surroundings,
+    context: &Context,
     mut collector: Collector,
     watermark: &Watermark,
     copies: &CommitCopies,
 ) {
     // The first sweep comes soon, or leaders that each last less than a period would never collect.
-    sleep(around.settings.sweep_period() / 8).await;
-    while let Some(state) = around.replica.get() {
+    sleep(context.settings.sweep_period() / 8).await;
+    while let Some(state) = context.replica.get() {
         let swept = match watermark.check_and_tidy().await {
             Ok(()) => collector.sweep(state, &watermark.epochs, copies).await,
             Err(error) if error.is_retryable() => Err(error),
@@ -257,13 +259,13 @@ async fn collect(
         if let Err(error) = swept.and(copies.sweep().await) {
             tracing::warn!(%error, "could not delete unused objects; the next sweep will try");
         }
-        sleep(around.settings.sweep_period()).await;
+        sleep(context.settings.sweep_period()).await;
     }
 }
 
 /// Returns only if the term must end.
 async fn do_chores(
-    around: Surroundings,
+    context: Context,
     leadership: Arc<Leadership>,
     ids: Arc<StoredIds>,
     clocks: Arc<Clocks>,
@@ -272,7 +274,7 @@ async fn do_chores(
     copies: Arc<CommitCopies>,
 ) {
     let collector = Collector::new(
-        around.clone(),
+        context.clone(),
         leadership.clone(),
         clocks.clone(),
         garbage,
@@ -281,9 +283,9 @@ async fn do_chores(
     tokio::select! {
         biased;
         () = ids.archive(&clocks, leadership, watermark.epochs.own_id) => {}
-        () = keep_time(&around, &clocks) => {}
+        () = keep_time(&context, &clocks) => {}
         () = watermark.keep_writing() => {}
         () = copies.keep_tidying() => {}
-        () = collect(&around, collector, &watermark, &copies) => {}
+        () = collect(&context, collector, &watermark, &copies) => {}
     }
 }

@@ -7,10 +7,10 @@ use stratum_model::{DAY, Entry, Nanos, ObjectName, SECOND, TimeRange, Version, n
 
 use super::{rederive, rows};
 use crate::{
+    env::Batch,
     protocol::{Change, Operation, Outcome},
     settings::Settings,
     state::{Head, Observation, Position, Record, Skip, State},
-    world::Batch,
 };
 
 /// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each

@@ -1,9 +1,9 @@
 //! The high-water mark: an empty object outside `catalog/` and `cluster/`, whose name says that a
 //! leader has acknowledged a version.
 //!
-//! The ledger cannot vouch for itself. It may be replaced with an older copy, lease and all, or
+//! The metadata DB cannot vouch for itself. It may be replaced with an older copy, lease and all, or
 //! overwritten by a second leader. So after it has applied an operation, a leader creates
-//! `watermark/<version>-<epoch>` and removes its previous one. A mark that is not in the ledger's
+//! `watermark/<version>-<epoch>` and removes its previous one. A mark that is not in the metadata DB's
 //! history stops every later leader, and is never removed.
 //!
 //! No ack waits for it, since `commit_copy` covers the time until it is written. After a quiet spell
@@ -17,11 +17,11 @@ use parking_lot::Mutex;
 use stratum_model::Version;
 use tokio::time::{sleep, timeout};
 
-use super::{commit_copy::CopyName, epochs::Epochs, surroundings::Surroundings};
+use super::{commit_copy::CopyName, context::Context, epochs::Epochs};
 use crate::{
+    env::{Bucket, Condition, within},
     error::Result,
     watched::Watched,
-    world::{Bucket, Condition, within},
 };
 
 const FOLDER: &str = "watermark";
@@ -59,16 +59,16 @@ impl Mark {
 
 /// One leader's marks.
 pub struct Watermark {
-    around: Surroundings,
+    context: Context,
     pub epochs: Epochs,
     acknowledged: Watched<Option<Version>>,
     written: Mutex<Option<Mark>>,
 }
 
 impl Watermark {
-    pub fn new(around: Surroundings, epochs: Epochs) -> Self {
+    pub fn new(context: Context, epochs: Epochs) -> Self {
         Self {
-            around,
+            context,
             epochs,
             acknowledged: Watched::default(),
             written: Mutex::default(),
@@ -81,17 +81,17 @@ impl Watermark {
     }
 
     pub async fn keep_writing(&self) {
-        let mut due = self.around.host.now();
+        let mut due = self.context.host.now();
         loop {
             let mut seen = self.written.lock().map(|mark| mark.version);
             let newer_than = |seen| self.acknowledged.wait(move |it| it.filter(|_| *it > seen));
             seen = Some(newer_than(seen).await);
-            while self.around.host.now() < due
+            while self.context.host.now() < due
                 && let Ok(newer) = timeout(QUIET, newer_than(seen)).await
             {
                 seen = Some(newer);
             }
-            due = self.around.host.now() + PERIOD;
+            due = self.context.host.now() + PERIOD;
             if let Err(error) = self.write().await {
                 tracing::debug!(%error, "could not write the high-water mark");
                 sleep(QUIET).await;
@@ -114,7 +114,7 @@ impl Watermark {
             return Ok(());
         };
         let far = Version(version.0.saturating_add(Version::RECOVERY_GAP / 2));
-        let later = CopyName::list_from(&*self.around.bucket, far);
+        let later = CopyName::list_from(&*self.context.bucket, far);
         match within(QUIET, "looking for a recovery", later).await {
             Ok(later) if !later.is_empty() => Ok(()),
             _ => self.write().await,
@@ -122,7 +122,7 @@ impl Watermark {
     }
 
     async fn write(&self) -> Result<()> {
-        let (bucket, Some(mark)) = (&self.around.bucket, self.unwritten()) else {
+        let (bucket, Some(mark)) = (&self.context.bucket, self.unwritten()) else {
             return Ok(());
         };
         within(REQUEST_TIMEOUT, "writing the high-water mark", async {
@@ -141,12 +141,12 @@ impl Watermark {
     /// Removes the marks that are not the highest, if all are of this leader's history. An error
     /// that is not retryable means that another has led since this one began.
     pub async fn check_and_tidy(&self) -> Result<()> {
-        let marks = Mark::list(&*self.around.bucket).await?;
+        let marks = Mark::list(&*self.context.bucket).await?;
         for mark in &marks {
             self.epochs.check_writer(mark.version, mark.epoch)?;
         }
         for mark in marks.iter().rev().skip(1) {
-            self.around.bucket.remove(&mark.path()).await?;
+            self.context.bucket.remove(&mark.path()).await?;
         }
         Ok(())
     }

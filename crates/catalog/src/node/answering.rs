@@ -42,22 +42,22 @@ impl Link {
     }
 
     async fn answer_member(&self, call: Call) -> Reply {
-        let (leads, token) = (self.leads(), self.place.standing().token);
+        let (leads, token) = (self.leads(), self.store_instance.standing().token);
         match call.request {
-            _ if call.place != token && leads => Reply::Elsewhere(token),
-            _ if call.place != token => Reply::NotLeader,
-            Request::ReadBack { nonce } if leads => (instance_proof::read(&self.around, nonce)
+            _ if call.instance_token != token && leads => Reply::Elsewhere(token),
+            _ if call.instance_token != token => Reply::NotLeader,
+            Request::ReadBack { nonce } if leads => (instance_proof::read(&self.context, nonce)
                 .await)
                 .map_or(Reply::Overloaded, Reply::Object),
             Request::PingLeader => Reply::Done(self.heartbeat(PING_TIMEOUT).await.is_ok()),
             Request::TimeBucket { is_large } => Reply::Timed {
-                read_time: self.timer.recent_read_time(&self.around, is_large).await,
+                read_time: self.timer.recent_read_time(&self.context, is_large).await,
                 is_in_touch: !self.is_out_of_touch(),
             },
             request => match timeout(OPENING_HOLD, self.local_leader()).await {
                 Ok(Some(leader)) => {
                     let objection = async {
-                        match instance_proof::has_all(&self.around, &call.uploads).await {
+                        match instance_proof::has_all(&self.context, &call.uploads).await {
                             Ok(true) => None,
                             Ok(false) => Some(Reply::Elsewhere(token)),
                             Err(_) => Some(Reply::NotLeader),

@@ -24,8 +24,8 @@ use crate::{
     backup::{self, Restorer},
     election::{self, Claim, Elector, Found},
     error::Result,
-    leader::{self, Leadership, Surroundings, room},
-    protocol::{Node, Reply, Request},
+    leader::{self, Context, Leadership, room},
+    protocol::{NodeInfo, Reply, Request},
 };
 
 const CANDIDATE_LOOK_PERIOD: Duration = Duration::from_millis(150);
@@ -39,7 +39,7 @@ const REST_AFTER_COMPLAINT: Duration = Duration::from_secs(3);
 /// A node gives up the lead for each reason at most this often, so that neither load nor a partition
 /// between two nodes can send it round in circles.
 const RESIGNATION_PERIOD: Duration = Duration::from_mins(5);
-const READ_ONLY_PATIENCE: Duration = Duration::from_secs(10);
+const READ_ONLY_TIMEOUT: Duration = Duration::from_secs(10);
 const WITNESSES_MAX: usize = 3;
 const WITNESS_TIMEOUT: Duration = PING_TIMEOUT.saturating_add(Duration::from_millis(150));
 const PING_LIFETIME: Duration = Duration::from_secs(1);
@@ -48,20 +48,20 @@ const GAUGE_PERIOD: Duration = Duration::from_millis(500);
 const REST_AFTER_UNUSABLE_CATALOG: Duration = Duration::from_mins(1);
 /// Longer than any takeover, and too short for anyone to restore a store in.
 const FOLLOWED_WITHIN: Duration = Duration::from_secs(20);
-/// For leaving the lead and closing the ledger, neither of which is needed for safety.
+/// For leaving the lead and closing the metadata DB, neither of which is needed for safety.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// When this node last gave up the lead of its own accord.
 #[derive(Default)]
 struct Resignations {
     unreachable: Option<Instant>,
-    outdone: Option<Instant>,
+    has_healthier_peer: Option<Instant>,
 }
 
 /// Runs until `cancel`, and hands over first if it leads then.
 pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
-    let around = &link.around;
-    let mut elector = election::elector(around);
+    let context = &link.context;
+    let mut elector = election::elector(context);
     let (mut rest, mut resigned) = (Duration::ZERO, Resignations::default());
     while let Some(leadership) = cancel
         .run_until_cancelled(win(&link, &mut *elector, rest))
@@ -79,9 +79,9 @@ pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
 }
 
 async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadership {
-    let (host, may_lead) = (&*link.around.host, link.around.config.may_lead);
+    let (host, may_lead) = (&*link.context.host, link.context.config.may_lead);
     let may_complain =
-        may_lead && !link.around.config.is_visitor && link.around.bucket.folder().is_none();
+        may_lead && !link.context.config.is_visitor && link.context.bucket.folder().is_none();
     let rested = host.now() + rest;
     let (mut search_began, mut complained) = (host.now(), host.now());
     let (mut found, mut read_only_since) = (None, None);
@@ -128,7 +128,7 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
                 let is_due = host.since(complained) > election::COMPLAINT_PERIOD;
                 if may_complain && has_lasted && is_due {
                     complained = host.now();
-                    election::complain(host, &*link.around.bucket).await;
+                    election::complain(host, &*link.context.bucket).await;
                 }
             }
             Ok(Found::Nobody) => {}
@@ -148,27 +148,27 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
 
 /// When the bucket returns from an outage, so does the leader, and what was heard before is void.
 async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
-    let asked = link.around.host.now();
+    let asked = link.context.host.now();
     if link.is_overloaded() {
         return false;
     }
     let (is_lost, is_prepared) = join(is_leader_lost(link), elector.prepare()).await;
-    is_lost && is_prepared && link.around.host.age(asked) < PING_LIFETIME
+    is_lost && is_prepared && link.context.host.age(asked) < PING_LIFETIME
 }
 
 /// Whether the leader goes on saying that it cannot write, though this node can. `since` is when it
 /// was first heard to, or this node last failed to.
 async fn can_write_instead(link: &Link, since: &mut Option<Instant>) -> bool {
-    let (around, now) = (&link.around, link.around.host.now());
-    if !link.is_refused() || around.bucket.folder().is_some() {
+    let (context, now) = (&link.context, link.context.host.now());
+    if !link.is_refused() || context.bucket.folder().is_some() {
         *since = None;
         return false;
     }
-    if now < *since.get_or_insert(now) + READ_ONLY_PATIENCE {
+    if now < *since.get_or_insert(now) + READ_ONLY_TIMEOUT {
         return false;
     }
     if !matches!(
-        timeout(room::PROBE_PERIOD, room::probe(around)).await,
+        timeout(room::PROBE_PERIOD, room::probe(context)).await,
         Ok(Ok(()))
     ) {
         *since = Some(now);
@@ -183,7 +183,7 @@ async fn can_write_instead(link: &Link, since: &mut Option<Instant>) -> bool {
 async fn is_leader_lost(link: &Link) -> bool {
     let Some(leader) = link
         .leader_address()
-        .filter(|_| link.around.bucket.folder().is_none())
+        .filter(|_| link.context.bucket.folder().is_none())
     else {
         return false;
     };
@@ -213,12 +213,12 @@ async fn hold(
     resigned: &mut Resignations,
     cancel: &CancellationToken,
 ) -> Duration {
-    let host = &link.around.host;
+    let host = &link.context.host;
     link.point_at(Target::Opening);
     // In a task of its own, so that a long recovery cannot delay the renewals.
     let (closing, closed) = oneshot::channel();
     let term = run_term(link.clone(), leadership.clone());
-    link.around.host.spawn(Box::pin(async move {
+    link.context.host.spawn(Box::pin(async move {
         closing.send(term.await).ok();
     }));
     let until_it_may_resign = |last: Option<Instant>| {
@@ -230,25 +230,25 @@ async fn hold(
         match link
             .local_leader()
             .await
-            .filter(|_| link.around.bucket.folder().is_none())
+            .filter(|_| link.context.bucket.folder().is_none())
         {
-            Some(leader) => election::hear_complaint(&*link.around.bucket, &leader).await,
+            Some(leader) => election::hear_complaint(&*link.context.bucket, &leader).await,
             None => std::future::pending().await,
         }
         resigned.unreachable = Some(host.now());
     };
-    let outdone = async {
-        until_it_may_resign(resigned.outdone).await;
+    let has_healthier_peer = async {
+        until_it_may_resign(resigned.has_healthier_peer).await;
         link.health.wait_until(Health::should_hand_over).await;
         // Without the bucket it loses the lease anyway, so that is no choice that it could repeat.
         if !link.health.read(Health::has_lost_bucket) {
-            resigned.outdone = Some(host.now());
+            resigned.has_healthier_peer = Some(host.now());
         }
     };
     let leaving = async {
         link.is_leaving.wait_until(|it| *it).await;
         link.is_leaving.update(|it| *it = false);
-        let could_lead = |peer: &Node| peer.may_lead && !peer.is_sick;
+        let could_lead = |peer: &NodeInfo| peer.may_lead && !peer.is_unhealthy;
         if link.some_peers(1, could_lead).is_empty() {
             std::future::pending::<()>().await;
         }
@@ -266,7 +266,7 @@ async fn hold(
         tokio::select! {
             biased;
             kept = elector.keep(&leadership) => kept,
-            error = election::until_conditions_are_ignored(&link.around) => Err(error),
+            error = election::until_conditions_are_ignored(&link.context) => Err(error),
         }
     };
     let (reason, mut rest) = tokio::select! {
@@ -281,7 +281,7 @@ async fn hold(
             ("this node no longer has the lease", Duration::ZERO)
         }
         () = unreachable => ("other nodes cannot reach this one: check --advertise", REST_AFTER_COMPLAINT),
-        () = outdone => ("another node reaches the bucket much sooner", REST_AFTER_COMPLAINT),
+        () = has_healthier_peer => ("another node reaches the bucket much sooner", REST_AFTER_COMPLAINT),
         () = leaving => ("this node is about to stop", REST_AFTER_COMPLAINT),
         never = report => never,
     };
@@ -303,18 +303,18 @@ async fn hold(
 
 /// Fails only if the catalog cannot be used.
 async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) -> Result<()> {
-    let began = link.around.host.now();
+    let began = link.context.host.now();
     let confirmed = link.contact.read(|contact| contact.confirmed);
     let was_following = confirmed.is_some_and(|heard| began < heard.asked + FOLLOWED_WITHIN);
     let announce = |leader| {
         link.point_at(Target::Local(leader));
-        tracing::info!(opening_took = ?link.around.host.since(began), "leading the catalog");
+        tracing::info!(opening_took = ?link.context.host.since(began), "leading the catalog");
         metrics::gauge!("stratum_catalog_leader").set(1);
         metrics::counter!("stratum_catalog_terms_total").increment(1);
     };
     let term = async {
-        restore_if_cold(&link.around, &leadership).await?;
-        leader::lead(link.around.clone(), leadership, was_following, announce).await
+        restore_if_cold(&link.context, &leadership).await?;
+        leader::lead(link.context.clone(), leadership, was_following, announce).await
     };
     match term.await {
         Err(error) if error.is_retryable() => {
@@ -326,11 +326,11 @@ async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) -> Result<()> {
 }
 
 /// Only a node that has seen no catalog can have been started on a backup. A failure ends the leadership.
-async fn restore_if_cold(around: &Surroundings, leadership: &Arc<Leadership>) -> Result<()> {
-    if around.is_new_store || around.replica.get().is_some() {
+async fn restore_if_cold(context: &Context, leadership: &Arc<Leadership>) -> Result<()> {
+    if context.is_new_store || context.replica.get().is_some() {
         return Ok(());
     }
-    let restore = backup::restore(around, leadership, Restorer::Node);
+    let restore = backup::restore(context, leadership, Restorer::NodeInfo);
     let restored = leadership.ended.run_until_cancelled(restore).await;
     let restored = restored.unwrap_or(Ok(()));
     restored.inspect_err(|_| leadership.ended.cancel())

@@ -22,7 +22,7 @@ pub struct Contact {
     pub failing_since: Option<Instant>,
     /// When another node was last in touch: the leader, or if this node led, a follower.
     pub company: Option<Instant>,
-    /// What this node last read from the ledger itself, for want of a leader.
+    /// What this node last read from the metadata DB itself, for want of a leader.
     pub leaderless: Option<Heard>,
     /// The newest version that applied an operation of this node's, with the term of the heartbeat
     /// that it had then.

@@ -45,7 +45,7 @@ const ROUNDING: Nanos = 2 * SECOND;
 
 /// Runs for as long as the node does.
 pub async fn watch_dates(link: &Link) {
-    if link.holds_files() && link.around.bucket.folder().is_none() {
+    if link.holds_files() && link.context.bucket.folder().is_none() {
         futures::join!(serve_looks(link), measure_leads(link));
     }
 }
@@ -62,12 +62,12 @@ pub(super) fn tell_stopwatch(link: &Link) -> Reply {
         return Reply::Done(false);
     };
     let mut heartbeat = heard.heartbeat;
-    heartbeat.running += link.around.host.since(heard.answered);
+    heartbeat.running += link.context.host.since(heard.answered);
     Reply::Heartbeat(heartbeat, None)
 }
 
 fn carried_on(link: &Link, heard: &Heard) -> Nanos {
-    let elapsed = link.around.host.since(heard.answered);
+    let elapsed = link.context.host.since(heard.answered);
     heard.heartbeat.date.saturating_add(nanos(elapsed))
 }
 
@@ -82,11 +82,11 @@ async fn serve_looks(link: &Link) {
     });
     let look = |turn: u64| async move {
         let bucket = async {
-            let lease = look_for_freeze(&link.around);
+            let lease = look_for_freeze(&link.context);
             let (Some(running), ()) = join(lease, ask_for_stopwatches(link)).await else {
                 return std::future::pending().await;
             };
-            let limit = link.around.settings.stale_limit;
+            let limit = link.context.settings.stale_limit;
             rule_out(link, |it| {
                 !it.running.is_zero() && running.saturating_sub(it.running) > limit
             });
@@ -106,7 +106,7 @@ async fn serve_looks(link: &Link) {
 /// A peer's date only rules out a stale answer. The node's time does not go by it.
 async fn ask_peers(link: &Link) {
     sleep(BUCKET_HEAD_START).await;
-    let limit = nanos(link.around.settings.stale_limit).saturating_add(ROUNDING);
+    let limit = nanos(link.context.settings.stale_limit).saturating_add(ROUNDING);
     let ask = |peer| async move {
         if let Some(Reply::Date(date)) = link.ask(&peer, Request::Date, LOOK_TIMEOUT).await {
             rule_out(link, |it| {
@@ -120,7 +120,7 @@ async fn ask_peers(link: &Link) {
 /// That of a peer which has not heard of this node's leader says nothing: the running time fell behind
 /// it when that leader took over.
 async fn ask_for_stopwatches(link: &Link) {
-    let limit = link.around.settings.stale_limit;
+    let limit = link.context.settings.stale_limit;
     let ask = |peer| async move {
         let reply = link.ask(&peer, Request::Stopwatch, STOPWATCH_TIMEOUT).await;
         if let Some(Reply::Heartbeat(theirs, _)) = reply {
@@ -153,7 +153,7 @@ async fn measure_leads(link: &Link) {
         let term = heard.heartbeat.term;
         // It has just read the lease to find a new leader, and that date usually shows no lead.
         let is_due = last_term.replace(term) == Some(term)
-            || (link.around.bucket.last_date()).is_some_and(|own| is_ahead(link, own, &heard));
+            || (link.context.bucket.last_date()).is_some_and(|own| is_ahead(link, own, &heard));
         if is_due
             && !link.leads()
             && !link.is_out_of_touch()
@@ -173,7 +173,7 @@ fn is_ahead(link: &Link, own_date: Nanos, heard: &Heard) -> bool {
 /// A lead that is too large would hide a freeze. So the leader's date is read after this node's, and
 /// afresh: a delay or a freeze of either machine then only makes it smaller.
 async fn measure_lead(link: &Link) -> Option<(u64, Nanos)> {
-    let own = read_date(&link.around).await?;
+    let own = read_date(&link.context).await?;
     let latest = link.contact.read(|contact| contact.latest)?;
     if !is_ahead(link, own, &latest) {
         return Some((latest.heartbeat.term, 0));

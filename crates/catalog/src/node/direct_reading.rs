@@ -1,4 +1,4 @@
-//! What a node last read from the ledger itself. `leaderless` decides when it does.
+//! What a node last read from the metadata DB itself. `leaderless` decides when it does.
 
 use std::sync::atomic::AtomicBool;
 
@@ -19,7 +19,7 @@ pub struct Reading {
     pub state: State,
     /// As a leader with that state would have answered.
     pub heard: Heard,
-    /// Whether the ledger and the last commit's copy end at different versions. The bucket may have
+    /// Whether the metadata DB and the last commit's copy end at different versions. The bucket may have
     /// refused one of the two writes, or lost it after the ack. The heartbeat then has the earlier.
     pub is_in_doubt: bool,
 }

@@ -13,7 +13,7 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn follow(link: &Link) {
-    let replica = &link.around.replica;
+    let replica = &link.context.replica;
     let mut under_way = None;
     let (mut in_touch, mut peers_digest) = (false, None);
     loop {
@@ -28,14 +28,14 @@ pub async fn follow(link: &Link) {
             cursor: catch_up.as_ref().map(CatchUp::cursor),
             in_touch,
         };
-        let asked = link.around.host.now();
+        let asked = link.context.host.now();
         let reply = link.try_call(&request, TIMEOUT).await;
         // Only this task starts afresh, so that it mixes no pages of two histories.
         let is_restored = matches!(reply, Ok(Reply::AnotherHistory));
         if is_restored {
             tracing::warn!("the store has been restored or recovered: loading its catalog again");
         }
-        if link.place.was_misled.update(std::mem::take) || is_restored {
+        if link.store_instance.was_misled.update(std::mem::take) || is_restored {
             link.forget_history();
             in_touch = false;
             continue;

@@ -9,15 +9,15 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     link::Link,
-    place::{Standing, Stranger},
+    store_instance::{Standing, UnprovenLeader},
 };
 use crate::{
     election,
+    env::{Condition, within},
     error::{CatalogError, Result},
-    leader::Surroundings,
+    leader::Context,
     protocol::{Call, Reply, Request},
     state::Level,
-    world::{Condition, within},
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
@@ -28,13 +28,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RECHECK_PERIOD: Duration = Duration::from_secs(5);
 
 /// Carries out the proofs that are asked for, for as long as the node runs.
-pub async fn prove_places(link: &Link) {
-    let (place, mut logged) = (&link.place, None);
+pub async fn prove_store_instances(link: &Link) {
+    let (store_instance, mut logged) = (&link.store_instance, None);
     loop {
-        let asked = timeout(RECHECK_PERIOD, place.unproven.wait(Option::take)).await;
-        let Standing { token, is_observer } = place.standing();
+        let asked = timeout(RECHECK_PERIOD, store_instance.unproven.wait(Option::take)).await;
+        let Standing { token, is_observer } = store_instance.standing();
         let current = || {
-            link.leader_address().map(|address| Stranger {
+            link.leader_address().map(|address| UnprovenLeader {
                 address,
                 token,
                 has_objected: false,
@@ -49,8 +49,8 @@ pub async fn prove_places(link: &Link) {
             match prove(link, &leader).await {
                 Ok(Some(standing)) => {
                     link.adopt(standing);
-                    if standing.token != token && link.around.config.may_lead && !link.leads() {
-                        let bucket = &link.around.bucket;
+                    if standing.token != token && link.context.config.may_lead && !link.leads() {
+                        let bucket = &link.context.bucket;
                         bucket.accept_copy();
                         timeout(REQUEST_TIMEOUT, bucket.check_is_no_copy())
                             .await
@@ -60,8 +60,8 @@ pub async fn prove_places(link: &Link) {
                 }
                 Ok(None) => {
                     if token == leader.token {
-                        place.was_misled.update(|it| *it = true);
-                        link.adopt(Standing::alone(&*link.around.host));
+                        store_instance.was_misled.update(|it| *it = true);
+                        link.adopt(Standing::alone(&*link.context.host));
                     }
                     if logged.replace(leader.token) != Some(leader.token) {
                         tracing::warn!(
@@ -79,22 +79,22 @@ pub async fn prove_places(link: &Link) {
             }
         };
         let is_another =
-            |it: &Option<Stranger>| it.as_ref().is_some_and(|it| it.token != leader.token);
+            |it: &Option<UnprovenLeader>| it.as_ref().is_some_and(|it| it.token != leader.token);
         tokio::select! {
             biased;
             () = settle => {}
-            () = place.unproven.wait_until(is_another) => {}
+            () = store_instance.unproven.wait_until(is_another) => {}
         }
     }
 }
 
 /// `None` if the leader uses another copy.
-async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
-    let Surroundings { host, bucket, .. } = &link.around;
+async fn prove(link: &Link, leader: &UnprovenLeader) -> Result<Option<Standing>> {
+    let Context { host, bucket, .. } = &link.context;
     let (nonce, token) = (host.random(), leader.token);
     let read_there = async |nonce| {
         let call = Call {
-            place: token,
+            instance_token: token,
             known: Vec::new(),
             request: Request::ReadBack { nonce },
             uploads: Vec::new(),
@@ -121,7 +121,7 @@ async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
     // One after the other, so that it does not matter how long each takes.
     let mut before = read_there(None).await?;
     for _ in 0..LEASE_COMPARISONS_MAX {
-        let here = read(&link.around, None).await?;
+        let here = read(&link.context, None).await?;
         let after = read_there(None).await?;
         if let [Some(before), Some(here), Some(after)] = [&before, &here, &after]
             && election::was_written_between([before, here, after])
@@ -134,12 +134,12 @@ async fn prove(link: &Link, leader: &Stranger) -> Result<Option<Standing>> {
 }
 
 /// Whether a peer's `uploads` are in this node's bucket.
-pub async fn has_all(around: &Surroundings, uploads: &[ObjectName]) -> Result<bool> {
-    let finds = try_join_all(uploads.iter().map(|it| around.bucket.has(it)));
+pub async fn has_all(context: &Context, uploads: &[ObjectName]) -> Result<bool> {
+    let finds = try_join_all(uploads.iter().map(|it| context.bucket.has(it)));
     let found = within(REQUEST_TIMEOUT, "looking for uploads", finds).await?;
     // An older one may have been collected, and is refused for its age.
     let floor = || {
-        around
+        context
             .replica
             .get()
             .map(|it| it.head().timeline.commit_floor)
@@ -149,9 +149,9 @@ pub async fn has_all(around: &Surroundings, uploads: &[ObjectName]) -> Result<bo
 }
 
 /// The object that was written for a `nonce`, or without one the lease.
-pub async fn read(around: &Surroundings, nonce: Option<u64>) -> Result<Option<Bytes>> {
-    let path = nonce.map_or_else(|| election::path(&*around.bucket).to_owned(), nonce_path);
-    let found = within(REQUEST_TIMEOUT, "a read", around.bucket.read(&path)).await?;
+pub async fn read(context: &Context, nonce: Option<u64>) -> Result<Option<Bytes>> {
+    let path = nonce.map_or_else(|| election::path(&*context.bucket).to_owned(), nonce_path);
+    let found = within(REQUEST_TIMEOUT, "a read", context.bucket.read(&path)).await?;
     Ok(found.map(|(content, _)| content))
 }
 

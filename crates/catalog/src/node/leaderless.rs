@@ -1,7 +1,7 @@
 //! Answers queries while the bucket refuses writes and no node leads.
 //!
-//! Taking the lease and opening the ledger are writes, so a leader that dies at a quota has no
-//! successor. A node that finds itself in that state reads the ledger itself, which fences nobody.
+//! Taking the lease and opening the metadata DB are writes, so a leader that dies at a quota has no
+//! successor. A node that finds itself in that state reads the metadata DB itself, which fences nobody.
 //! It does so again for each query, and queries that wait together share a reading. Whatever was
 //! acknowledged before a query began is then in its snapshot, even if some other node does lead.
 //!
@@ -15,15 +15,15 @@ use tokio::time::{sleep, timeout};
 
 use super::{contact::Heard, direct_reading::Reading, link::Link};
 use crate::{
+    env::within,
     error::{CatalogError, Result},
     leader::{CopyName, Known, RECOVERY_TIMEOUT, load, room},
     protocol::Heartbeat,
     state::State,
-    world::within,
 };
 
 /// How long calls to the leader must have failed, which is longer than a takeover.
-const PATIENCE: Duration = Duration::from_secs(4);
+const WAIT_MAX: Duration = Duration::from_secs(4);
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
 /// In a row, since any one request may fail.
 const REFUSALS_MIN: u32 = 3;
@@ -34,11 +34,11 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs for as long as the node does.
 pub async fn watch_for_full_bucket(link: &Link) {
-    let (around, leaderless) = (&link.around, &link.leaderless);
+    let (context, leaderless) = (&link.context, &link.leaderless);
     while link.holds_files() {
         sleep(LOOK_PERIOD).await;
         let failing_since = link.contact.read(|contact| contact.failing_since);
-        let is_needed = failing_since.is_some_and(|since| around.host.since(since) > PATIENCE)
+        let is_needed = failing_since.is_some_and(|since| context.host.since(since) > WAIT_MAX)
             && link.check_unobstructed().is_ok()
             && timeout(REFUSAL_TIMEOUT, refuses_writes(link)).await == Ok(true);
         if !is_needed {
@@ -60,9 +60,9 @@ pub async fn watch_for_full_bucket(link: &Link) {
 }
 
 async fn refuses_writes(link: &Link) -> bool {
-    let bytes = room::needed_to_lead(&link.around).await;
+    let bytes = room::needed_to_lead(&link.context).await;
     for _ in 0..REFUSALS_MIN {
-        if room::probe_with(&link.around, bytes).await.is_ok() {
+        if room::probe_with(&link.context, bytes).await.is_ok() {
             return false;
         }
     }
@@ -84,7 +84,7 @@ pub async fn reading(link: &Link, afresh: bool) -> Option<Reading> {
 /// leader may have answered from it.
 pub async fn check_not_pending(link: &Link, current: &State, version: Version) -> Result<()> {
     if version.0 == current.version().0 + 1 {
-        let copies = CopyName::list(&*link.around.bucket);
+        let copies = CopyName::list(&*link.context.bucket);
         let copies = within(READ_TIMEOUT, "listing the last commits", copies).await?;
         if copies.iter().any(|copy| copy.version >= version) {
             return Err(CatalogError::Unavailable(format!(
@@ -96,30 +96,30 @@ pub async fn check_not_pending(link: &Link, current: &State, version: Version) -
 }
 
 async fn read(link: &Link, afresh: bool) -> Result<Reading> {
-    let (around, began) = (&link.around, link.around.host.now());
+    let (context, began) = (&link.context, link.context.host.now());
     let mut last = link.leaderless.last.lock().await;
     if let Some(last) = last.as_ref().filter(|it| !afresh || it.heard.asked > began) {
         return Ok(last.clone());
     }
-    let (asked, host) = (around.host.now(), &around.host);
+    let (asked, host) = (context.host.now(), &context.host);
     let known = Known {
-        state: (last.as_ref().map(|it| it.state.clone())).or_else(|| around.replica.get()),
+        state: (last.as_ref().map(|it| it.state.clone())).or_else(|| context.replica.get()),
         is_recent: last.is_some(),
         version_min: Version(0),
     };
-    let ledger = around.bucket.read_ledger().await?;
+    let metadata_db = context.bucket.read_metadata_db().await?;
     // Reading the bucket's clock takes a write. A folder's replies have no date, and its clock is
     // the machine's.
-    let time = || (around.bucket.last_date()).unwrap_or_else(|| host.wall_clock());
-    let (state, _, mut copies, _) = load(around, &*ledger, known, time()).await?;
+    let time = || (context.bucket.last_date()).unwrap_or_else(|| host.wall_clock());
+    let (state, _, mut copies, _) = load(context, &*metadata_db, known, time()).await?;
     if state.version() == Version(0) {
         return Err(CatalogError::unavailable("no node has led this store yet"));
     }
 
     let stored = state.version();
-    // Those begin at the ledger's last version, whose copy the bucket may have refused.
+    // Those begin at the metadata DB's last version, whose copy the bucket may have refused.
     if copies.is_empty() {
-        copies = CopyName::list_from(&*around.bucket, Version(stored.0 - 1)).await?;
+        copies = CopyName::list_from(&*context.bucket, Version(stored.0 - 1)).await?;
     }
     let copied = copies.last().map_or(stored, |it| it.version);
     let heard = Heard {

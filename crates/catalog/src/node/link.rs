@@ -10,12 +10,12 @@ use super::{
     date_readings::Dates,
     direct_reading::Leaderless,
     health::{timer::Timer, verdict::Health},
-    place::{Place, Standing},
+    store_instance::{Standing, StoreInstance},
 };
 use crate::{
     error::{CatalogError, Result},
-    leader::{Leader, Surroundings},
-    protocol::{Call, FOLLOW_HOLD, Heartbeat, Node, Reply, Request},
+    leader::{Context, Leader},
+    protocol::{Call, FOLLOW_HOLD, Heartbeat, NodeInfo, Reply, Request},
     state::{Level, Revision},
     watched::Watched,
 };
@@ -47,15 +47,15 @@ impl Target {
 }
 
 pub struct Link {
-    pub around: Surroundings,
+    pub context: Context,
     /// With the number of times that it has changed.
     target: Watched<(Target, u64)>,
-    pub place: Place,
+    pub store_instance: StoreInstance,
     pub contact: Watched<Contact>,
     /// Why this node found that it must not lead, until it next hears from a leader.
     pub obstacle: Watched<Option<CatalogError>>,
     /// Some of the other nodes, as the leader last told of them.
-    pub(super) peers: Watched<Vec<Node>>,
+    pub(super) peers: Watched<Vec<NodeInfo>>,
     /// When the lease was last seen to have been renewed by another node.
     pub(super) lease_changed: Watched<Option<Instant>>,
     /// The holder's address, and how often it has renewed since the first look of this search. The count
@@ -74,10 +74,10 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(around: Surroundings, peers: Peers) -> Self {
+    pub fn new(context: Context, peers: Peers) -> Self {
         Self {
-            place: Place::new(&*around.host, peers),
-            around,
+            store_instance: StoreInstance::new(&*context.host, peers),
+            context,
             target: Watched::default(),
             contact: Watched::default(),
             obstacle: Watched::default(),
@@ -94,9 +94,9 @@ impl Link {
         }
     }
 
-    pub fn node(&self) -> Node {
-        let config = &self.around.config;
-        Node {
+    pub fn node(&self) -> NodeInfo {
+        let config = &self.context.config;
+        NodeInfo {
             address: config.advertise.clone(),
             roles: config.roles.clone(),
             merge_memory_bytes: config.merge_memory_bytes,
@@ -104,19 +104,20 @@ impl Link {
             holds_files: self.holds_files(),
             tags_files: true,
             level_max: Level::NEWEST.number(),
-            is_sick: self.health.read(Health::is_sick) || self.place.standing().is_observer,
+            is_unhealthy: self.health.read(Health::is_unhealthy)
+                || self.store_instance.standing().is_observer,
         }
     }
 
     pub fn holds_files(&self) -> bool {
-        self.around.config.holds_files || self.around.config.may_lead
+        self.context.config.holds_files || self.context.config.may_lead
     }
 
     /// The highest that this node has seen the store at.
     pub fn level(&self) -> Level {
         let heard = self.contact.read(Contact::newest);
         let heard = heard.map(|it| it.heartbeat.level);
-        heard.max(self.around.replica.level()).unwrap_or_default()
+        heard.max(self.context.replica.level()).unwrap_or_default()
     }
 
     pub fn leads(&self) -> bool {
@@ -139,15 +140,19 @@ impl Link {
 
     pub(super) fn is_overloaded(&self) -> bool {
         let refused = self.overloaded.read(|it| *it);
-        refused.is_some_and(|at| self.around.host.since(at) < OVERLOAD_LIFETIME)
+        refused.is_some_and(|at| self.context.host.since(at) < OVERLOAD_LIFETIME)
     }
 
     /// Up to `count` of those that `fit`, from a random one on.
-    pub(super) fn some_peers(&self, count: usize, fit: impl Fn(&Node) -> bool) -> Vec<Node> {
+    pub(super) fn some_peers(
+        &self,
+        count: usize,
+        fit: impl Fn(&NodeInfo) -> bool,
+    ) -> Vec<NodeInfo> {
         let mut peers = self.peers.read(Clone::clone);
-        peers.retain(|peer| peer.address != self.around.config.advertise && fit(peer));
+        peers.retain(|peer| peer.address != self.context.config.advertise && fit(peer));
         if peers.len() > count {
-            let first = self.around.host.random() as usize % peers.len();
+            let first = self.context.host.random() as usize % peers.len();
             peers.rotate_left(first);
             peers.truncate(count);
         }
@@ -156,12 +161,12 @@ impl Link {
 
     pub(super) async fn ask(
         &self,
-        peer: &Node,
+        peer: &NodeInfo,
         request: Request,
         limit: Duration,
     ) -> Option<Reply> {
-        let call = self.envelop(self.place.standing(), request);
-        timeout(limit, self.around.host.call(&peer.address, &call))
+        let call = self.envelop(self.store_instance.standing(), request);
+        timeout(limit, self.context.host.call(&peer.address, &call))
             .await
             .ok()?
             .ok()
@@ -174,16 +179,16 @@ impl Link {
             epoch: heartbeat.epoch,
         });
         let uploads = match &request {
-            Request::Apply(it) if self.around.config.checks_uploads => it.change.uploads(),
+            Request::Apply(it) if self.context.config.checks_uploads => it.change.uploads(),
             _ => Vec::new(),
         };
         Call {
-            place: standing.token,
+            instance_token: standing.token,
             uploads,
             level_max: Level::NEWEST.number(),
             known: heard
                 .into_iter()
-                .chain(self.around.replica.revision())
+                .chain(self.context.replica.revision())
                 .collect(),
             request,
         }
@@ -192,7 +197,7 @@ impl Link {
     /// Unless this node has begun to lead since.
     pub(super) fn adopt(&self, standing: Standing) {
         self.target.update(|(target, changes)| {
-            if !target.is_own() && self.place.adopt(standing) {
+            if !target.is_own() && self.store_instance.adopt(standing) {
                 *changes += 1;
             }
         });
@@ -204,7 +209,7 @@ impl Link {
         let _old = self.target.read(|(target, _)| {
             (!target.is_own()).then(|| {
                 self.contact.update(std::mem::take);
-                self.around.replica.take()
+                self.context.replica.take()
             })
         });
     }
@@ -212,7 +217,7 @@ impl Link {
     pub(super) fn point_at(&self, new: Target) {
         self.target.update(|(target, changes)| {
             if new.is_own() {
-                self.place.prepare_to_lead(&*self.around.host);
+                self.store_instance.prepare_to_lead(&*self.context.host);
             }
             if !matches!((&*target, &new), (Target::Peer(old), Target::Peer(new)) if old == new) {
                 (*target, *changes) = (new, *changes + 1);
@@ -278,7 +283,7 @@ impl Link {
         timeout: Duration,
     ) -> Result<Reply> {
         let (target, changes) = self.target.read(Clone::clone);
-        let standing = self.place.standing();
+        let standing = self.store_instance.standing();
         let mut call = self.envelop(standing, request.clone());
         call.known.extend(known);
         let changes_store = matches!(
@@ -289,7 +294,7 @@ impl Link {
             && changes_store
             && standing.is_observer
         {
-            self.place.question(address, standing.token);
+            self.store_instance.question(address, standing.token);
             return Err(CatalogError::unavailable(
                 "the bucket refuses this node's writes, as it would at its quota",
             ));
@@ -298,9 +303,9 @@ impl Link {
             match target {
                 Target::Unknown => Err(CatalogError::unavailable("no leader is known")),
                 Target::Opening => Ok(Reply::NotLeader),
-                Target::Peer(address) => match self.around.host.call(&address, &call).await? {
+                Target::Peer(address) => match self.context.host.call(&address, &call).await? {
                     Reply::Elsewhere(token) => {
-                        self.place.question(&address, token);
+                        self.store_instance.question(&address, token);
                         Err(CatalogError::Unavailable(format!(
                             "the leader at {address} has not been shown to use this copy of the store"
                         )))
@@ -332,14 +337,14 @@ impl Link {
             Err(error) => error,
         };
         self.contact
-            .update(|contact| *contact.failing_since.get_or_insert(self.around.host.now()));
+            .update(|contact| *contact.failing_since.get_or_insert(self.context.host.now()));
         self.check_unobstructed().and(Err(error))
     }
 
     /// Waits before another attempt, but not once the leader has changed.
     pub async fn pause(&self) {
         let changes = self.target.read(|target| target.1);
-        let pause = self.around.host.about(RETRY_PAUSE);
+        let pause = self.context.host.about(RETRY_PAUSE);
         timeout(pause, self.target.wait_until(|target| target.1 != changes))
             .await
             .ok();
@@ -360,7 +365,7 @@ impl Link {
         request: &Request,
         timeout: Duration,
     ) -> Result<Heard> {
-        let asked = self.around.host.now();
+        let asked = self.context.host.now();
         match self.call(request, timeout).await? {
             Reply::Heartbeat(heartbeat, _) => Ok(self.hear(heartbeat, asked)),
             _ => Err(Self::misunderstood()),
@@ -371,7 +376,7 @@ impl Link {
         let heard = Heard {
             heartbeat,
             asked,
-            answered: self.around.host.now(),
+            answered: self.context.host.now(),
         };
         let company = self.leader().map_or(heard.answered, |it| it.last_company());
         self.contact.update(|contact| {
@@ -391,14 +396,14 @@ impl Link {
     /// Notes that the replica was current when `heard` was asked for, if it has caught up with
     /// that.
     pub(super) fn confirm(&self, heard: Heard) {
-        if self.around.replica.version() >= Some(heard.heartbeat.version) {
+        if self.context.replica.version() >= Some(heard.heartbeat.version) {
             let date = (heard.heartbeat.date != 0 && !self.leads())
                 .then(|| self.dates.by_own_server(&heard));
             self.contact.update(|contact| {
                 if contact.confirmed.is_none_or(|it| it.asked <= heard.asked) {
                     contact.confirmed = Some(heard);
                     if let Some(date) = date {
-                        self.around.host.freezes().measure_from(date, heard.asked);
+                        self.context.host.freezes().measure_from(date, heard.asked);
                     }
                 }
             });
@@ -412,7 +417,7 @@ impl Link {
             ..
         } = self.contact.read(|contact| *contact);
         failing_since.is_some()
-            || latest.is_none_or(|latest| self.around.host.since(latest.answered) >= SILENCE_MAX)
+            || latest.is_none_or(|latest| self.context.host.since(latest.answered) >= SILENCE_MAX)
     }
 
     /// Whether the leader answers, but cannot write.
@@ -429,14 +434,16 @@ impl Link {
 
     /// A node that may lead also tries to do better than a leader that cannot write.
     pub(super) fn needs_leader(&self) -> bool {
-        self.is_out_of_touch() || self.around.config.may_lead && self.is_read_only()
+        self.is_out_of_touch() || self.context.config.may_lead && self.is_read_only()
     }
 
     pub(super) async fn until_it_needs_leader(&self) {
         while !self.needs_leader() {
-            let silence = self
-                .contact
-                .read(|contact| contact.latest.map(|it| self.around.host.since(it.answered)));
+            let silence = self.contact.read(|contact| {
+                contact
+                    .latest
+                    .map(|it| self.context.host.since(it.answered))
+            });
             let left =
                 SILENCE_MAX.saturating_sub(silence.unwrap_or_default()) + Duration::from_millis(1);
             timeout(

@@ -12,15 +12,15 @@ mod health;
 mod instance_proof;
 mod leaderless;
 mod link;
-mod place;
 mod reading;
+mod store_instance;
 
 pub use candidate::stand_by;
 pub use contact::{Contact, Heard};
 pub use dates::watch_dates;
 pub use follower::follow;
 pub use health::{Health, watch_health};
-pub use instance_proof::prove_places;
+pub use instance_proof::prove_store_instances;
 pub use leaderless::watch_for_full_bucket;
 pub use link::Link;
 pub use reading::{Wanted, heard_since_waking, is_in_history, snapshot};

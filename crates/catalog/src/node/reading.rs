@@ -24,11 +24,11 @@ use super::{
     link::Link,
 };
 use crate::{
+    env::within,
     error::{CatalogError, Result},
     leader::SUSPENSION_IGNORED,
     protocol::Request,
     state::{Revision, Snapshot, State},
-    world::within,
 };
 
 /// A leader that is merely busy should not make answers stale, nor a paused one hold them up for
@@ -116,11 +116,11 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
 
 /// As [`view_by_clocks`], but fresh only if the leader has seen its lease since.
 async fn confirmed_view(link: &Link, wanted: Wanted, stop: &CancellationToken) -> Result<View> {
-    let (host, mut first_failure) = (&link.around.host, None);
+    let (host, mut first_failure) = (&link.context.host, None);
     loop {
         let view = view_by_clocks(link, wanted, stop).await?;
         // A folder's lock rests on no clock.
-        let must_do = link.around.bucket.folder().is_some();
+        let must_do = link.context.bucket.folder().is_some();
         if must_do || !view.is_fresh || !wanted.needs_confirming(&view.state) {
             return Ok(view);
         }
@@ -144,7 +144,7 @@ async fn confirmed_view(link: &Link, wanted: Wanted, stop: &CancellationToken) -
 }
 
 async fn view_by_clocks(link: &Link, wanted: Wanted, stop: &CancellationToken) -> Result<View> {
-    let (host, began) = (&link.around.host, link.around.host.now());
+    let (host, began) = (&link.context.host, link.context.host.now());
     let answer = match select(pin!(current(link)), pin!(wait_for_date(link))).await {
         Either::Left((Err(error), date)) => {
             date.await;
@@ -174,15 +174,15 @@ async fn view_by_clocks(link: &Link, wanted: Wanted, stop: &CancellationToken) -
 async fn wait_for_date(link: &Link) {
     let failure = link.contact.wait(|contact| contact.failing_since);
     let failing_since = timeout(TIMEOUT * 3 / 4, failure).await;
-    let failing_for = failing_since.map_or(Duration::ZERO, |it| link.around.host.since(it));
+    let failing_for = failing_since.map_or(Duration::ZERO, |it| link.context.host.since(it));
     let may_answer = |it: &Contact| it.confirmed.is_some_and(|heard| is_recent(link, it, heard));
-    if link.around.bucket.folder().is_none() && link.contact.read(may_answer) {
-        let patience = if link.dates.is_silent.read(|it| *it) {
+    if link.context.bucket.folder().is_none() && link.contact.read(may_answer) {
+        let time_limit = if link.dates.is_silent.read(|it| *it) {
             (LOOK_TIMEOUT.saturating_sub(failing_for)).max(TIMEOUT_AFTER_FAILURE)
         } else {
             LOOK_TIMEOUT
         };
-        timeout(patience, link.dates.look()).await.ok();
+        timeout(time_limit, link.dates.look()).await.ok();
     }
 }
 
@@ -213,7 +213,7 @@ pub async fn is_in_history(
     revisions: &[Revision],
     stop: &CancellationToken,
 ) -> Result<bool> {
-    let (host, began) = (&link.around.host, link.around.host.now());
+    let (host, began) = (&link.context.host, link.context.host.now());
     loop {
         let answer = link.is_in_history(revisions).await;
         let failing_since = link.contact.read(|contact| contact.failing_since);
@@ -229,7 +229,7 @@ pub async fn is_in_history(
 /// one, as a query would.
 pub async fn heard_since_waking(link: &Link) -> Result<Heard> {
     let is_usable =
-        |heard: &Heard| link.around.host.suspended_since(heard.asked) <= SUSPENSION_IGNORED;
+        |heard: &Heard| link.context.host.suspended_since(heard.asked) <= SUSPENSION_IGNORED;
     let usable = |contact: &mut Contact| contact.newest().filter(is_usable);
     let contact = link.contact.read(|contact| *contact);
     match contact.newest() {
@@ -242,13 +242,13 @@ pub async fn heard_since_waking(link: &Link) -> Result<Heard> {
     }
     let failing_for = contact
         .failing_since
-        .map(|since| link.around.host.since(since));
+        .map(|since| link.context.host.since(since));
     let wait = async {
         link.heartbeat(TIMEOUT).await.ok();
         Ok(link.contact.wait(usable).await)
     };
-    let patience = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
-    within(patience, "asking the leader for the time", wait).await
+    let time_limit = OUTAGE_AFTER.saturating_sub(failing_for.unwrap_or_default());
+    within(time_limit, "asking the leader for the time", wait).await
 }
 
 async fn readable_version(
@@ -275,7 +275,7 @@ async fn readable_version(
 async fn has_expired(link: &Link, state: &State, heard: Heard, version: Version) -> Result<bool> {
     // The heartbeat was taken at some moment between the two, so this node knows the leader's
     // uptime only that well.
-    let host = &link.around.host;
+    let host = &link.context.host;
     let [may_have_expired, has_expired] =
         [host.age(heard.asked), host.since(heard.answered)].map(|elapsed| {
             let uptime = heard.heartbeat.uptime.saturating_add(elapsed);
@@ -283,7 +283,7 @@ async fn has_expired(link: &Link, state: &State, heard: Heard, version: Version)
                 < state.head().timeline.oldest_readable(
                     uptime,
                     heard.heartbeat.version,
-                    &link.around.settings,
+                    &link.context.settings,
                 )
         });
     if !may_have_expired {
@@ -311,7 +311,7 @@ async fn current(link: &Link) -> Result<View> {
             TIMEOUT
         })
         .await?;
-    let caught_up = async { Ok(link.around.replica.reached(heard.heartbeat.version).await) };
+    let caught_up = async { Ok(link.context.replica.reached(heard.heartbeat.version).await) };
     let state = within(TIMEOUT, "catching up with the leader", caught_up).await?;
     link.confirm(heard);
     Ok(View {
@@ -324,7 +324,7 @@ async fn current(link: &Link) -> Result<View> {
 /// The replica, if it was confirmed within the stale limit and will do for a query that `began`
 /// then. A heartbeat that anyone on this node asked for since is as good as the query's own.
 fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -> Option<View> {
-    let (heard, state) = (contact.confirmed?, link.around.replica.get()?);
+    let (heard, state) = (contact.confirmed?, link.context.replica.get()?);
     let is_fresh = heard.asked > began;
     let stale_will_do = !wanted.never_stale && wanted.is_within(&state);
     (is_recent(link, contact, heard) && (is_fresh || stale_will_do)).then_some(View {
@@ -335,6 +335,6 @@ fn good_enough(link: &Link, contact: &Contact, wanted: Wanted, began: Instant) -
 }
 
 fn is_recent(link: &Link, contact: &Contact, heard: Heard) -> bool {
-    link.around.host.age(heard.asked) < link.around.settings.stale_limit
+    link.context.host.age(heard.asked) < link.context.settings.stale_limit
         && contact.too_old != Some(heard.asked)
 }

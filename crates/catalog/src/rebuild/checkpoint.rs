@@ -20,11 +20,11 @@ use stratum_wire::{Message, message};
 
 use crate::{
     checksummed,
+    env::{Bucket, Condition},
     error::{CatalogError, Result},
     provenance::{Epoch, Provenance},
     settings::Settings,
     state::{Level, Position, Revision, State},
-    world::{Bucket, Condition},
 };
 
 pub(crate) const FOLDERS: [&str; 2] = ["checkpoints", "spare"];

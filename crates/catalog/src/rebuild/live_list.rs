@@ -6,9 +6,9 @@ use std::collections::HashSet;
 use stratum_model::{Kind, ObjectName, Version, checksum};
 
 use crate::{
+    env::{Bucket, Condition},
     error::Result,
     state::{Position, State},
-    world::{Bucket, Condition},
 };
 
 /// A line with the version, one for each file, and then a checksum.

@@ -32,9 +32,9 @@ use stratum_model::{Entry, Kind, ObjectName, Version};
 
 use super::{FileInventory, LIVE_PATH, LiveList, Plan, Recovered, inventory::Standing};
 use crate::{
+    env::{Bucket, Condition},
     error::Result,
     state::State,
-    world::{Bucket, Condition},
 };
 
 const FOLDER: &str = "unlisted";

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     error::Result,
-    leader::Surroundings,
+    leader::Context,
     provenance::{ValidIds, has_file},
     rebuild::{Plan, Upload, ids_of, may_share_rows},
 };
@@ -41,7 +41,7 @@ impl Recovery {
         &mut self,
         unlisted: Vec<(Arc<Entry>, Vec<bool>)>,
         surviving: &SurvivingObjects,
-        around: &Surroundings,
+        context: &Context,
         files: &dyn DataFiles,
     ) -> Result<()> {
         for (entry, mut repeats) in unlisted {
@@ -50,7 +50,7 @@ impl Recovery {
                 let found = files.repeats(&entry, &others, Equality::OnlyName);
                 self.add_repeats(&mut repeats, found.await?);
             }
-            self.keep(cut(entry, &repeats, surviving, around, files).await?, true);
+            self.keep(cut(entry, &repeats, surviving, context, files).await?, true);
         }
         Ok(())
     }
@@ -61,7 +61,7 @@ impl Recovery {
         &mut self,
         uploads: Vec<(&Upload, Vec<bool>, bool)>,
         surviving: &SurvivingObjects,
-        around: &Surroundings,
+        context: &Context,
         files: &dyn DataFiles,
     ) -> Result<()> {
         let mut merged = self.live.clone();
@@ -76,7 +76,7 @@ impl Recovery {
             retried_records(&uploads.iter().map(|it| it.0).collect_vec(), &merged, files).await?;
         for ((upload, mut repeats, is_doubtful), found) in uploads.into_iter().zip(found) {
             self.add_repeats(&mut repeats, found);
-            let kept = cut(upload.entry.clone(), &repeats, surviving, around, files).await?;
+            let kept = cut(upload.entry.clone(), &repeats, surviving, context, files).await?;
             self.keep(kept, is_doubtful);
         }
         Ok(())
@@ -88,11 +88,11 @@ impl Recovery {
         foreign: Plan<'_>,
         valid_ids: &ValidIds,
         surviving: &SurvivingObjects,
-        around: &Surroundings,
+        context: &Context,
         files: &dyn DataFiles,
     ) -> Result<()> {
         let own = self.live.clone();
-        let stored = StoredBefore::ever(around, surviving);
+        let stored = StoredBefore::ever(context, surviving);
         let history = surviving
             .checkpoint_of_files()
             .and_then(|it| it.history.as_ref());
@@ -123,7 +123,7 @@ impl Recovery {
                 };
                 self.add_repeats(&mut repeats, found);
             }
-            self.keep(cut(entry, &repeats, surviving, around, files).await?, true);
+            self.keep(cut(entry, &repeats, surviving, context, files).await?, true);
         }
         Ok(())
     }
@@ -132,13 +132,13 @@ impl Recovery {
     pub(super) async fn add_misplaced(
         &mut self,
         surviving: &SurvivingObjects,
-        around: &Surroundings,
+        context: &Context,
         files: &dyn DataFiles,
     ) -> Result<()> {
-        let stored = StoredBefore::ever(around, surviving);
+        let stored = StoredBefore::ever(context, surviving);
         for (upload @ Upload { entry, .. }, tenant) in &surviving.misplaced {
             let mut renamed = Entry::clone(entry);
-            renamed.object = new_name(tenant, surviving, around);
+            renamed.object = new_name(tenant, surviving, context);
             let (others, mut repeats) = (sharing_rows(&self.live, &renamed), Vec::new());
             let found = match upload.is_flushed() {
                 true => repeats_of_flush(upload, &others, &stored, files).await?,
@@ -190,25 +190,25 @@ pub(super) async fn cut(
     file: Arc<Entry>,
     repeats: &[bool],
     surviving: &SurvivingObjects,
-    around: &Surroundings,
+    context: &Context,
     files: &dyn DataFiles,
 ) -> Result<Option<Arc<Entry>>> {
     match (repeats.contains(&true), repeats.contains(&false)) {
         (false, _) => Ok(Some(file)),
         (true, false) => Ok(None),
         (true, true) => {
-            let output = new_name(&file.object.tenant, surviving, around);
+            let output = new_name(&file.object.tenant, surviving, context);
             Ok(Some(Arc::new(files.cut(&file, repeats, output).await?)))
         }
     }
 }
 
 /// It is below the new floor, so that no later recovery opens it.
-fn new_name(tenant: &Tenant, surviving: &SurvivingObjects, around: &Surroundings) -> ObjectName {
+fn new_name(tenant: &Tenant, surviving: &SurvivingObjects, context: &Context) -> ObjectName {
     ObjectName {
         tenant: tenant.clone(),
         kind: Kind::Data,
         began: surviving.newest,
-        unique: around.host.random(),
+        unique: context.host.random(),
     }
 }

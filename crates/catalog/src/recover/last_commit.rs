@@ -9,10 +9,10 @@ use itertools::Itertools;
 use stratum_model::{ObjectName, Version};
 
 use crate::{
+    env::Bucket,
     error::Result,
     leader::{CommitCopy, CopyName},
     rebuild::{Checkpoint, FileInventory, LiveList, RecoveryWarning, missing_among},
-    world::Bucket,
 };
 
 /// The highest version that has a copy.

@@ -49,14 +49,14 @@ use self::{
 use crate::{
     backup::{self, Restorer},
     election,
+    env::Bucket,
     error::{CatalogError, Result},
     image::Image,
-    leader::{CommitCopy, CopyName, Leadership, Surroundings, UNKNOWN_PATH},
+    leader::{CommitCopy, Context, CopyName, Leadership, UNKNOWN_PATH},
     provenance::Provenance,
     rebuild::{Checkpoint, Markers},
     state::{State, microseconds},
     system::{self, ClusterManifest},
-    world::Bucket,
 };
 
 /// How long it waits for the bucket's clock to pass the versions of an earlier recovery.
@@ -75,35 +75,35 @@ pub async fn recover(
 }
 
 pub(crate) async fn recover_in(
-    mut around: Surroundings,
+    mut context: Context,
     files: &dyn DataFiles,
     in_doubt: InDoubt,
     progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Recovery> {
-    let manifest = ClusterManifest::find(&*around.bucket).await?;
+    let manifest = ClusterManifest::find(&*context.bucket).await?;
     let known_settings = manifest.as_ref().map(|it| it.settings);
-    around.settings = known_settings.unwrap_or_default();
-    if manifest.is_none() && around.bucket.objects().try_next().await?.is_none() {
+    context.settings = known_settings.unwrap_or_default();
+    if manifest.is_none() && context.bucket.objects().try_next().await?.is_none() {
         return Err(CatalogError::no_store());
     }
-    let around = &around;
+    let context = &context;
     let work = |leadership: Arc<Leadership>| async move {
-        let bucket = &*around.bucket;
-        backup::restore(around, &leadership, Restorer::Recovery).await?;
+        let bucket = &*context.bucket;
+        backup::restore(context, &leadership, Restorer::Recovery).await?;
         progress(Progress::Listing);
         let mut surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
         surviving.open_files(files, in_doubt, progress).await?;
-        let mut rebuilt = Rebuilt::from(&surviving, around, files, in_doubt).await?;
+        let mut rebuilt = Rebuilt::from(&surviving, context, files, in_doubt).await?;
         let settings = known_settings.or(surviving.settings());
         rebuilt.recovery.has_new_settings = settings.is_none();
         let settings = settings.unwrap_or_default();
 
         progress(Progress::Writing);
         let (first, now) = first_version(bucket, surviving.highest_number()).await?;
-        let epoch = around.host.random();
+        let epoch = context.host.random();
         rebuilt.recovery.version = set_apart(first, now, epoch);
         let level = surviving.level(manifest.as_ref().map(ClusterManifest::level));
-        let state = rebuilt.state(&surviving, around, settings, level, now);
+        let state = rebuilt.state(&surviving, context, settings, level, now);
         let version = state.version();
         leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
@@ -133,10 +133,10 @@ pub(crate) async fn recover_in(
             progress(Progress::Hashing { files });
         }
         let (kept, dropped_before) = (sources.kept.clone(), surviving.dropped_before());
-        let ids = RecoveredIds::new(around, kept, (surviving.newest, epoch), dropped_before);
+        let ids = RecoveredIds::new(context, kept, (surviving.newest, epoch), dropped_before);
         let (segments, ids) = ids.add_all(&sources, &rebuilt.flushed, files).await?;
         let mut segments = Arc::unwrap_or_clone(segments);
-        let folded = segments.fold(bucket.id_segments(), version, around.host.random());
+        let folded = segments.fold(bucket.id_segments(), version, context.host.random());
         folded.await.map_err(CatalogError::unavailable)?;
         leadership.until_valid().await?;
         // Retries are acknowledged on the strength of these files from now on.
@@ -163,13 +163,13 @@ pub(crate) async fn recover_in(
         let left_out: Markers = left_out.cloned().collect();
         left_out.write(bucket, markers, &state).await?;
         let mut recovery = rebuilt.recovery;
-        recovery.set_aside = bucket.replace_ledger(version, &*leadership).await?;
+        recovery.set_aside = bucket.replace_metadata_db(version, &*leadership).await?;
         // Its times are in the lost catalog's uptime.
         bucket.remove(UNKNOWN_PATH).await?;
-        let ledger = bucket.open_ledger(now, leadership.clone()).await?;
+        let metadata_db = bucket.open_metadata_db(now, leadership.clone()).await?;
         let image = image_of(&state, history, segments, ids);
-        image.write(&*ledger).await?;
-        ledger.close().await;
+        image.write(&*metadata_db).await?;
+        metadata_db.close().await;
         // A recovery without checkpoints could not tell them from sound ones. A leader would sweep them.
         for segments in [&sources.forgotten, &sources.cut] {
             segments.delete(&*bucket.id_segments()).await.ok();
@@ -180,7 +180,7 @@ pub(crate) async fn recover_in(
         recovery.copying_error = copied.await.err().map(|it| it.to_string());
         Ok(recovery)
     };
-    election::exclusively(around, election::elector(around), work).await
+    election::exclusively(context, election::elector(context), work).await
 }
 
 /// Returns it, and the bucket's time. No catalog has a million versions in a second, so none that was

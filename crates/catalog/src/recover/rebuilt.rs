@@ -18,15 +18,15 @@ use super::{
     valid_ids::find_valid_ids,
 };
 use crate::{
+    env::Condition,
     error::{CatalogError, Result},
-    leader::{self, DAMAGED_FOLDER, Surroundings},
+    leader::{self, Context, DAMAGED_FOLDER},
     provenance::{self, Baseline, Epoch, ValidIds},
     rebuild::{Flushed, RecoveryWarning, rebuild, rebuild_foreign_files},
     settings::Settings,
     state::{
         ClusterClock, DISAGREEMENT_MIN, Head, Level, READING_LAG_MAX, Record, State, Timeline,
     },
-    world::Condition,
 };
 
 /// Ten years. It stands in for a retention that is not known, and so must hide nothing, now or later.
@@ -43,7 +43,7 @@ pub(super) struct Rebuilt<'a> {
 impl<'a> Rebuilt<'a> {
     pub async fn from(
         surviving: &'a SurvivingObjects,
-        around: &Surroundings,
+        context: &Context,
         files: &dyn DataFiles,
         in_doubt: InDoubt,
     ) -> Result<Self> {
@@ -69,7 +69,7 @@ impl<'a> Rebuilt<'a> {
         plan.keep_uncommitted_if_in_doubt(inventory, files, surviving.dropped_before())
             .await?;
 
-        let valid_ids = find_valid_ids(surviving, &plan, &*around.bucket).await;
+        let valid_ids = find_valid_ids(surviving, &plan, &*context.bucket).await;
         let inventories = (inventory, &surviving.foreign);
         let foreign =
             rebuild_foreign_files(&plan, inventories, files, surviving.dropped_before()).await?;
@@ -93,7 +93,7 @@ impl<'a> Rebuilt<'a> {
         recovery.unreadable.extend(named_before);
         let partial_list = inventory.last_live.as_ref().filter(|it| !it.is_current);
         let stored_before = (partial_list.and_then(|it| it.version))
-            .map(|version| StoredBefore::new(around, &surviving.segments, version));
+            .map(|version| StoredBefore::new(context, &surviving.segments, version));
         let mut in_question = plan.flushed.in_question.clone();
         in_question
             .retain(|it| !recovery.warnings.is_empty() && inventory.is_sound(&it.entry.object));
@@ -133,32 +133,35 @@ impl<'a> Rebuilt<'a> {
                 unlisted.push((entry, repeats));
                 continue;
             }
-            let kept = cut(entry, &repeats, surviving, around, files).await?;
+            let kept = cut(entry, &repeats, surviving, context, files).await?;
             recovery.keep(kept, file.is_doubtful);
         }
         recovery
-            .add_unlisted(unlisted, surviving, around, files)
+            .add_unlisted(unlisted, surviving, context, files)
             .await?;
         recovery
-            .add_uploads(uploads, surviving, around, files)
+            .add_uploads(uploads, surviving, context, files)
             .await?;
         let mut flushed = plan.flushed;
         flushed.in_question.extend(&foreign.flushed.committed);
         flushed.in_question.extend(&foreign.flushed.in_question);
         recovery
-            .add_foreign_files(foreign, &valid_ids, surviving, around, files)
+            .add_foreign_files(foreign, &valid_ids, surviving, context, files)
             .await?;
-        recovery.add_misplaced(surviving, around, files).await?;
+        recovery.add_misplaced(surviving, context, files).await?;
         if !recovery.warnings.is_empty() {
             flushed.keep_only_proven(inventory);
         }
         for doubt in &recovery.warnings {
             if let RecoveryWarning::Damaged(file) = doubt
                 && !recovery.unreadable.contains(file)
-                && let Some((bytes, _)) = around.bucket.read(&file.to_string()).await?
+                && let Some((bytes, _)) = context.bucket.read(&file.to_string()).await?
             {
                 let copy = format!("{DAMAGED_FOLDER}/{file}");
-                around.bucket.write(&copy, bytes, Condition::Always).await?;
+                context
+                    .bucket
+                    .write(&copy, bytes, Condition::Always)
+                    .await?;
                 recovery.saved.push(copy);
             }
         }
@@ -248,7 +251,7 @@ impl<'a> Rebuilt<'a> {
     pub fn state(
         &mut self,
         surviving: &SurvivingObjects,
-        around: &Surroundings,
+        context: &Context,
         settings: Settings,
         level: Level,
         now: Nanos,
@@ -267,7 +270,7 @@ impl<'a> Rebuilt<'a> {
                 .chain([settings.retention, enough, RETENTION_IF_UNKNOWN])
                 .fold(retention, Ord::max);
         }
-        let mut state = leader::empty_state(around, now);
+        let mut state = leader::empty_state(context, now);
         for (entry, id) in live.iter().zip(0..) {
             state.apply(Record {
                 id,

@@ -12,11 +12,11 @@ use tokio::time::sleep;
 
 use super::{data_files::DataFiles, report::Recovery, surviving::SurvivingObjects};
 use crate::{
+    env::Bucket,
     error::{CatalogError, Result},
-    leader::Surroundings,
+    leader::Context,
     provenance::{ValidIds, first_segment_unique, has_segment, is_segment_of},
     rebuild::{Flushed, Lineages, ids_of},
-    world::Bucket,
 };
 
 /// Of the index. Its archiver writes segments whenever an eighth of that waits.
@@ -137,20 +137,20 @@ pub struct RecoveredIds {
 impl RecoveredIds {
     /// `newest` is the last version before the recovery, and `epoch` tags its segments.
     pub fn new(
-        around: &Surroundings,
+        context: &Context,
         segments: Manifest,
         (newest, epoch): (Version, u64),
         dropped_before: Nanos,
     ) -> Self {
-        let memory_bytes = around.config.id_memory_bytes.min(MEMORY_BYTES_MAX);
-        let index = Arc::new(IdIndex::new(around.bucket.id_segments(), memory_bytes));
+        let memory_bytes = context.config.id_memory_bytes.min(MEMORY_BYTES_MAX);
+        let index = Arc::new(IdIndex::new(context.bucket.id_segments(), memory_bytes));
         index.restore(segments);
-        let unique = first_segment_unique(epoch, around.host.random());
+        let unique = first_segment_unique(epoch, context.host.random());
         let mut archiver = Archiver::new(index.clone(), unique);
         // A second attempt cannot validate what this one writes, so it needs what that was merged from.
         archiver.deletes_nothing = true;
         Self {
-            store: around.bucket.id_segments(),
+            store: context.bucket.id_segments(),
             archiver,
             index,
             version: newest,
@@ -271,8 +271,8 @@ mod tests {
         system::command_on,
     };
 
-    fn with_little_memory() -> Surroundings {
-        Surroundings {
+    fn with_little_memory() -> Context {
+        Context {
             config: Arc::new(Config {
                 id_memory_bytes: 64 << 10,
                 ..Config::default()
@@ -283,8 +283,8 @@ mod tests {
 
     #[tokio::test]
     async fn the_segments_that_an_attempt_merges_are_left_for_the_next() {
-        let (around, mut segments) = (with_little_memory(), Manifest::default());
-        let store = around.bucket.id_segments();
+        let (context, mut segments) = (with_little_memory(), Manifest::default());
+        let store = context.bucket.id_segments();
         for (round, keys) in [(0, 1..1000), (1, 1000..9000)] {
             let flush = |it: Nanos| flush_with_key(&format!("{it}:a"), &it.to_le_bytes(), it);
             let flushes = keys.map(flush).collect_vec();
@@ -293,7 +293,7 @@ mod tests {
                 ..Flushed::default()
             };
             let (before, newest) = (store.list().await.unwrap(), Version(round << 32));
-            let mut ids = RecoveredIds::new(&around, segments, (newest, round), Nanos::MIN);
+            let mut ids = RecoveredIds::new(&context, segments, (newest, round), Nanos::MIN);
             ids.add_flushed(&flushed, &InInventory).await.unwrap();
             segments = Manifest::clone(&ids.index.manifest());
             let after = store.list().await.unwrap();
@@ -303,7 +303,7 @@ mod tests {
 
     #[tokio::test]
     async fn few_ids_are_in_memory_however_many_files_there_are() {
-        let around = with_little_memory();
+        let context = with_little_memory();
         let flush = |it: Nanos| flush_with_key(&format!("{it}:a"), &it.to_le_bytes(), it);
         let flushes = (1..=2000).map(flush).collect_vec();
         let flushed = Flushed {
@@ -312,7 +312,7 @@ mod tests {
             ..Flushed::default()
         };
         let flushes = flushes.iter().collect_vec();
-        let mut ids = RecoveredIds::new(&around, Manifest::default(), (Version(0), 0), Nanos::MIN);
+        let mut ids = RecoveredIds::new(&context, Manifest::default(), (Version(0), 0), Nanos::MIN);
         ids.add_flushed(&flushed, &InInventory).await.unwrap();
         let (segments, rest) = (ids.index.manifest(), ids.index.unarchived());
         let in_memory = rest.iter().flat_map(Ids::iter).count();
@@ -321,7 +321,7 @@ mod tests {
             "the ids of every flush are in memory at once"
         );
 
-        let index = IdIndex::new(around.bucket.id_segments(), 1 << 30);
+        let index = IdIndex::new(context.bucket.id_segments(), 1 << 30);
         index.restore(Manifest::clone(&segments));
         for ids in rest {
             let version = Version(5000);

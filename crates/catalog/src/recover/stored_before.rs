@@ -10,7 +10,7 @@ use stratum_model::{Nanos, Version};
 use super::surviving::SurvivingObjects;
 use crate::{
     error::Result,
-    leader::Surroundings,
+    leader::Context,
     rebuild::{Lineages, Upload, ids_of},
 };
 
@@ -20,15 +20,15 @@ pub struct StoredBefore(IdIndex);
 
 impl StoredBefore {
     /// `segments` are all that are in the bucket.
-    pub fn new(around: &Surroundings, segments: &Manifest, version: Version) -> Self {
-        let index = IdIndex::new(around.bucket.id_segments(), MEMORY_BYTES_MAX);
+    pub fn new(context: &Context, segments: &Manifest, version: Version) -> Self {
+        let index = IdIndex::new(context.bucket.id_segments(), MEMORY_BYTES_MAX);
         index.restore(segments.written_by(version));
         Self(index)
     }
 
     /// By any history, with or without their rows.
-    pub fn ever(around: &Surroundings, surviving: &SurvivingObjects) -> Self {
-        let stored = Self::new(around, &surviving.segments, Version(u64::MAX));
+    pub fn ever(context: &Context, surviving: &SurvivingObjects) -> Self {
+        let stored = Self::new(context, &surviving.segments, Version(u64::MAX));
         for (ids, version) in surviving.saved_ids().iter().zip(1..) {
             let (version, ids) = (Version(version), ids.clone());
             stored.0.replay(Pack { version, ids });

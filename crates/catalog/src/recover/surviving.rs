@@ -16,6 +16,7 @@ use super::{
     report::{InDoubt, Progress},
 };
 use crate::{
+    env::Bucket,
     error::{CatalogError, Result},
     leader::{CopyName, Mark},
     rebuild::{
@@ -24,7 +25,6 @@ use crate::{
     },
     settings::Settings,
     state::{Level, Revision},
-    world::Bucket,
 };
 
 const FILES_AT_ONCE_MAX: usize = 16;

@@ -8,11 +8,11 @@ use stratum_model::{DAY, Entry, ObjectName};
 use super::*;
 use crate::{
     Config, Settings,
+    env::Condition,
     leader::Mark,
     rebuild::{Lineages, Upload, ids_of, tests::flush_with_key},
     state::Head,
     system::StoreBucket,
-    world::Condition,
 };
 
 /// Flushes that share no row.
@@ -153,8 +153,8 @@ async fn a_replaced_flush_that_is_gone_may_have_taken_ids_with_it() {
 }
 
 /// Each id goes to a segment at once.
-fn without_memory(store: &Store) -> Surroundings {
-    Surroundings {
+fn without_memory(store: &Store) -> Context {
+    Context {
         config: Arc::new(Config {
             id_memory_bytes: 8,
             ..Config::default()
@@ -179,8 +179,8 @@ async fn the_segments_of_killed_attempts_raise_no_alarm() {
     (CopyName::new(version, epoch).write(&*bucket, &copy).await).unwrap();
     let mut left = Vec::new();
     for attempt in 0..3 {
-        let around = without_memory(&store);
-        let recovery = recover_in(around, &files, InDoubt::Stop, &drop).await;
+        let context = without_memory(&store);
+        let recovery = recover_in(context, &files, InDoubt::Stop, &drop).await;
         assert!(!recovery.unwrap().has_forgotten_ids, "attempt {attempt}");
         // As if it had been killed just before its checkpoint.
         take(&*bucket, &["checkpoints", "spare", "catalog"]).await;
@@ -200,9 +200,9 @@ async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
     let files = Flushes(vec![flush_with_key("1:a", b"key", 1)]);
     let file = &files.0[0].entry.object;
     store.put(file, Bytes::from_static(b"rows")).await.unwrap();
-    let around = without_memory(&store);
+    let context = without_memory(&store);
     let recover = async || {
-        let recovery = recover_in(around.clone(), &files, InDoubt::KeepAll, &drop).await;
+        let recovery = recover_in(context.clone(), &files, InDoubt::KeepAll, &drop).await;
         recovery.unwrap()
     };
     let mut recovery = recover().await;

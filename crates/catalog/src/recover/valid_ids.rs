@@ -12,10 +12,10 @@ use stratum_model::{TimeRange, Version};
 
 use super::surviving::SurvivingObjects;
 use crate::{
+    env::Bucket,
     leader::CommitCopy,
     provenance::{Epoch, Loss, ValidIds, has_revision},
     rebuild::Plan,
-    world::Bucket,
 };
 
 pub(super) async fn find_valid_ids(

@@ -36,7 +36,7 @@ pub async fn story(universe: Arc<Universe>) {
     let older = async {
         sleep(universe.millis(3000..20_000)).await;
         let stored = universe.stored.lock();
-        (stored.ledger.clone(), stored.control.clone())
+        (stored.metadata_db.clone(), stored.control.clone())
     };
     let (older, ..) = futures::join!(
         older,
@@ -47,8 +47,8 @@ pub async fn story(universe: Arc<Universe>) {
         faults::strike_all(&cluster, &quiet),
     );
 
-    let (ledger, control) = older;
-    let version = ledger
+    let (metadata_db, control) = older;
+    let version = metadata_db
         .get(&rows::HEAD_KEY)
         .map(|head| rows::decode::<Head>(head).unwrap().version);
     let newest = universe
@@ -63,7 +63,7 @@ pub async fn story(universe: Arc<Universe>) {
             // The lease alone gives it away, or the replicas, or the files.
             let control = (choice == 0).then_some(control);
             replace_the_catalog(&cluster, &quiet, choice == 1, |stored| {
-                stored.ledger = ledger;
+                stored.metadata_db = metadata_db;
                 stored.control = control.unwrap_or(stored.control.clone());
                 true
             })
@@ -72,12 +72,14 @@ pub async fn story(universe: Arc<Universe>) {
         3 => {
             replace_the_catalog(&cluster, &quiet, false, |stored| {
                 let is_live = |value| rows::decode::<Record>(value).unwrap().removed.is_none();
-                let rows = stored.ledger.clone();
+                let rows = stored.metadata_db.clone();
                 let entry = rows
                     .iter()
                     .find(|(key, value)| key[0] == b'e' && is_live(value));
                 universe.note("lost entry");
-                entry.map(|(key, _)| stored.ledger.remove(key)).is_some()
+                entry
+                    .map(|(key, _)| stored.metadata_db.remove(key))
+                    .is_some()
             })
             .await;
         }
@@ -102,7 +104,7 @@ pub async fn jump_the_clock(universe: &Universe) {
         universe.oracle.lock().drift_unchecked = Duration::from_secs(3);
         let is_ahead = universe.chance(0.6);
         universe.stored.lock().clock_shift = if is_ahead { 40 * DAY } else { -40 * DAY };
-        let is_new = universe.stored.lock().ledger.is_empty();
+        let is_new = universe.stored.lock().metadata_db.is_empty();
         universe.oracle.lock().misdated_through = (is_new && !is_ahead).then_some(Version(0));
         sleep(universe.millis(1000..14_000)).await;
         universe.stored.lock().clock_shift = 0;
@@ -165,7 +167,7 @@ async fn delete_the_lease(universe: &Universe) {
 async fn plant_an_object(universe: &Universe) {
     if befalls(universe, "unknown object").await {
         // Where there are data files, no catalog is created.
-        while universe.stored.lock().ledger.is_empty() {
+        while universe.stored.lock().metadata_db.is_empty() {
             sleep(Duration::from_secs(1)).await;
         }
         let (tenant, kind, oracle) = (Tenant::default(), Kind::Data, &mut *universe.oracle.lock());
@@ -218,22 +220,22 @@ async fn replace_the_catalog(
         .for_each(|&node| cluster.member(node).process.pause());
     // Requests that were on their way arrive.
     sleep(Duration::from_secs(9)).await;
-    let right = universe.stored.lock().ledger.clone();
+    let right = universe.stored.lock().metadata_db.clone();
     if !spoil(&mut universe.stored.lock()) {
         return start(&all);
     }
-    let spoilt = universe.stored.lock().ledger.clone();
+    let spoilt = universe.stored.lock().metadata_db.clone();
     all.iter()
         .for_each(|&node| cluster.member(node).process.resume(false));
     start(&victims);
     sleep(Duration::from_secs(20)).await;
     assert!(
-        universe.stored.lock().ledger == spoilt,
+        universe.stored.lock().metadata_db == spoilt,
         "wrote to a catalog that was not the newest"
     );
 
     kill(&all);
     sleep(Duration::from_secs(1)).await;
-    universe.stored.lock().ledger = right;
+    universe.stored.lock().metadata_db = right;
     start(&all);
 }

@@ -97,13 +97,13 @@ fn elsewhere(source: &Cluster) -> Cluster {
 
 /// `None` if it was killed at the `limit`.
 async fn run(source: &Cluster, target: &Cluster, limit: Duration) -> Option<Result<Backup>> {
-    let (process, around) = target.surroundings(OPERATOR, false);
+    let (process, context) = target.context(OPERATOR, false);
     let files = Files {
         from: source.universe.clone(),
         to: target.universe.clone(),
     };
     let (done, outcome) = oneshot::channel();
-    around.host.clone().spawn(Box::pin(async move {
+    context.host.clone().spawn(Box::pin(async move {
         let (universe, first) = (&files.from, Mutex::new(None));
         let show = |it: BackupProgress| {
             if *first.lock().get_or_insert(it.snapshot) != it.snapshot {
@@ -111,7 +111,7 @@ async fn run(source: &Cluster, target: &Cluster, limit: Duration) -> Option<Resu
             }
         };
         let store = SimulatedBucket::new(universe.clone(), OPERATOR);
-        let backup = back_up_in(&store, around, &files, &show).await;
+        let backup = back_up_in(&store, context, &files, &show).await;
         if backup.as_ref().is_ok_and(|it| it.deleted_files > 0) {
             universe.note("backup that deletes");
         }
@@ -151,7 +151,7 @@ async fn check_restore(
         let node = copy.start(0, Role::All);
         sleep(universe.millis(0..6000)).await;
         node.process.kill();
-        if copy.universe.stored.lock().ledger_epoch == 1 {
+        if copy.universe.stored.lock().metadata_db_epoch == 1 {
             universe.note("killed restore");
         }
         sleep(seconds(1)).await;
@@ -167,7 +167,7 @@ async fn check_restore(
     ready.expect("the backup is not served").unwrap();
     node.process.kill();
 
-    let restored = catalog.link.around.replica.get().unwrap();
+    let restored = catalog.link.context.replica.get().unwrap();
     let dropped_before = dropped_before.max(restored.head().timeline.dropped_before());
     let is_unexpired = |it: &&Arc<Entry>| it.times.hull().max >= dropped_before;
     let records = restored.records_from(crate::state::Position::FIRST);

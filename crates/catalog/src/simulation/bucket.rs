@@ -13,7 +13,7 @@ use stratum_model::{Nanos, ObjectName, SECOND, Version};
 
 use super::{
     accidents,
-    ledger::SimulatedLedger,
+    metadata_db::SimulatedMetadataDb,
     rebuilding,
     rebuilding_ids::{listed_objects, saw_segments, with_lengths},
     row::Row,
@@ -21,8 +21,8 @@ use super::{
 };
 use crate::{
     Upload,
+    env::{Bucket, Condition, MetadataDb, OPEN_TIMEOUT, Permit, Tag, within},
     error::Result,
-    world::{Bucket, Condition, Ledger, OPEN_TIMEOUT, Permit, Tag, within},
 };
 
 #[derive(Clone)]
@@ -210,8 +210,8 @@ impl Bucket for SimulatedBucket {
         .await
     }
 
-    async fn has_ledger(&self) -> Result<bool> {
-        self.request(|universe| universe.stored.lock().ledger_epoch > 0)
+    async fn has_metadata_db(&self) -> Result<bool> {
+        self.request(|universe| universe.stored.lock().metadata_db_epoch > 0)
             .await
     }
 
@@ -243,15 +243,19 @@ impl Bucket for SimulatedBucket {
         .await
     }
 
-    async fn open_ledger(&self, _: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
+    async fn open_metadata_db(
+        &self,
+        _: Nanos,
+        permit: Arc<dyn Permit>,
+    ) -> Result<Arc<dyn MetadataDb>> {
         let open = async {
             permit.wait().await?;
-            SimulatedLedger::open(self.reached(), self.route).await
+            SimulatedMetadataDb::open(self.reached(), self.route).await
         };
         Ok(Arc::new(within(OPEN_TIMEOUT, "opening", open).await?))
     }
 
-    async fn replace_ledger(
+    async fn replace_metadata_db(
         &self,
         version: Version,
         permit: &dyn Permit,
@@ -260,7 +264,7 @@ impl Bucket for SimulatedBucket {
         self.request(move |universe| {
             let stored = &mut *universe.stored.lock();
             if version > stored.generation {
-                (stored.generation, stored.ledger, stored.log) =
+                (stored.generation, stored.metadata_db, stored.log) =
                     (version, Default::default(), vec![]);
             }
             None
@@ -268,10 +272,10 @@ impl Bucket for SimulatedBucket {
         .await
     }
 
-    async fn read_ledger(&self) -> Result<Arc<dyn Ledger>> {
+    async fn read_metadata_db(&self) -> Result<Arc<dyn MetadataDb>> {
         let (shared, route) = (self.universe.clone(), self.route);
-        let ledger = self.request(move |_| SimulatedLedger::reader(shared, route));
-        Ok(Arc::new(ledger.await?))
+        let metadata_db = self.request(move |_| SimulatedMetadataDb::reader(shared, route));
+        Ok(Arc::new(metadata_db.await?))
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {

@@ -18,7 +18,7 @@ use super::{
     universe::{Place, Universe},
     workload::{Clients, Worker},
 };
-use crate::{Catalog, Config, Level, Settings, leader::Surroundings, world::Host};
+use crate::{Catalog, Config, Level, Settings, env::Host, leader::Context};
 
 /// Simulated nodes call each other through their host.
 static UNUSED_PEERS: LazyLock<Peers> = LazyLock::new(|| Peers::new(""));
@@ -79,13 +79,13 @@ impl Cluster {
         if let Some(earlier) = self.members.lock().remove(&node) {
             earlier.process.kill();
         }
-        let (process, mut around) = self.surroundings(node, is_new_store);
+        let (process, mut context) = self.context(node, is_new_store);
         let bucket = Arc::new(SimulatedBucket::new(self.universe.clone(), node));
-        let config = Arc::make_mut(&mut around.config);
+        let config = Arc::make_mut(&mut context.config);
         config.is_visitor = role == Role::Visitor;
         config.may_lead = role == Role::All || config.is_visitor;
         config.holds_files = role != Role::Ingest;
-        let catalog = Catalog::start_in(around, UNUSED_PEERS.clone(), &CancellationToken::new());
+        let catalog = Catalog::start_in(context, UNUSED_PEERS.clone(), &CancellationToken::new());
         self.listeners
             .lock()
             .insert(node, Arc::downgrade(&catalog.link));
@@ -105,10 +105,10 @@ impl Cluster {
     }
 
     /// Of a new process at `node`.
-    pub fn surroundings(&self, node: usize, is_new_store: bool) -> (Arc<Process>, Surroundings) {
+    pub fn context(&self, node: usize, is_new_store: bool) -> (Arc<Process>, Context) {
         let process = Process::new(self.universe.clone(), self.listeners.clone(), node);
         let process = Arc::new(process);
-        let around = Surroundings {
+        let context = Context {
             host: process.clone(),
             bucket: Arc::new(SimulatedBucket::new(self.universe.clone(), node)),
             replica: Arc::default(),
@@ -121,7 +121,7 @@ impl Cluster {
             settings: self.settings,
             is_new_store,
         };
-        (process, around)
+        (process, context)
     }
 
     pub fn nodes(&self) -> Vec<usize> {

@@ -1,4 +1,4 @@
-//! What the catalog assumes of a bucket and its ledger, checked against the simulated ones and the
+//! What the catalog assumes of a bucket and its metadata DB, checked against the simulated ones and the
 //! real ones alike.
 
 use std::{sync::Arc, time::Duration};
@@ -11,11 +11,11 @@ use stratum_store::Store;
 use super::{bucket::SimulatedBucket, universe::Universe};
 use crate::{
     CatalogError, Result,
+    env::{Batch, Bucket, Condition, Horizon, MetadataDb, Permit},
     leader::rows,
     protocol::OperationId,
     state::Head,
     system::StoreBucket,
-    world::{Batch, Bucket, Condition, Horizon, Ledger, Permit},
 };
 
 #[async_trait::async_trait]
@@ -32,8 +32,8 @@ fn batch(rows: &[(&'static str, Option<&'static str>)]) -> Batch {
         .collect()
 }
 
-async fn scan(ledger: &dyn Ledger, first: &'static str) -> Vec<Bytes> {
-    ledger
+async fn scan(metadata_db: &dyn MetadataDb, first: &'static str) -> Vec<Bytes> {
+    metadata_db
         .scan(first.into())
         .await
         .unwrap()
@@ -42,10 +42,10 @@ async fn scan(ledger: &dyn Ledger, first: &'static str) -> Vec<Bytes> {
         .unwrap()
 }
 
-async fn check_ledger(bucket: &dyn Bucket) {
+async fn check_metadata_db(bucket: &dyn Bucket) {
     let now = bucket.now().await.unwrap();
     let first = bucket
-        .open_ledger(now + 7 * DAY, Arc::new(true))
+        .open_metadata_db(now + 7 * DAY, Arc::new(true))
         .await
         .unwrap();
     first
@@ -76,10 +76,10 @@ async fn check_ledger(bucket: &dyn Bucket) {
     assert_eq!(scan(&*first, "a1").await, ["two", "three"]);
 
     // Nothing was closed, and the clock has gone back a week.
-    let second = bucket.open_ledger(now, Arc::new(true)).await.unwrap();
+    let second = bucket.open_metadata_db(now, Arc::new(true)).await.unwrap();
     assert_eq!(scan(&*second, "a").await, ["zero", "two", "three"]);
     assert!(
-        bucket.open_ledger(now, Arc::new(false)).await.is_err(),
+        bucket.open_metadata_db(now, Arc::new(false)).await.is_err(),
         "opened without a permit"
     );
     second
@@ -100,7 +100,7 @@ async fn check_ledger(bucket: &dyn Bucket) {
     first.close().await;
     second.close().await;
 
-    let third = bucket.open_ledger(now, Arc::new(true)).await.unwrap();
+    let third = bucket.open_metadata_db(now, Arc::new(true)).await.unwrap();
     assert_eq!(scan(&*third, "a").await, ["zero", "second", "three"]);
     third.write(batch(&[("a0", None)])).await.unwrap();
     third.close().await;
@@ -133,25 +133,25 @@ fn bucket_in(store: Store) -> StoreBucket {
 #[tokio::test(start_paused = true)]
 async fn the_simulated_bucket_keeps_it() {
     let bucket = SimulatedBucket::new(Universe::new(0), 0);
-    check_ledger(&bucket).await;
+    check_metadata_db(&bucket).await;
     check_conditions(&bucket).await;
 }
 
 #[tokio::test]
 async fn a_real_bucket_keeps_it() {
     let bucket = bucket_in(Store::in_memory());
-    check_ledger(&bucket).await;
+    check_metadata_db(&bucket).await;
     check_conditions(&bucket).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
+async fn a_real_metadata_db_drops_obsolete_rows_and_no_others() {
     let bucket = bucket_in(Store::in_memory());
-    let ledger = bucket
-        .open_ledger(bucket.now().await.unwrap(), Arc::new(true))
+    let metadata_db = bucket
+        .open_metadata_db(bucket.now().await.unwrap(), Arc::new(true))
         .await
         .unwrap();
-    ledger.forget(Horizon {
+    metadata_db.forget(Horizon {
         ids_archived_through: Version(0),
         commit_floor: Version(5),
     });
@@ -164,24 +164,31 @@ async fn a_real_ledger_drops_obsolete_rows_and_no_others() {
     };
     let stored = [(id(0), 99), (id(1), 100), (outcome(4), 0), (outcome(5), 0)];
     let row = |(key, time): (Bytes, Nanos)| (key, Some(rows::encode(&(time,))));
-    ledger.write(stored.clone().map(row).into()).await.unwrap();
+    metadata_db
+        .write(stored.clone().map(row).into())
+        .await
+        .unwrap();
     // Enough further tables to bring on a compaction.
     for _ in 0..1000 {
-        ledger
+        metadata_db
             .write([(id(2), 100), (outcome(6), 0)].map(row).into())
             .await
             .unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     for ((key, _), is_kept) in stored.iter().zip([false, true, false, true]) {
-        assert_eq!(ledger.get(key).await.unwrap().is_some(), is_kept, "{key:?}");
+        assert_eq!(
+            metadata_db.get(key).await.unwrap().is_some(),
+            is_kept,
+            "{key:?}"
+        );
     }
 }
 
 #[tokio::test]
 async fn a_folder_keeps_it() {
     let folder = tempfile::tempdir().unwrap();
-    check_ledger(&bucket_in(
+    check_metadata_db(&bucket_in(
         Store::open(folder.path().to_str().unwrap()).unwrap(),
     ))
     .await;

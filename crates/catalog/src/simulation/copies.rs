@@ -33,7 +33,7 @@ pub fn copy_store(from: &Universe, to: &Universe) {
     to.oracle.lock().objects = from.oracle.lock().objects.clone();
     let (from, mut to) = (from.stored.lock(), to.stored.lock());
     (to.control, to.id_segments) = (from.control.clone(), from.id_segments.clone());
-    (to.ledger, to.ledger_epoch) = (from.ledger.clone(), from.ledger_epoch);
+    (to.metadata_db, to.metadata_db_epoch) = (from.metadata_db.clone(), from.metadata_db_epoch);
 }
 
 fn copy_of(original: &Cluster) -> Cluster {
@@ -169,7 +169,7 @@ fn a_node_that_took_a_full_copy_for_the_original_forgets_what_it_read() {
         if catalog.snapshot(None).await.is_ok() {
             assert_eq!(count_files(&copy, ON_COPY).await, before);
         }
-        assert!(catalog.link.around.replica.get().is_none());
+        assert!(catalog.link.context.replica.get().is_none());
 
         copy.universe.stored.lock().is_full = None;
         sleep(seconds(10)).await;
@@ -315,7 +315,7 @@ fn a_leader_notices_a_copy_that_has_its_latest_lease_but_not_its_last_commit() {
     });
 }
 
-/// It cannot tell that from a copy, until it has opened the ledger again.
+/// It cannot tell that from a copy, until it has opened the metadata DB again.
 #[test]
 fn a_leader_whose_last_copy_of_a_commit_is_deleted_soon_goes_on() {
     check(20, |cluster| async move {

@@ -17,8 +17,8 @@ use super::{
 };
 use crate::{
     Settings,
+    env::Host,
     protocol::{Reply, Request},
-    world::Host,
 };
 
 const FAULTS_BEGIN_WITHIN_MILLIS: u64 = 40_000;
@@ -143,7 +143,7 @@ async fn watch_the_lease(cluster: &Cluster) {
         answering.retain(|&node| {
             let link = cluster.member(node).worker.catalog.link;
             matches!(
-                link.answer(link.envelop(link.place.standing(), Request::Heartbeat))
+                link.answer(link.envelop(link.store_instance.standing(), Request::Heartbeat))
                     .now_or_never(),
                 Some(Reply::Heartbeat(..))
             )

@@ -1,4 +1,4 @@
-//! A cluster in which any cluster manifest, lease, row of the ledger or message between nodes may
+//! A cluster in which any cluster manifest, lease, row of the metadata DB or message between nodes may
 //! arrive garbled, as if its checksum had passed. No promise is checked. But no task may panic,
 //! since nothing would start it again.
 
@@ -16,7 +16,7 @@ use super::{
     universe::Universe,
     workload::Worker,
 };
-use crate::{Level, Result, Settings, system::ClusterManifest, world::Host};
+use crate::{Level, Result, Settings, env::Host, system::ClusterManifest};
 
 const BYTES_MAX: usize = 32 << 20;
 

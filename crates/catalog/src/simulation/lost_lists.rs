@@ -13,13 +13,13 @@ pub async fn story(universe: Arc<Universe>) {
     let faults = faults::strike_all(&cluster, &quiet);
     select(Box::pin(faults), Box::pin(lose_lists(&universe))).await;
     faults::end(&cluster, &quiet, Duration::ZERO).await;
-    rebuilding_ids::check_ledger(&universe);
+    rebuilding_ids::check_metadata_db(&universe);
 }
 
 async fn lose_lists(universe: &Universe) {
     loop {
         sleep(universe.millis(500..3000)).await;
-        let is_whole = rebuilding_ids::check_ledger(universe);
+        let is_whole = rebuilding_ids::check_metadata_db(universe);
         let stored = &mut *universe.stored.lock();
         if is_whole && stored.has_lost_id_lists {
             universe.note("list of ids made again");

@@ -1,7 +1,7 @@
 //! Runs the real catalog, all but `system`, in a world where every delay and fault is drawn from
 //! one seed.
 //!
-//! SlateDB is not in it: its runs repeat only under compiler flags of its own. `ledger` stands in
+//! SlateDB is not in it: its runs repeat only under compiler flags of its own. `metadata_db` stands in
 //! for it, and the two pass one suite in `contract`.
 //!
 //! `STRATUM_SIMULATION_SEEDS=0..100000` runs more seeds, and `STRATUM_SIMULATION_SEEDS=41..42`
@@ -19,8 +19,8 @@ mod contract;
 mod copies;
 mod faults;
 mod fuzz;
-mod ledger;
 mod lost_lists;
+mod metadata_db;
 mod odd_buckets;
 mod oracle;
 mod process;

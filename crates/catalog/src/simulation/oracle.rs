@@ -20,11 +20,11 @@ use super::{
 };
 use crate::{
     Clock, Recovery,
+    env::Batch,
     leader::rows,
     provenance::{Epoch, has_file},
     settings::Settings,
     state::{Head, Record, Revision, Snapshot},
-    world::Batch,
 };
 
 /// Clocks that run up to 3% fast shorten every wait by as much.

@@ -16,12 +16,12 @@ use tokio::{sync::oneshot, task::AbortHandle, time::Instant};
 
 use super::universe::{Place, Universe};
 use crate::{
+    env::Host,
     error::{CatalogError, Result},
     freezes::Freezes,
     leader::rows::{decode, encode},
     node::Link,
     protocol::{Call, Reply, Request},
-    world::Host,
 };
 
 /// Who listens at each address, which is a node's number.
@@ -187,7 +187,7 @@ impl Host for Process {
             let link = listeners.lock().get(&peer).and_then(Weak::upgrade);
             let link = link.ok_or_else(|| CatalogError::unavailable("connection refused"))?;
             let (reply, replied) = oneshot::channel();
-            link.around.host.clone().spawn(Box::pin(async move {
+            link.context.host.clone().spawn(Box::pin(async move {
                 drop(reply.send(link.answer(call).await))
             }));
             decode(&universe.garble(encode(&replied.await.map_err(CatalogError::unavailable)?)))

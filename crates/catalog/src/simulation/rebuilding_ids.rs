@@ -21,7 +21,7 @@ use super::{
     row::Row,
     universe::{Stored, Universe},
 };
-use crate::{leader::rows, state::Head, world::Batch};
+use crate::{env::Batch, leader::rows, state::Head};
 
 type Key = (IdKind, Id);
 
@@ -154,12 +154,12 @@ pub fn saw_segments(universe: &Universe, segments: &BTreeMap<SegmentName, Bytes>
 /// The index that a new leader would have.
 fn index_of(stored: &Stored) -> IdIndex {
     let index = IdIndex::new(Arc::new(Segments(stored.id_segments.clone())), usize::MAX);
-    let manifest = stored.ledger.get(&rows::ID_MANIFEST_KEY);
+    let manifest = stored.metadata_db.get(&rows::ID_MANIFEST_KEY);
     index.restore(rows::decode(&manifest.cloned().unwrap_or_default()).unwrap());
     index
 }
 
-/// The segments and lists beneath the ledger's manifest.
+/// The segments and lists beneath the metadata DB's manifest.
 pub fn listed_objects(stored: &Stored) -> Vec<SegmentName> {
     at_once(index_of(stored).objects()).unwrap()
 }
@@ -174,13 +174,13 @@ pub fn lists(stored: &Stored) -> Vec<SegmentName> {
     listed
 }
 
-/// The ledger's head, and the ids that a new leader would have.
+/// The metadata DB's head, and the ids that a new leader would have.
 pub fn load_ids(stored: &Stored) -> Option<(Head, IdIndex)> {
-    let head: Head = rows::decode(stored.ledger.get(&rows::HEAD_KEY)?).unwrap();
+    let head: Head = rows::decode(stored.metadata_db.get(&rows::HEAD_KEY)?).unwrap();
     let index = index_of(stored);
     let first = Version(index.manifest().archived_through.0 + 1);
     let packs = rows::id_pack_key(first)..=rows::id_pack_key(head.version.max(first));
-    for (_, pack) in stored.ledger.range(packs) {
+    for (_, pack) in stored.metadata_db.range(packs) {
         index.replay(rows::decode(pack).unwrap());
     }
     Some((head, index))
@@ -188,7 +188,7 @@ pub fn load_ids(stored: &Stored) -> Option<(Head, IdIndex)> {
 
 /// A new leader must find every id that was committed and has not expired. Returns false if it could
 /// not look them all up, since a list is lost.
-pub fn check_ledger(universe: &Universe) -> bool {
+pub fn check_metadata_db(universe: &Universe) -> bool {
     let stored = &*universe.stored.lock();
     let Some((head, index)) = load_ids(stored) else {
         return true;

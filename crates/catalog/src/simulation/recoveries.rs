@@ -29,7 +29,7 @@ async fn lose(cluster: &Cluster, folders: &[&str]) -> BTreeMap<String, Bytes> {
     sleep(seconds(9)).await;
     cluster.universe.oracle.lock().is_recovering = true;
     let stored = &mut *cluster.universe.stored.lock();
-    stored.ledger.clear();
+    stored.metadata_db.clear();
     let is_lost = |path: &String, _: &mut _| folders.iter().any(|it| path.starts_with(it));
     stored.control.extract_if(.., is_lost).collect()
 }
@@ -37,7 +37,7 @@ async fn lose(cluster: &Cluster, folders: &[&str]) -> BTreeMap<String, Bytes> {
 /// Starts one node on the outcome.
 async fn recover_all(cluster: &Cluster) {
     let recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
-    let head = cluster.universe.stored.lock().ledger[&rows::HEAD_KEY].clone();
+    let head = cluster.universe.stored.lock().metadata_db[&rows::HEAD_KEY].clone();
     let head: Head = rows::decode(&head).unwrap();
     (cluster.universe.oracle.lock()).recovered(&head, &recovery, false);
     cluster.start(LEADER, cluster.member(LEADER).role);
@@ -106,9 +106,9 @@ fn a_recovery_adopts_the_manifest_that_a_killed_one_had_sent() {
                 (universe.stored.lock().control).insert(PATH.into(), late.clone());
             }
         };
-        let (_, around) = cluster.surroundings(OPERATOR, false);
-        let (bucket, files) = (around.bucket.clone(), Files(universe.clone()));
-        let recovery = recover_in(around, &files, InDoubt::Stop, &arrive).await;
+        let (_, context) = cluster.context(OPERATOR, false);
+        let (bucket, files) = (context.bucket.clone(), Files(universe.clone()));
+        let recovery = recover_in(context, &files, InDoubt::Stop, &arrive).await;
         recovery.unwrap();
         ClusterManifest::load(&*bucket, None).await.unwrap();
         assert_eq!(universe.stored.lock().control[PATH], late);

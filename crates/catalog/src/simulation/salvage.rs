@@ -228,7 +228,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let universe = &cluster.universe;
     let (last_copies, mut retentions) = last_retentions(universe).await;
     universe.oracle.lock().is_recovering = true;
-    universe.stored.lock().ledger.clear();
+    universe.stored.lock().metadata_db.clear();
     let intact = Contents::of(universe);
     let harmed = intact.harmed(universe, backups);
     let mut worst = harmed.clone();
@@ -282,7 +282,7 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
         "the retention is {retention:?}, and was one of {retentions:?}"
     );
     if put_back_unreadable(universe, &recovery, &intact, backups) {
-        let head = rows::decode(&universe.stored.lock().ledger[&rows::HEAD_KEY]).unwrap();
+        let head = rows::decode(&universe.stored.lock().metadata_db[&rows::HEAD_KEY]).unwrap();
         universe.oracle.lock().check_recovery(&head, &recovery);
         (universe.oracle.lock().put_back).extend(recovery.unreadable);
         recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
@@ -292,8 +292,8 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     if (stored.id_segments.keys()).any(|it| !intact.segments.contains_key(it)) && !has_lost_ids {
         universe.note("recovery that writes segments");
     }
-    let head: Head = rows::decode(&stored.ledger[&rows::HEAD_KEY]).unwrap();
-    let baseline: Baseline = rows::decode(&stored.ledger[&rows::BASELINE_KEY]).unwrap();
+    let head: Head = rows::decode(&stored.metadata_db[&rows::HEAD_KEY]).unwrap();
+    let baseline: Baseline = rows::decode(&stored.metadata_db[&rows::BASELINE_KEY]).unwrap();
     let mut oracle = universe.oracle.lock();
     oracle.recovered(&head, &recovery, has_lost_ids);
     (oracle.put_back).retain(|it| baseline.compared.contains(&it.unique));
@@ -364,11 +364,11 @@ async fn last_retentions(universe: &Arc<Universe>) -> (Vec<CopyName>, Vec<Durati
 pub async fn recover(cluster: &Cluster, in_doubt: InDoubt) -> Result<Recovery> {
     let universe = &cluster.universe;
     let attempt = async |limit| {
-        let (process, around) = cluster.surroundings(OPERATOR, false);
+        let (process, context) = cluster.context(OPERATOR, false);
         let files = Files(universe.clone());
         let (done, outcome) = oneshot::channel();
-        around.host.clone().spawn(Box::pin(async move {
-            drop(done.send(recover_in(around, &files, in_doubt, &|_| {}).await))
+        context.host.clone().spawn(Box::pin(async move {
+            drop(done.send(recover_in(context, &files, in_doubt, &|_| {}).await))
         }));
         let outcome = timeout(limit, outcome).await;
         process.kill();

@@ -197,7 +197,7 @@ fn a_leader_that_no_peer_reaches_resigns() {
         assert_eq!(
             (
                 cluster.leaders(),
-                cluster.universe.stored.lock().ledger_epoch
+                cluster.universe.stored.lock().metadata_db_epoch
             ),
             (vec![STANDBY], 2)
         );
@@ -213,7 +213,7 @@ fn a_command_that_cannot_reach_a_lone_leader_leaves_it_alone() {
         cluster.universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(LEADER));
         cluster.start(STANDBY, Role::Visitor);
         sleep(seconds(60)).await;
-        assert_eq!(cluster.universe.stored.lock().ledger_epoch, 1);
+        assert_eq!(cluster.universe.stored.lock().metadata_db_epoch, 1);
     });
 }
 
@@ -265,7 +265,7 @@ fn a_lone_leader_stops_soon_after_the_bucket_ignores_conditions() {
     });
 }
 
-/// The simulated bucket fails the run if a node that wakes writes the lease or the ledger.
+/// The simulated bucket fails the run if a node that wakes writes the lease or the metadata DB.
 async fn wake_while_conditions_are_ignored(cluster: &Cluster, node: usize) {
     cluster.expect_service(INGEST, seconds(12)).await;
     cluster.universe.stored.lock().ignores_conditions_since = Some(Instant::now());
@@ -301,7 +301,7 @@ fn nor_does_a_node_that_was_paused_on_its_way_to_leading() {
 }
 
 /// Two standbys race for the lease, and the old leader may wake to renew it, just as the conditions
-/// stop. The simulated ledger fails the run if two of them write, and the oracle if any acknowledged
+/// stop. The simulated metadata DB fails the run if two of them write, and the oracle if any acknowledged
 /// record is then not served once.
 async fn stop_conditions_during_a_takeover(cluster: Cluster, wake: Range<u64>, stop: Range<u64>) {
     let (universe, quiet) = (&cluster.universe, CancellationToken::new());
@@ -351,7 +351,7 @@ fn conditions_that_stop_during_a_takeover_make_no_second_leader() {
 fn an_older_catalog_is_not_served_though_no_file_is_newer() {
     check(10, |cluster| async move {
         let (universe, worker) = (&cluster.universe, cluster.member(INGEST).worker);
-        let older = universe.stored.lock().ledger.clone();
+        let older = universe.stored.lock().metadata_db.clone();
         worker
             .catalog
             .set_retention(Duration::from_hours(9000))
@@ -361,7 +361,7 @@ fn an_older_catalog_is_not_served_though_no_file_is_newer() {
         for node in cluster.nodes() {
             cluster.member(node).process.kill();
         }
-        universe.stored.lock().ledger = older;
+        universe.stored.lock().metadata_db = older;
         let catalog = cluster.start(LEADER, Role::All).worker.catalog;
         let refusal = catalog.ready_or_unusable().await.unwrap_err();
         assert!(
@@ -398,7 +398,7 @@ fn a_catalog_that_lacks_only_its_last_commit_gets_it_back() {
         universe.garbling.set(0.0).unwrap();
         {
             let stored = &mut *universe.stored.lock();
-            stored.ledger = stored.log.pop().unwrap().0;
+            stored.metadata_db = stored.log.pop().unwrap().0;
             stored
                 .control
                 .extend(control.into_iter().filter(|it| it.0 == LEASE));
@@ -483,9 +483,9 @@ async fn restore_the_catalog_and_the_lease(cluster: Cluster, has_followed: bool)
     sleep(universe.millis(0..8000)).await;
     universe.network.lock().cuts = cluster.routes_to_nodes(Place::Node(STANDBY));
     cluster.member(STANDBY).process.pause();
-    let (ledger, mut control) = {
+    let (metadata_db, mut control) = {
         let stored = universe.stored.lock();
-        (stored.ledger.clone(), stored.control.clone())
+        (stored.metadata_db.clone(), stored.control.clone())
     };
     while cluster.member(INGEST).worker.ingest().await != Ok(true) {}
     sleep(seconds(2)).await;
@@ -494,7 +494,7 @@ async fn restore_the_catalog_and_the_lease(cluster: Cluster, has_followed: bool)
     }
     control.retain(|path, _| path.starts_with("cluster/"));
     universe.stored.lock().control.extend(control);
-    universe.stored.lock().ledger = ledger.clone();
+    universe.stored.lock().metadata_db = metadata_db.clone();
     if has_followed {
         cluster.member(STANDBY).process.resume(false);
     } else {
@@ -504,7 +504,7 @@ async fn restore_the_catalog_and_the_lease(cluster: Cluster, has_followed: bool)
     let link = cluster.member(STANDBY).worker.catalog.link;
     let refusal = link.check_unobstructed().unwrap_err().to_string();
     assert!(refusal.contains("catalog/ is older"), "{refusal}");
-    assert!(universe.stored.lock().ledger == ledger);
+    assert!(universe.stored.lock().metadata_db == metadata_db);
 }
 
 #[test]
@@ -529,7 +529,7 @@ fn a_lease_that_is_deleted_twice_has_one_holder() {
         let answers = |node| {
             let link = cluster.member(node).worker.catalog.link;
             matches!(
-                link.answer(link.envelop(link.place.standing(), Request::Heartbeat))
+                link.answer(link.envelop(link.store_instance.standing(), Request::Heartbeat))
                     .now_or_never(),
                 Some(Reply::Heartbeat(..))
             )

@@ -1,7 +1,7 @@
 //! Nodes that are half dead: slow links, lost routes and a full bucket.
 //!
 //! `story` adds them to the random faults, for the oracle to judge. The scenarios say how soon each
-//! is noticed, and that a fault which all nodes share makes none of them sick.
+//! is noticed, and that a fault which all nodes share makes none of them unhealthy.
 
 mod resignations;
 
@@ -78,9 +78,9 @@ fn silence(cluster: &Cluster, routes: Vec<(Place, Place)>) {
     cluster.universe.network.lock().delays.extend(delays);
 }
 
-fn sick_nodes(cluster: &Cluster) -> Vec<usize> {
-    let is_sick = |node: &usize| cluster.member(*node).worker.catalog.ailment().is_some();
-    cluster.nodes().into_iter().filter(is_sick).collect()
+fn unhealthy_nodes(cluster: &Cluster) -> Vec<usize> {
+    let is_unhealthy = |node: &usize| cluster.member(*node).worker.catalog.ailment().is_some();
+    cluster.nodes().into_iter().filter(is_unhealthy).collect()
 }
 
 async fn expect(limit: Duration, what: &str, holds: impl Fn() -> bool) {
@@ -98,7 +98,7 @@ async fn with_slow_queries(cluster: &Cluster, story: impl Future<Output = ()>) {
             .member(node)
             .worker
             .catalog
-            .until_outdone(true, |_| false)
+            .until_peer_is_healthier(true, |_| false)
             .await
     };
     tokio::select! {
@@ -109,13 +109,13 @@ async fn with_slow_queries(cluster: &Cluster, story: impl Future<Output = ()>) {
 }
 
 fn terms(cluster: &Cluster) -> u64 {
-    cluster.universe.stored.lock().ledger_epoch
+    cluster.universe.stored.lock().metadata_db_epoch
 }
 
 /// Of an operation that needs no upload, since an ingester under load always has one waiting.
 async fn expect_commit(cluster: &Cluster, limit: Duration, fault: impl FnOnce()) {
     let (worker, began) = (cluster.member(INGEST).worker, Instant::now());
-    cluster.universe.network.lock().ledger_opening_millis = Some(200..300);
+    cluster.universe.network.lock().metadata_db_opening_millis = Some(200..300);
     fault();
     expect(limit, "a new leader", || {
         cluster.leaders().contains(&STANDBY)
@@ -165,10 +165,10 @@ fn a_standby_that_is_cut_off_deposes_nobody() {
         if cluster.universe.chance(0.5) {
             routes.truncate(2);
         }
-        let sick = expect(seconds(5), "it is sick", || {
-            sick_nodes(&cluster) == [STANDBY]
+        let unhealthy = expect(seconds(5), "it is sick", || {
+            unhealthy_nodes(&cluster) == [STANDBY]
         });
-        futures::join!(cluster.cut_for(routes, seconds(30)), sick);
+        futures::join!(cluster.cut_for(routes, seconds(30)), unhealthy);
         assert_eq!((cluster.leaders(), terms(&cluster)), (vec![LEADER], 1));
     });
 }
@@ -187,7 +187,7 @@ fn a_slow_leader_hands_over_once() {
 }
 
 #[test]
-fn a_bucket_that_is_slow_for_all_makes_nobody_sick_and_moves_no_lead() {
+fn a_bucket_that_is_slow_for_all_makes_nobody_unhealthy_and_moves_no_lead() {
     check(20, |cluster| async move {
         let round_trip = cluster.universe.millis(200..800);
         for node in cluster.nodes() {
@@ -196,7 +196,7 @@ fn a_bucket_that_is_slow_for_all_makes_nobody_sick_and_moves_no_lead() {
         with_slow_queries(&cluster, async {
             for _ in 0..120 {
                 sleep(seconds(1)).await;
-                assert_eq!((sick_nodes(&cluster), terms(&cluster)), (vec![], 1));
+                assert_eq!((unhealthy_nodes(&cluster), terms(&cluster)), (vec![], 1));
             }
         })
         .await;
@@ -316,13 +316,19 @@ fn a_query_node_that_loses_the_bucket_names_a_better_one_and_recovers() {
         let catalog = cluster.member(QUERY).worker.catalog;
         let better = timeout(
             seconds(2),
-            catalog.until_outdone(true, |peer| peer.holds_files),
+            catalog.until_peer_is_healthier(true, |peer| peer.holds_files),
         );
         assert!(better.await.unwrap().may_lead);
-        expect(seconds(3), "it is sick", || sick_nodes(&cluster) == [QUERY]).await;
+        expect(seconds(3), "it is sick", || {
+            unhealthy_nodes(&cluster) == [QUERY]
+        })
+        .await;
 
         cluster.universe.network.lock().delays.clear();
-        expect(seconds(5), "it is well", || sick_nodes(&cluster).is_empty()).await;
+        expect(seconds(5), "it is well", || {
+            unhealthy_nodes(&cluster).is_empty()
+        })
+        .await;
     });
 }
 
@@ -334,7 +340,7 @@ fn an_ingester_that_is_cut_off_is_not_ready() {
             silence(&cluster, to_bucket(INGEST));
         }
         expect(seconds(5), "it is sick", || {
-            sick_nodes(&cluster) == [INGEST]
+            unhealthy_nodes(&cluster) == [INGEST]
         })
         .await;
         assert!(
@@ -349,7 +355,7 @@ fn an_ingester_that_is_cut_off_is_not_ready() {
 }
 
 #[test]
-fn a_silent_bucket_is_soon_refused_for_and_makes_nobody_sick() {
+fn a_silent_bucket_is_soon_refused_for_and_makes_nobody_unhealthy() {
     check(20, |cluster| async move {
         silence(&cluster, cluster.routes_to_nodes(Place::Bucket));
         let catalog = cluster.member(INGEST).worker.catalog;
@@ -357,7 +363,7 @@ fn a_silent_bucket_is_soon_refused_for_and_makes_nobody_sick() {
             .await
             .unwrap();
         for _ in 0..60 {
-            assert!(catalog.check_writable().is_err() && sick_nodes(&cluster).is_empty());
+            assert!(catalog.check_writable().is_err() && unhealthy_nodes(&cluster).is_empty());
             sleep(seconds(1)).await;
         }
         cluster.universe.network.lock().delays.clear();
@@ -381,7 +387,9 @@ fn queries_stay_fresh_and_nodes_start_while_the_bucket_is_full() {
         let newcomer = cluster.start(INGEST + 1, Role::Query).worker;
         for _ in 0..30 {
             assert_eq!(newcomer.query().await, Ok(false));
-            assert!(newcomer.catalog.check_writable().is_err() && sick_nodes(&cluster).is_empty());
+            assert!(
+                newcomer.catalog.check_writable().is_err() && unhealthy_nodes(&cluster).is_empty()
+            );
             sleep(seconds(1)).await;
         }
         universe.stored.lock().is_full = None;
@@ -482,7 +490,9 @@ fn a_catalog_that_fails_by_itself_is_not_blamed_on_the_quota() {
         let catalog = cluster.member(INGEST).worker.catalog;
         let fence = || {
             let stored = &mut *cluster.universe.stored.lock();
-            stored.log.push((stored.ledger.clone(), Default::default()));
+            stored
+                .log
+                .push((stored.metadata_db.clone(), Default::default()));
         };
         let fail = async {
             for _ in 0..5 {
@@ -557,7 +567,7 @@ fn nodes_answer_and_start_though_the_leader_dies_while_the_bucket_is_full() {
     });
 }
 
-/// The bucket fills between a version's two writes: it takes the ledger's, and refuses the copy. The
+/// The bucket fills between a version's two writes: it takes the metadata DB's, and refuses the copy. The
 /// leader stays on at the version before, which is all that a node cut off from it may answer from.
 #[test]
 fn a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown() {
@@ -590,10 +600,16 @@ fn an_idle_node_that_has_lost_the_bucket_is_not_ready_within_five_seconds() {
     check(50, |cluster| async move {
         let node = cluster.universe.pick(&cluster.nodes()).unwrap();
         silence(&cluster, to_bucket(node));
-        expect(seconds(5), "it is sick", || sick_nodes(&cluster) == [node]).await;
+        expect(seconds(5), "it is sick", || {
+            unhealthy_nodes(&cluster) == [node]
+        })
+        .await;
         sleep(seconds(120)).await;
-        let is_sick = sick_nodes(&cluster) == [node];
-        assert!(is_sick, "an idle node without the bucket is still ready");
+        let is_unhealthy = unhealthy_nodes(&cluster) == [node];
+        assert!(
+            is_unhealthy,
+            "an idle node without the bucket is still ready"
+        );
     });
 }
 
@@ -606,7 +622,10 @@ fn reads_that_take_about_as_long_as_their_timeout_move_no_lead() {
         sleep(seconds(20)).await;
         let settled = terms(&cluster);
         with_slow_queries(&cluster, sleep(seconds(120))).await;
-        assert_eq!((sick_nodes(&cluster), terms(&cluster)), (vec![], settled));
+        assert_eq!(
+            (unhealthy_nodes(&cluster), terms(&cluster)),
+            (vec![], settled)
+        );
     });
 }
 
@@ -617,7 +636,7 @@ fn a_leader_that_loses_its_peers_is_not_ready_within_five_seconds() {
         expect(
             seconds(5),
             "a leader without its peers is still ready",
-            || sick_nodes(&cluster) == [LEADER],
+            || unhealthy_nodes(&cluster) == [LEADER],
         )
         .await;
     });

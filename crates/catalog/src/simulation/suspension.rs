@@ -26,7 +26,7 @@ fn pause_all(cluster: &Cluster) {
     }
 }
 
-/// The simulated ledger fails the run if it writes, and the oracle if its answer is not fresh.
+/// The simulated metadata DB fails the run if it writes, and the oracle if its answer is not fresh.
 #[test]
 fn a_leader_that_wakes_neither_answers_nor_writes_before_it_has_seen_its_lease() {
     check(50, |cluster| async move {
@@ -106,7 +106,7 @@ fn time_without_a_valid_lease_does_not_count() {
         let leader = cluster.member(LEADER);
         let uptime = async || {
             cluster.expect_service(INGEST, seconds(15)).await;
-            let state = leader.worker.catalog.link.around.replica.get();
+            let state = leader.worker.catalog.link.context.replica.get();
             state.unwrap().head().uptime
         };
         let before = uptime().await;
@@ -175,7 +175,7 @@ fn now_is_right_though_no_two_clocks_agree() {
             sleep(seconds(130)).await;
             let now = catalog.now_for_query().now_or_never().unwrap().unwrap();
             assert!((now.time - universe.true_time()).abs() < 60 * SECOND && now.is_known);
-            assert!(catalog.link.around.host.wall_clock() < now.time - HOUR);
+            assert!(catalog.link.context.host.wall_clock() < now.time - HOUR);
         };
         expect_right().await;
         universe.stored.lock().clock_shift = 0;
@@ -288,7 +288,7 @@ fn no_row_is_dropped_by_a_time_that_outvotes_the_buckets() {
     check_with(with_a_short_grace(), 5, |cluster| async move {
         let catalog = cluster.member(LEADER).worker.catalog;
         let dropped_before = || {
-            let state = catalog.link.around.replica.get().unwrap();
+            let state = catalog.link.context.replica.get().unwrap();
             state.head().timeline.dropped_before()
         };
         // A row expires every few seconds.
@@ -325,7 +325,7 @@ fn a_time_that_only_the_bucket_has_reached_drops_and_rejects_nothing() {
         universe.oracle.lock().drift_unchecked = Duration::from_hours(41 * 24);
         universe.stored.lock().clock_shift = 40 * DAY;
         sleep(seconds(240)).await;
-        let state = catalog.link.around.replica.get().unwrap();
+        let state = catalog.link.context.replica.get().unwrap();
         assert!(state.head().expired_before() > universe.true_time());
         let due = universe.true_time() - 30 * DAY + 10 * SECOND;
         assert!(state.head().timeline.dropped_before() < due);
@@ -425,7 +425,7 @@ fn no_log_is_stamped_after_the_present_once_every_clock_has_stepped_back() {
         let stamp = catalog.current_clock().await.unwrap().now;
         let now = catalog.now_for_query().await.unwrap();
         assert!(stamp <= now.latest, "a new log is stamped after now");
-        assert_eq!(now.time, catalog.link.around.host.wall_clock());
+        assert_eq!(now.time, catalog.link.context.host.wall_clock());
     });
 }
 

@@ -151,7 +151,7 @@ fn a_write_that_was_on_its_way_overwrites_the_successors() {
     check(|cluster| async move { survive(&cluster, deliver_a_write_late(&cluster)).await });
 }
 
-/// The simulated ledger fails the run.
+/// The simulated metadata DB fails the run.
 #[test]
 #[should_panic(expected = "a deposed leader overwrote the ledger")]
 fn known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions() {

@@ -25,8 +25,8 @@ use tokio::{
 
 use super::oracle::Oracle;
 use crate::{
+    env::Batch,
     error::{CatalogError, Result},
-    world::Batch,
 };
 
 /// Either end of a connection.
@@ -47,9 +47,9 @@ pub struct Network {
     /// What is added to the time of each message in one direction.
     pub delays: BTreeMap<(Place, Place), Duration>,
     /// Each way, in place of the usual, which is far slower than SlateDB.
-    pub ledger_opening_millis: Option<Range<u64>>,
+    pub metadata_db_opening_millis: Option<Range<u64>>,
     pub bucket_requests: u64,
-    /// The nodes whose endpoint now leads to another store, but for a ledger that they have open.
+    /// The nodes whose endpoint now leads to another store, but for a metadata DB that they have open.
     pub repointed: BTreeMap<Place, Arc<Universe>>,
 }
 
@@ -57,13 +57,13 @@ pub struct Network {
 #[derive(Default)]
 pub struct Stored {
     pub control: BTreeMap<String, Bytes>,
-    pub ledger: OrdMap<Bytes, Bytes>,
-    pub ledger_epoch: u64,
+    pub metadata_db: OrdMap<Bytes, Bytes>,
+    pub metadata_db_epoch: u64,
     /// Of control objects.
     pub longest_listing: usize,
-    /// The version of the last recovery. An earlier ledger is not fenced, but is read no more.
+    /// The version of the last recovery. An earlier metadata DB is not fenced, but is read no more.
     pub generation: Version,
-    /// The objects of the ledger's write-ahead log, each with what the ledger held before it.
+    /// The objects of the metadata DB's write-ahead log, each with what the metadata DB held before it.
     pub log: Vec<(OrdMap<Bytes, Bytes>, Batch)>,
     /// Otherwise a write that only an ignored condition lets through fails the run.
     pub allows_two_writers: bool,

@@ -10,8 +10,8 @@ use super::{
     scenarios::{INGEST, LEADER, QUERY, STANDBY, seconds},
 };
 use crate::{
-    CatalogError, InDoubt, Level, Settings, leader::rows, state::Head, system::ClusterManifest,
-    world::Bucket,
+    CatalogError, InDoubt, Level, Settings, env::Bucket, leader::rows, state::Head,
+    system::ClusterManifest,
 };
 
 const MANIFEST: &str = "cluster/charter.json";
@@ -39,9 +39,9 @@ fn check<F: Future<Output = ()> + Send + 'static>(seeds: u64, scenario: fn(Clust
     }
 }
 
-/// The level in the ledger and in the manifest, and whether an old release could decode the head.
+/// The level in the metadata DB and in the manifest, and whether an old release could decode the head.
 async fn stored_levels(cluster: &Cluster) -> (Level, Level, bool) {
-    let row = cluster.universe.stored.lock().ledger[&rows::HEAD_KEY].clone();
+    let row = cluster.universe.stored.lock().metadata_db[&rows::HEAD_KEY].clone();
     let bucket: &dyn Bucket = &*cluster.member(LEADER).worker.bucket;
     let manifest = ClusterManifest::find(bucket).await.unwrap().unwrap();
     let head: Head = rows::decode(&row).unwrap();
@@ -110,7 +110,7 @@ fn a_recovery_keeps_the_level_as_long_as_anything_tells_of_it() {
         cluster.universe.oracle.lock().skips_rebuilds = true;
         let is_kept = |path: &String, _: &mut _| !lost.iter().any(|it| path.contains(it));
         cluster.universe.stored.lock().control.retain(is_kept);
-        cluster.universe.stored.lock().ledger.clear();
+        cluster.universe.stored.lock().metadata_db.clear();
         recover(cluster, InDoubt::KeepAll).await.unwrap();
         let (level, of_manifest, is_plain) = stored_levels(cluster).await;
         assert_eq!((of_manifest, is_plain), (level, level == Level::BASE));

@@ -8,7 +8,7 @@
 //! | such a node cannot | because |
 //! |---|---|
 //! | start | the cluster manifest's format rises with the level, and first (`system::manifest`) |
-//! | lead, or read the ledger itself | it cannot decode the head (`leader::rows`) |
+//! | lead, or read the metadata DB itself | it cannot decode the head (`leader::rows`) |
 //! | write | each operation states its sender's highest level (`leader::transaction`) |
 //! | answer a query | so does each call, whose refusal makes it drop its replica (`node::link`) |
 //!

@@ -19,10 +19,10 @@ use super::{
 };
 use crate::{
     backup,
+    env::{Bucket, Condition, MetadataDb, Permit, Tag},
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
     rebuild::{Checkpoint, LIVE_PATH, Markers},
-    world::{Bucket, Condition, Ledger, Permit, Tag},
 };
 
 const CONTROL_FOLDERS: [&str; 11] = [
@@ -44,7 +44,7 @@ const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
 pub struct StoreBucket {
     pub store: Store,
     damage: Arc<Damage>,
-    /// What readers of the ledger have met.
+    /// What readers of the metadata DB have met.
     read_damage: Arc<Damage>,
     anchors: Anchors,
 }
@@ -176,7 +176,7 @@ impl Bucket for StoreBucket {
                 || CopyName::parse(path).is_some()
                 || backup::Name::parse(path).is_some()
                 || Mark::parse(path).is_some()
-                || generation::is_of_ledger(path)
+                || generation::is_of_metadata_db(path)
                 || FIXED_PATHS.contains(&path)
         };
         for folder in Kind::ALL.map(Kind::folder).iter().chain(&CONTROL_FOLDERS) {
@@ -186,7 +186,7 @@ impl Bucket for StoreBucket {
         Ok(())
     }
 
-    async fn has_ledger(&self) -> Result<bool> {
+    async fn has_metadata_db(&self) -> Result<bool> {
         Slate::exists(&self.store).await
     }
 
@@ -202,7 +202,11 @@ impl Bucket for StoreBucket {
             .map_err(CatalogError::unavailable)
     }
 
-    async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>> {
+    async fn open_metadata_db(
+        &self,
+        now: Nanos,
+        permit: Arc<dyn Permit>,
+    ) -> Result<Arc<dyn MetadataDb>> {
         self.damage.check()?;
         // A half-built database would leak its tasks, so the opening runs to its end even if the
         // caller gives up.
@@ -221,15 +225,15 @@ impl Bucket for StoreBucket {
         }
     }
 
-    async fn replace_ledger(
+    async fn replace_metadata_db(
         &self,
         version: Version,
         permit: &dyn Permit,
     ) -> Result<Option<String>> {
-        generation::replace_ledger(&self.store, version, permit).await
+        generation::replace_metadata_db(&self.store, version, permit).await
     }
 
-    async fn read_ledger(&self) -> Result<Arc<dyn Ledger>> {
+    async fn read_metadata_db(&self) -> Result<Arc<dyn MetadataDb>> {
         self.read_damage.check()?;
         let reader = SlateReader::open(self.store.clone(), self.read_damage.clone());
         Ok(Arc::new(reader.await?))

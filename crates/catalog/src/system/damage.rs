@@ -1,8 +1,8 @@
-//! Tells a ledger that is damaged from one that is only out of reach.
+//! Tells a metadata DB that is damaged from one that is only out of reach.
 //!
 //! SlateDB says when what it has read is wrong or missing. Once, that proves nothing: bytes are damaged
 //! on their way too, and a deposed leader's tables get collected under it. So the error is retryable,
-//! and the ledger is opened again. But if several openings in a row meet one, the next fails for good,
+//! and the metadata DB is opened again. But if several openings in a row meet one, the next fails for good,
 //! and names the cure. A node that is starting then exits, and one that is running rests.
 
 use std::time::Duration;
@@ -14,9 +14,9 @@ use tokio::time::Instant;
 use crate::error::{CatalogError, Result};
 
 const OPENINGS_MAX: u32 = 4;
-/// Longer than a node rests, and than writes take to stall once the ledger is not compacted.
+/// Longer than a node rests, and than writes take to stall once the metadata DB is not compacted.
 const SUSPICION_LIFETIME: Duration = Duration::from_mins(10);
-/// SlateDB's words for its own tasks, which end whenever a ledger is closed under them.
+/// SlateDB's words for its own tasks, which end whenever a metadata DB is closed under them.
 const OF_TASKS: [&str; 3] = [
     "background task",
     "read channel error",
@@ -24,7 +24,7 @@ const OF_TASKS: [&str; 3] = [
 ];
 pub const CURE: &str = "Nothing has been deleted. Stop every node, and run `stratum recover`";
 
-/// What one node has seen, over all its openings of the ledger.
+/// What one node has seen, over all its openings of the metadata DB.
 #[derive(Default)]
 pub struct Damage(Mutex<Seen>);
 

@@ -3,7 +3,7 @@
 //! Its manifests are numbered, and so are the states of its compactor. Each holds the epochs of those
 //! who may write, and SlateDB panics if it reads a lower epoch than its own. So a read that would show
 //! one fails here instead: that of an object which is numbered after this opening's write of a higher
-//! epoch, or a listing that ends before its last write. The ledger then closes, and the next opening
+//! epoch, or a listing that ends before its last write. The metadata DB then closes, and the next opening
 //! finds out that the catalog is old.
 
 use std::{collections::HashMap, sync::Arc};
@@ -18,7 +18,7 @@ use crate::error::{CatalogError, Result};
 const MANIFESTS: &str = "manifest";
 const FOLDERS: [&str; 2] = [MANIFESTS, "compactions"];
 
-/// What one opening of the ledger has written, by folder.
+/// What one opening of the metadata DB has written, by folder.
 #[derive(Default)]
 pub struct EpochGuard(Mutex<HashMap<&'static str, Written>>);
 

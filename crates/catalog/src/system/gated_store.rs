@@ -26,7 +26,7 @@ use object_store::{
 use tokio_util::sync::CancellationToken;
 
 use super::{epoch_guard::EpochGuard, prefetch::Prefetch, replay::Replay};
-use crate::world::Permit;
+use crate::env::Permit;
 
 pub struct GatedStore {
     pub objects: Arc<dyn ObjectStore>,

@@ -1,8 +1,8 @@
-//! Where the ledger is: in `catalog/` itself, or after a recovery in a folder of its own below that.
+//! Where the metadata DB is: in `catalog/` itself, or after a recovery in a folder of its own below that.
 //!
-//! SlateDB numbers its objects from 1. A PUT of the old ledger's may land after the recovery, and in
-//! the same place the new ledger would one day read it as its own. So no path is used twice. The
-//! empty object `catalog/generations/<version>` says that the ledger is in
+//! SlateDB numbers its objects from 1. A PUT of the old metadata DB's may land after the recovery, and in
+//! the same place the new metadata DB would one day read it as its own. So no path is used twice. The
+//! empty object `catalog/generations/<version>` says that the metadata DB is in
 //! `catalog/recovered-<version>/`, and the highest counts.
 
 use bytes::Bytes;
@@ -12,8 +12,8 @@ use stratum_model::Version;
 use stratum_store::Store;
 
 use crate::{
+    env::Permit,
     error::{CatalogError, Result},
-    world::Permit,
 };
 
 const ROOT: &str = "catalog";
@@ -46,16 +46,16 @@ pub async fn current_path(store: &Store) -> Result<Path> {
     Ok(newest.map_or(ROOT.into(), |it| format!("{ROOT}/{RECOVERED}{it}").into()))
 }
 
-/// Moves every object of the ledger to a folder that is named for the `version` that replaces it,
+/// Moves every object of the metadata DB to a folder that is named for the `version` that replaces it,
 /// and gives that version an empty place. Returns the folder, unless there were no objects.
-pub async fn replace_ledger(
+pub async fn replace_metadata_db(
     store: &Store,
     version: Version,
     permit: &dyn Permit,
 ) -> Result<Option<String>> {
     let (raw, folder) = (store.raw(), format!("{ROOT}-before-{version}"));
     let mut paths = list(store, ROOT).await?;
-    paths.retain(|path| is_of_ledger(path.as_ref()));
+    paths.retain(|path| is_of_metadata_db(path.as_ref()));
     let move_one = async |path: &Path| {
         let new = path.as_ref().replacen(ROOT, &folder, 1).into();
         // Not every store can copy an object by itself.
@@ -98,7 +98,7 @@ where
 }
 
 /// Of any generation.
-pub fn is_of_ledger(path: &str) -> bool {
+pub fn is_of_metadata_db(path: &str) -> bool {
     let mut parts = path.split('/');
     let is_own = |it: &str| OWN_FOLDERS.contains(&it) || it.starts_with(RECOVERED);
     parts.next() == Some(ROOT) && parts.next().is_some_and(is_own)

@@ -12,10 +12,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{peers, suspensions::Suspensions};
 use crate::{
+    env::Host,
     error::{CatalogError, Result},
     freezes::Freezes,
     protocol::{Call, Reply},
-    world::Host,
 };
 
 pub struct Process {

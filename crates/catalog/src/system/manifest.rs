@@ -9,11 +9,11 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    env::{Bucket, Condition},
     error::{CatalogError, Result},
-    identity,
     settings::Settings,
     state::Level,
-    world::{Bucket, Condition},
+    store_id,
 };
 
 /// Every release looks here first, so that it can refuse a store of another format.
@@ -52,7 +52,7 @@ impl ClusterManifest {
     pub async fn find(bucket: &dyn Bucket) -> Result<Option<Self>> {
         match (
             Self::read(bucket, PATH).await?,
-            identity::check_unmixed(bucket).await?,
+            store_id::check_unmixed(bucket).await?,
         ) {
             (None, Some(copy)) => Self::read(bucket, &copy).await,
             (main, _) => Ok(main),
@@ -96,8 +96,8 @@ impl ClusterManifest {
             Some(manifest) => manifest,
             None => (Self::find_copy(bucket).await?).ok_or_else(CatalogError::no_store)?,
         };
-        match identity::check_unmixed(bucket).await? {
-            Some(other) if other != found.copy_path() => Err(identity::mixed(PATH, &other)),
+        match store_id::check_unmixed(bucket).await? {
+            Some(other) if other != found.copy_path() => Err(store_id::mixed(PATH, &other)),
             _ => Ok(()),
         }
     }
@@ -133,18 +133,18 @@ impl ClusterManifest {
     async fn find_copy(bucket: &dyn Bucket) -> Result<Option<Self>> {
         // In the reverse of the order in which a node that is creating the store writes them.
         let object = bucket.objects().try_next().await?;
-        let has_ledger = bucket.has_ledger().await?;
-        let copy = identity::check_unmixed(bucket).await?;
+        let has_metadata_db = bucket.has_metadata_db().await?;
+        let copy = store_id::check_unmixed(bucket).await?;
         if let Some(manifest) = Self::read(bucket, copy.as_deref().unwrap_or(PATH)).await? {
             return Ok(Some(manifest));
         }
-        if has_ledger {
+        if has_metadata_db {
             return Err(CatalogError::Unusable(format!(
                 "it has a catalog, but {PATH} is gone, and so is its copy in {}/. If a leader is \
                  running, it writes both again within a minute: start this node again then. \
                  Otherwise put back either one, from an earlier version or a backup, or run `stratum recover`. Then remove \
                  whatever deleted them, such as a lifecycle rule",
-                identity::FOLDER
+                store_id::FOLDER
             )));
         }
         object.map_or(Ok(None), |object| Err(CatalogError::no_catalog(object)))
@@ -154,12 +154,12 @@ impl ClusterManifest {
     pub async fn restore(&self, bucket: &dyn Bucket) -> Result<()> {
         let copy_path = self.copy_path();
         let (main, copy) =
-            futures::try_join!(Self::read(bucket, PATH), identity::check_unmixed(bucket))?;
+            futures::try_join!(Self::read(bucket, PATH), store_id::check_unmixed(bucket))?;
         if main.as_ref().is_some_and(|main| main.id != self.id) {
-            return Err(identity::mixed(PATH, &copy_path));
+            return Err(store_id::mixed(PATH, &copy_path));
         }
         if let Some(other) = copy.as_ref().filter(|copy| **copy != copy_path) {
-            return Err(identity::mixed(PATH, other));
+            return Err(store_id::mixed(PATH, other));
         }
         for (path, is_there) in [(PATH, main.is_some()), (&copy_path, copy.is_some())] {
             if !is_there && self.create(bucket, path).await? {
@@ -220,7 +220,7 @@ impl ClusterManifest {
     }
 
     fn copy_path(&self) -> String {
-        format!("{}/{}.json", identity::FOLDER, self.id)
+        format!("{}/{}.json", store_id::FOLDER, self.id)
     }
 
     async fn create(&self, bucket: &dyn Bucket, path: &str) -> Result<bool> {

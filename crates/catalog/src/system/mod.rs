@@ -29,11 +29,11 @@ pub use host::Process;
 pub use manifest::ClusterManifest;
 pub use peers::routes;
 
-use crate::leader::Surroundings;
+use crate::leader::Context;
 
 /// For a command that works on a store by itself, and calls no node.
-pub fn command_on(store: stratum_store::Store) -> Surroundings {
-    Surroundings {
+pub fn command_on(store: stratum_store::Store) -> Context {
+    Context {
         host: std::sync::Arc::new(Process::new(stratum_net::Peers::new(""))),
         bucket: std::sync::Arc::new(StoreBucket::new(store)),
         replica: Default::default(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{error::CatalogError, world::OPEN_TIMEOUT};
+use crate::{env::OPEN_TIMEOUT, error::CatalogError};
 
 /// A replay that fills the memory waits for a flush, which may wait for several compactions.
 const STALL_MAX: Duration = Duration::from_mins(2);

@@ -1,4 +1,4 @@
-//! SlateDB, as the ledger. Most settings here avoid a trap that `journal/catalog.md` describes.
+//! SlateDB, as the metadata DB. Most settings here avoid a trap that `journal/catalog.md` describes.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -29,9 +29,9 @@ use super::{
     slate_clock::SlateClock, slate_compactor::SlateCompactor, table_cache, table_scan,
 };
 use crate::{
+    env::{Batch, Horizon, MetadataDb, Permit},
     error::{CatalogError, Result},
     leader::rows,
-    world::{Batch, Horizon, Ledger, Permit},
 };
 
 /// Its default is for ever, which would keep an abandoned database alive through an outage.
@@ -200,7 +200,7 @@ impl Slate {
 }
 
 #[async_trait]
-impl Ledger for Slate {
+impl MetadataDb for Slate {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>> {
         let options = ReadOptions {
             durability_filter: DurabilityLevel::Remote,

@@ -32,7 +32,7 @@ use super::{
     slate::STORE_RETRIES_MAX,
     slate_clock::SlateClock,
 };
-use crate::world::Permit;
+use crate::env::Permit;
 
 /// Since the last read of the log, by when the first commits are through. Also between restarts.
 const PAUSE: Duration = Duration::from_secs(2);

@@ -1,4 +1,4 @@
-//! SlateDB, as a ledger that is only read. Opening it writes nothing and fences nobody.
+//! SlateDB, as a metadata DB that is only read. Opening it writes nothing and fences nobody.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,8 +20,8 @@ use tokio::runtime::Handle;
 
 use super::{damage::Damage, generation, slate::FirstByte};
 use crate::{
+    env::{Batch, Horizon, MetadataDb},
     error::{CatalogError, Result},
-    world::{Batch, Horizon, Ledger},
 };
 
 pub struct SlateReader(Arc<DbReader>, Handle, Arc<Damage>);
@@ -69,7 +69,7 @@ impl SystemClock for Unticking {
 }
 
 #[async_trait]
-impl Ledger for SlateReader {
+impl MetadataDb for SlateReader {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>> {
         self.0.get(key).await.map_err(|it| self.2.note(it))
     }

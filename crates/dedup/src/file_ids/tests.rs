@@ -3,7 +3,7 @@ use stratum_model::{Signal, Tenant};
 use super::*;
 use crate::{
     IdentityBuilder,
-    identity::tests::{identity, identity_in},
+    record_ids::tests::{identity, identity_in},
 };
 
 /// Each file is a request, and what was stored when it was flushed. Its repeats are marked `-`.

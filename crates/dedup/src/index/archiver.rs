@@ -21,9 +21,9 @@ use super::{
     lists::{Edit, locate, run_to_fold},
     manifest::{FIRST_LEVELS_SEGMENTS, Merge},
     memtable::Memtable,
-    mender::Mender,
     objects::{LIST_OR_DELETE_TIMEOUT, Result, within},
     pace::Pace,
+    repairer::Repairer,
     segment::{Segment, SegmentWriter},
 };
 use crate::{
@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// A new leader replays the memtable before it answers, so it is bounded in bytes and in rows of
-/// the ledger. This many bytes are half a second of the busiest cluster that we design for.
+/// the metadata DB. This many bytes are half a second of the busiest cluster that we design for.
 const MEMTABLE_BYTES_MAX: usize = 16 << 20;
 const MEMTABLE_VERSIONS_MAX: usize = 2000;
 /// Ids expire only from segments.
@@ -55,7 +55,7 @@ pub struct Archiver {
     next_unique: u64,
     listing: Listing,
     do_merges_fail: bool,
-    mender: Mender,
+    repairer: Repairer,
     /// What has joined the manifest since the merge under way began.
     archived_meanwhile: Vec<Segment>,
     /// Awaited just before segments are deleted, for the caller to make sure that it still leads.
@@ -71,7 +71,7 @@ impl Archiver {
             next_unique: random,
             listing: Listing::resume(&index),
             do_merges_fail: false,
-            mender: Mender::new(&index),
+            repairer: Repairer::new(&index),
             archived_meanwhile: Vec::new(),
             before_deleting: Box::new(|| Box::pin(async {})),
             deletes_nothing: false,
@@ -79,10 +79,10 @@ impl Archiver {
         }
     }
 
-    /// Does what is due, and returns whether anything was. Each change waits for the ledger's next
+    /// Does what is due, and returns whether anything was. Each change waits for the metadata DB's next
     /// write, and asks for one only if commits are being refused.
     pub async fn step(&mut self, now: Now) -> Result<bool> {
-        let relisting = self.mender.step(&self.index, now).await;
+        let relisting = self.repairer.step(&self.index, now).await;
         let mut edit = Edit::of(&self.index.manifest());
         if let Some(relisting) = relisting {
             let found = relisting.found.into_values().collect();

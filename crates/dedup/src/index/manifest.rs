@@ -22,7 +22,7 @@ const LEGACY_PARTS_LIFETIME: Duration = Duration::from_hours(1);
 pub(super) const FIRST_LEVELS_SEGMENTS: usize = 4;
 const LEVEL_GROWTH: u64 = 8;
 
-/// The ids that have left the ledger. It is itself a row of the ledger.
+/// The ids that have left the metadata DB. It is itself a row of the metadata DB.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Manifest {
     /// The ids of every commit up to this version are in the segments, or have expired.

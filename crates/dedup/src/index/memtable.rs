@@ -1,4 +1,4 @@
-//! The ids that are in the ledger and not yet in a segment.
+//! The ids that are in the metadata DB and not yet in a segment.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,11 +1,11 @@
 //! Every stored id, as the catalog's leader keeps them: a small log-structured merge tree, whose
-//! log is the ledger.
+//! log is the metadata DB.
 //!
-//! 1. The ids of all the commits of one version are packed into one row of the ledger, and written
+//! 1. The ids of all the commits of one version are packed into one row of the metadata DB, and written
 //!    with that version.
 //! 2. Once it is durable they join the memtable, and look-ups find them.
 //! 3. When the memtable is large or old, the [`Archiver`] writes it to segments: sorted objects
-//!    under `ids/`. A new [`Manifest`] lists those, and goes into the ledger with the next version.
+//!    under `ids/`. A new [`Manifest`] lists those, and goes into the metadata DB with the next version.
 //!    The packs are then obsolete. The manifest stays short, since it is the root of a tree whose
 //!    other nodes are objects too (`lists`).
 //! 4. A look-up searches the memtable, and the pages of segments whose ranges hold any of its ids.
@@ -27,12 +27,12 @@ mod listing;
 mod lists;
 mod manifest;
 mod memtable;
-mod mender;
 mod objects;
 mod pace;
 mod reader;
 mod rebuild;
 mod relisting;
+mod repairer;
 mod search;
 mod section;
 mod segment;
@@ -75,7 +75,7 @@ const MEMORY_BYTES_PER_LIST_ENTRY: usize = 8 << 10;
 /// A few minutes of that cluster's.
 const WARMED_SEGMENTS_MAX: usize = 512;
 
-/// The ids that one version added: a row of the ledger.
+/// The ids that one version added: a row of the metadata DB.
 #[derive(Clone, Debug)]
 pub struct Pack {
     pub version: Version,
@@ -96,7 +96,7 @@ impl Update {
     }
 }
 
-/// A manifest that waits for the next write of the ledger.
+/// A manifest that waits for the next write of the metadata DB.
 struct Proposal {
     manifest: Manifest,
     durable: oneshot::Sender<()>,
@@ -140,20 +140,20 @@ impl IdIndex {
     }
 
     /// Reads ahead what nearly every look-up will want of the newest segments. Any manifest will
-    /// do, however old, so this can run while the ledger is being opened.
+    /// do, however old, so this can run while the metadata DB is being opened.
     pub async fn warm(&self, manifest: &Manifest) {
         let entries = manifest.segments.iter();
         let newest = entries.k_largest_by_key(WARMED_SEGMENTS_MAX, |it| it.name);
         join_all(newest.map(|segment| self.reader.warm(segment))).await;
     }
 
-    /// Takes the ledger's manifest. The packs after it must then be replayed, and the current
+    /// Takes the metadata DB's manifest. The packs after it must then be replayed, and the current
     /// version published.
     pub fn restore(&self, manifest: Manifest) {
         self.tables.lock().manifest = Arc::new(manifest);
     }
 
-    /// Adds a pack that was read from the ledger. They must come in order.
+    /// Adds a pack that was read from the metadata DB. They must come in order.
     pub fn replay(&self, pack: Pack) {
         self.tables.lock().active.add(pack.version, pack.ids);
     }

@@ -1,7 +1,7 @@
 //! Reads segments: pages through the cache for look-ups, and whole objects for merges.
 //!
 //! A section that cannot be read from one copy of its segment is read from the other, and the
-//! segment is noted for mending. If both are lost or damaged, it reads as empty. Its retries are
+//! segment is noted for repairing. If both are lost or damaged, it reads as empty. Its retries are
 //! then stored twice, which is logged and counted. The alternative is to refuse, for weeks, every
 //! write whose ids it might hold.
 //!
@@ -91,7 +91,7 @@ impl Reader {
     }
 
     /// The footer of a list, or `None` if that is lost or has long been unreadable. Unlike a lost
-    /// segment's, it is not taken for empty: the mender will make the list again.
+    /// segment's, it is not taken for empty: the repairer will make the list again.
     pub async fn list(
         &self,
         list: &Segment,

@@ -1,4 +1,4 @@
-//! Lists the segments again, when the manifest has been lost with the ledger.
+//! Lists the segments again, when the manifest has been lost with the metadata DB.
 //!
 //! Only durable ids are ever written to a segment, so every object under `ids/` tells the truth,
 //! even one that no manifest listed. And a segment is deleted only once its ids have expired or are
@@ -181,7 +181,7 @@ impl Manifest {
     }
 
     /// Writes lists to `store`, so that a leader need not load the entries of all the segments.
-    /// `version` is the first of the new ledger, and `random` keeps the lists' names apart.
+    /// `version` is the first of the new metadata DB, and `random` keeps the lists' names apart.
     pub async fn fold(
         &mut self,
         store: Arc<dyn SegmentStore>,

@@ -1,4 +1,4 @@
-//! The index over a bucket in memory, with the test standing in for the ledger.
+//! The index over a bucket in memory, with the test standing in for the metadata DB.
 
 mod archiving;
 mod damage;

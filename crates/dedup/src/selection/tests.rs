@@ -4,7 +4,7 @@ use stratum_model::{Nanos, SECOND, Signal, Tenant, TimeRange};
 use super::*;
 use crate::{
     IdentityBuilder,
-    identity::tests::{identity, identity_in, lines},
+    record_ids::tests::{identity, identity_in, lines},
 };
 
 const MILLISECOND: Nanos = 1_000_000;

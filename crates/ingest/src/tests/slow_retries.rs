@@ -37,7 +37,7 @@ async fn a_retry_whose_files_take_long_to_read_is_acknowledged_at_a_later_try() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_file_that_is_lost_after_a_slow_audit_has_passed_it_is_noticed() {
+async fn a_file_that_is_lost_after_a_slow_retry_check_has_passed_it_is_noticed() {
     for is_overwritten in [false, true] {
         let (cluster, ingester, files) = crowded().await;
         insist(&cluster, &ingester, Duration::ZERO).await;

@@ -27,10 +27,10 @@ async fn a_large_commit_whose_copy_takes_long_to_upload_ends_no_term() {
 async fn a_store_counts_as_full_without_room_to_write_its_pending_commit_again() {
     let store = Store::in_memory();
     let catalog = Catalog::for_tests(store.clone()).await;
-    let around = &catalog.link.around;
-    assert_eq!(room::needed_to_lead(around).await, 64 << 10);
+    let context = &catalog.link.context;
+    assert_eq!(room::needed_to_lead(context).await, 64 << 10);
     let pending = CopyName::new(Version(1 << 40), 1);
     let (path, copy) = (pending.path().into(), vec![0; 1 << 20]);
     store.raw().put(&path, copy.into()).await.unwrap();
-    assert_eq!(room::needed_to_lead(around).await, 2 << 20);
+    assert_eq!(room::needed_to_lead(context).await, 2 << 20);
 }

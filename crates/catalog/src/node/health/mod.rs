@@ -1,7 +1,7 @@
 //! Whether this node is worse off than its peers.
 //!
 //! A slow bucket and a slow link to it look the same from one node, and call for opposite things:
-//! work should leave a sick node, but if every node called itself sick there would be nobody left.
+//! work should leave an unhealthy node, but if every node called itself unhealthy there would be nobody left.
 //! So a node judges itself only by comparison, in rounds of about a second:
 //!
 //! 1. It times a read of the bucket (`timer`).
@@ -27,7 +27,7 @@ use self::{
     verdict::{GOOD_READ, Peer, Round},
 };
 use super::link::Link;
-use crate::protocol::{Node, Reply, Request};
+use crate::protocol::{NodeInfo, Reply, Request};
 
 const ROUND_PERIOD: Duration = Duration::from_secs(1);
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
@@ -53,7 +53,7 @@ const OVERRUN_MAX: Duration = Duration::from_millis(500);
 
 pub async fn watch_health(link: &Link) {
     metrics::gauge!("stratum_node_sick").set(0);
-    if link.around.bucket.folder().is_some() {
+    if link.context.bucket.folder().is_some() {
         return watch_leader(link).await;
     }
     futures::join!(play_rounds(link), keep_reading(link));
@@ -62,7 +62,7 @@ pub async fn watch_health(link: &Link) {
 /// All nodes of a folder reach it alike, so one can only be cut off from the leader.
 async fn watch_leader(link: &Link) {
     loop {
-        let began = link.around.host.now();
+        let began = link.context.host.now();
         let is_holder_out_of_reach = is_out_of_reach(link, silent_holder(link).await).await;
         let round = Round {
             read_time: Some(Duration::ZERO),
@@ -73,7 +73,7 @@ async fn watch_leader(link: &Link) {
             peers: Vec::new(),
         };
         conclude(link, &round);
-        sleep(ROUND_PERIOD.saturating_sub(link.around.host.since(began))).await;
+        sleep(ROUND_PERIOD.saturating_sub(link.context.host.since(began))).await;
     }
 }
 
@@ -82,9 +82,9 @@ async fn keep_reading(link: &Link) {
     loop {
         sleep(IDLE_READ_PERIOD).await;
         let asked = link.readiness_asked.read(|it| *it);
-        let is_watched = asked.is_some_and(|at| link.around.host.since(at) < WATCHED_FOR);
+        let is_watched = asked.is_some_and(|at| link.context.host.since(at) < WATCHED_FOR);
         if is_watched && link.health.read(Health::is_well) && !link.leads() {
-            let read = timeout(IDLE_READ_TIMEOUT, link.timer.read_nothing(&link.around));
+            let read = timeout(IDLE_READ_TIMEOUT, link.timer.read_nothing(&link.context));
             if !matches!(read.await, Ok(Ok(()))) {
                 link.timer.raise_doubt(false);
             }
@@ -93,7 +93,7 @@ async fn keep_reading(link: &Link) {
 }
 
 async fn play_rounds(link: &Link) {
-    let (host, mut is_large) = (&link.around.host, false);
+    let (host, mut is_large) = (&link.context.host, false);
     loop {
         let until_lost = SILENCE_MAX.saturating_sub(silence(link)) + Duration::from_millis(1);
         let doubt = timeout(
@@ -126,7 +126,7 @@ async fn play_rounds(link: &Link) {
 
 fn is_lease_renewed(link: &Link) -> bool {
     let changed = link.lease_changed.read(|it| *it);
-    changed.is_some_and(|at| link.around.host.since(at) < LEASE_AGE_MAX)
+    changed.is_some_and(|at| link.context.host.since(at) < LEASE_AGE_MAX)
 }
 
 fn has_lost_leader(link: &Link) -> bool {
@@ -136,8 +136,8 @@ fn has_lost_leader(link: &Link) -> bool {
 /// How long since this node heard from the leader. A leader always hears itself, so it goes by its
 /// followers, if it has had any of late. It need not be deposed before it begins to count.
 fn silence(link: &Link) -> Duration {
-    let own_address = &link.around.config.advertise;
-    let has_peers = |peers: &Vec<Node>| peers.iter().any(|it| it.address != *own_address);
+    let own_address = &link.context.config.advertise;
+    let has_peers = |peers: &Vec<NodeInfo>| peers.iter().any(|it| it.address != *own_address);
     let contact = link.contact.read(|contact| *contact);
     let company = match link.leader() {
         Some(leader) => link.peers.read(has_peers).then(|| leader.last_company()),
@@ -145,16 +145,16 @@ fn silence(link: &Link) -> Duration {
     };
     let heard = contact.latest.map(|heard| heard.answered);
     let earliest = heard.into_iter().chain(company).min();
-    earliest.map_or(Duration::ZERO, |it| link.around.host.since(it))
+    earliest.map_or(Duration::ZERO, |it| link.context.host.since(it))
 }
 
 async fn play_round(link: &Link, is_large: bool) -> Round {
-    let (around, timer) = (&link.around, &link.timer);
-    let own = timer.read_time(around, is_large).shared();
-    let began = around.host.now();
+    let (context, timer) = (&link.context, &link.timer);
+    let own = timer.read_time(context, is_large).shared();
+    let began = context.host.now();
     let small = async {
         if is_large {
-            timer.read_time(around, false).await;
+            timer.read_time(context, false).await;
         }
     };
     let ask = async |node| {
@@ -176,9 +176,9 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
             return Vec::new();
         }
         // Those that could take over its work, if there are any.
-        let roles = &around.config.roles;
+        let roles = &context.config.roles;
         let mut peers = link.some_peers(PEERS_ASKED_MAX - 1, |peer| {
-            !peer.is_sick && peer.roles == *roles
+            !peer.is_unhealthy && peer.roles == *roles
         });
         let count = PEERS_ASKED_MAX - peers.len();
         peers.extend(link.some_peers(count, |peer| !peers.contains(peer)));
@@ -201,7 +201,7 @@ async fn play_round(link: &Link, is_large: bool) -> Round {
 /// that is only slow to open the catalog does.
 async fn silent_holder(link: &Link) -> Option<String> {
     let address = link.leader_address().filter(|_| has_lost_leader(link))?;
-    let holder = Node {
+    let holder = NodeInfo {
         address,
         ..link.node()
     };

@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{error::CatalogError, leader::Surroundings, watched::Watched, world::Condition};
+use crate::{env::Condition, error::CatalogError, leader::Context, watched::Watched};
 
 const SMALL_PATH: &str = "probe/nothing";
 /// Written by the first node that needs it.
@@ -47,34 +47,26 @@ impl Timer {
             .update(|doubt| *doubt = Some(is_large).max(*doubt));
     }
 
-    pub async fn recent_read_time(
-        &self,
-        around: &Surroundings,
-        is_large: bool,
-    ) -> Option<Duration> {
+    pub async fn recent_read_time(&self, context: &Context, is_large: bool) -> Option<Duration> {
         let mut result = self.results[usize::from(is_large)].lock().await;
-        if result.is_none_or(|(ended, _)| around.host.since(ended) > RESULT_LIFETIME) {
-            let read_time = self.read_time(around, is_large).await;
-            *result = Some((around.host.now(), read_time));
+        if result.is_none_or(|(ended, _)| context.host.since(ended) > RESULT_LIFETIME) {
+            let read_time = self.read_time(context, is_large).await;
+            *result = Some((context.host.now(), read_time));
         }
         result.and_then(|(_, read_time)| read_time)
     }
 
     /// `None` if the bucket does not answer in time.
-    pub(super) async fn read_time(
-        &self,
-        around: &Surroundings,
-        is_large: bool,
-    ) -> Option<Duration> {
+    pub(super) async fn read_time(&self, context: &Context, is_large: bool) -> Option<Duration> {
         let attempt = async |number| {
             sleep(ATTEMPT_PERIOD * number).await;
-            let began = around.host.now();
+            let began = context.host.now();
             if !is_large {
-                self.read_nothing(around).await?;
-            } else if around.bucket.read(LARGE_PATH).await?.is_none() {
-                self.upload(around);
+                self.read_nothing(context).await?;
+            } else if context.bucket.read(LARGE_PATH).await?.is_none() {
+                self.upload(context);
             }
-            Ok::<_, CatalogError>(around.host.since(began))
+            Ok::<_, CatalogError>(context.host.since(began))
         };
         let quickest = select_ok((0..ATTEMPTS).map(|number| attempt(number).boxed()));
         Some(timeout(READ_TIMEOUT, quickest).await.ok()?.ok()?.0)
@@ -84,14 +76,14 @@ impl Timer {
         *self.answered.lock() >= Some(moment)
     }
 
-    pub(super) async fn read_nothing(&self, around: &Surroundings) -> Result<(), CatalogError> {
+    pub(super) async fn read_nothing(&self, context: &Context) -> Result<(), CatalogError> {
         let (reply, replied) = oneshot::channel();
         let (bucket, host, answered) = (
-            around.bucket.clone(),
-            around.host.clone(),
+            context.bucket.clone(),
+            context.host.clone(),
             self.answered.clone(),
         );
-        around.host.spawn(Box::pin(async move {
+        context.host.spawn(Box::pin(async move {
             if let Ok(Ok(_)) = timeout(LATE_TIMEOUT, bucket.read(SMALL_PATH)).await {
                 *answered.lock() = Some(host.now());
                 reply.send(()).ok();
@@ -100,12 +92,12 @@ impl Timer {
         replied.await.map_err(CatalogError::unavailable)
     }
 
-    fn upload(&self, around: &Surroundings) {
+    fn upload(&self, context: &Context) {
         let mut last = self.last_upload.lock();
-        if last.is_none_or(|last| around.host.since(last) > Duration::from_mins(1)) {
-            *last = Some(around.host.now());
-            let bucket = around.bucket.clone();
-            around.host.spawn(Box::pin(async move {
+        if last.is_none_or(|last| context.host.since(last) > Duration::from_mins(1)) {
+            *last = Some(context.host.now());
+            let bucket = context.bucket.clone();
+            context.host.spawn(Box::pin(async move {
                 let bytes = vec![0; LARGE_BYTES].into();
                 bucket
                     .write(LARGE_PATH, bytes, Condition::Absent)

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use super::timer::READ_TIMEOUT;
-use crate::protocol::Node;
+use crate::protocol::NodeInfo;
 
 /// A node whose read takes no longer has nothing to gain from a peer.
 pub const GOOD_READ: Duration = Duration::from_millis(150);
 /// A peer is better off if this node's read takes twice as long as its own, and this much more.
 const MARGIN: Duration = Duration::from_millis(100);
-/// In a row: the bad rounds that make a node sick, and the good ones that make it well.
+/// In a row: the bad rounds that make a node unhealthy, and the good ones that make it well.
 const ROUNDS: u32 = 2;
 /// A node that is only slow is given one more.
 const SLOW_ROUNDS: u32 = 3;
@@ -18,7 +18,7 @@ const HANDOVER_ROUNDS: u32 = 5;
 
 /// What a peer said of itself.
 pub struct Peer {
-    pub node: Node,
+    pub node: NodeInfo,
     pub read_time: Option<Duration>,
     pub is_in_touch: bool,
 }
@@ -54,7 +54,7 @@ pub struct Health {
     good_rounds: u32,
     /// In a row, in which the bucket did not answer, whatever it did for others.
     silent_rounds: u32,
-    better_peers: Vec<Node>,
+    better_peers: Vec<NodeInfo>,
 }
 
 impl Round {
@@ -130,7 +130,7 @@ impl Health {
         self.ailment
     }
 
-    pub fn is_sick(&self) -> bool {
+    pub fn is_unhealthy(&self) -> bool {
         self.ailment.is_some()
     }
 
@@ -140,7 +140,7 @@ impl Health {
     }
 
     /// Known from the first bad round on, since passing a query on is cheap.
-    pub fn better_peers(&self) -> &[Node] {
+    pub fn better_peers(&self) -> &[NodeInfo] {
         &self.better_peers
     }
 
@@ -158,7 +158,7 @@ impl Health {
     }
 
     pub fn knows_better_leader(&self) -> bool {
-        self.is_sick() && self.better_peers.iter().any(|peer| peer.may_lead)
+        self.is_unhealthy() && self.better_peers.iter().any(|peer| peer.may_lead)
     }
 
     pub fn should_hand_over(&self) -> bool {

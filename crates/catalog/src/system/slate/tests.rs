@@ -1,4 +1,4 @@
-//! The ledger opens again, and its compactor runs again, whatever was done to them.
+//! The metadata DB opens again, and its compactor runs again, whatever was done to them.
 
 use std::cell::Cell;
 
@@ -10,8 +10,8 @@ use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::{
+    env::Bucket,
     system::{StoreBucket, slate_compactor::levels_0},
-    world::Bucket,
 };
 
 const PATH: &str = "catalog";
@@ -73,11 +73,14 @@ async fn opens_again_after_the_compactor_stalled_until_writes_stopped() {
     }
     close(db).await;
 
-    let ledger = StoreBucket::new(store);
-    let ledger = ledger.open_ledger(NOW, Arc::new(true)).await.unwrap();
-    assert_eq!(ledger.get(&key(written - 1)).await, Ok(Some(value)));
+    let metadata_db = StoreBucket::new(store);
+    let metadata_db = metadata_db
+        .open_metadata_db(NOW, Arc::new(true))
+        .await
+        .unwrap();
+    assert_eq!(metadata_db.get(&key(written - 1)).await, Ok(Some(value)));
     let batch = [(rows::HEAD_KEY, Some("row".into()))].into();
-    let write = timeout(Duration::from_mins(1), ledger.write(batch));
+    let write = timeout(Duration::from_mins(1), metadata_db.write(batch));
     assert_eq!(write.await, Ok(Ok(())));
 }
 
@@ -134,13 +137,13 @@ async fn a_log_that_takes_minutes_to_read_is_read_to_its_end() {
     objects.fail_under(Some(("catalog/wal", delay)));
 
     let (began, catalog) = (Instant::now(), StoreBucket::new(store));
-    catalog.open_ledger(NOW, Arc::new(true)).await.unwrap();
+    catalog.open_metadata_db(NOW, Arc::new(true)).await.unwrap();
     assert!(began.elapsed() >= Duration::from_mins(1));
 }
 
 /// The next leader opens the old copy, and soon writes the manifest that the first is looking out for.
 #[tokio::test(start_paused = true)]
-async fn an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic() {
+async fn an_old_copy_that_is_put_back_under_an_open_metadata_db_causes_no_panic() {
     // SlateDB catches it. All its tasks run on this thread.
     thread_local!(static PANICS: Cell<u32> = const { Cell::new(0) });
     let report = std::panic::take_hook();

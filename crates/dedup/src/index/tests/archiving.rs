@@ -104,7 +104,7 @@ async fn a_full_memtable_is_archived_in_a_few_turns() {
     let mut leader = Leader::new(128 << 20);
     leader.commit(&ids(0..200_000), 0).await;
     assert!(leader.ledger.packs.is_empty());
-    // Here the ledger is written once in each.
+    // Here the metadata DB is written once in each.
     let turns = leader.ledger.version.0;
     assert!((10..100).contains(&turns), "{turns}");
 }

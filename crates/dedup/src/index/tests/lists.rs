@@ -33,7 +33,7 @@ impl Leader {
         [&self.bucket, self.bucket.copies.as_ref().unwrap()]
     }
 
-    /// Lets the mender and the sweep go through the bucket, and checks that both folders then hold
+    /// Lets the repairer and the sweep go through the bucket, and checks that both folders then hold
     /// just what is listed, and that nothing is listed twice.
     async fn check_bucket(&mut self, next_number: i64) {
         let objects = self.buckets().map(|it| it.objects.lock().len());
@@ -230,7 +230,7 @@ async fn no_id_is_lost_and_no_object_is_left_when_writes_and_deletions_fail() {
 
 /// The listing takes many slices, and no leader lasts for more than two.
 #[tokio::test]
-async fn leaders_whose_terms_are_short_sweep_and_mend_the_whole_bucket_between_them() {
+async fn leaders_whose_terms_are_short_sweep_and_repair_the_whole_bucket_between_them() {
     let mut leader = small_leader();
     leader.fill(0..3000).await;
     let copies = leader.buckets().map(|it| it.objects.lock().len());

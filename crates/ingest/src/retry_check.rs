@@ -8,7 +8,7 @@
 //! 3. Its footer, and the row groups that overlap those rows, must match their checksums. A row group
 //!    is not read again for a minute, unless its file has been written since. A small file is read whole.
 //!
-//! If that takes too long, the request's next try goes on where this one got to (`slow_audits`). It looks
+//! If that takes too long, the request's next try goes on where this one got to (`slow_retry_checks`). It looks
 //! again at the files that were found sound, to see that they have not been written or deleted since.
 //!
 //! Otherwise the request is refused, retryably. To store it would double the rows of sound files, and
@@ -24,7 +24,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, Revision, Sought};
+use stratum_catalog::{Catalog, Revision, RowRange};
 use stratum_dedup::Known;
 use stratum_format::{Footer, FormatError, Rows, Severities};
 use stratum_model::{Entry, Extent, ObjectName, SECOND, Signal, Tenant, TimeRange, TimeRanges};
@@ -37,19 +37,19 @@ use tokio::{
 use crate::{
     WriteError,
     intake::Request,
-    slow_audits::{Check, Checks, SlowAudits, UNFINISHED_LIFETIME},
+    slow_retry_checks::{Check, Checks, SlowRetryChecks, UNFINISHED_LIFETIME},
 };
 
 /// Outlasts a takeover. What has been read by then need not be read for the next try.
 const TIMEOUT: Duration = Duration::from_secs(20);
-/// The client of a longer audit may have gone by its end.
+/// The client of a longer retry check may have gone by its end.
 const SLOW: Duration = Duration::from_secs(2);
-/// No further file is looked at again after this long, or an audit of very many would never end.
+/// No further file is looked at again after this long, or a retry check of very many would never end.
 const SECOND_LOOK_TIME: Duration = Duration::from_secs(2);
 const FILES_AT_ONCE_MAX: usize = 32;
-/// Of one audit. Other audits wait behind no more than these.
+/// Of one retry check. Other retry checks wait behind no more than these.
 const GROUPS_AT_ONCE_MAX: usize = 32;
-/// Of all audits together. A larger row group is read alone.
+/// Of all retry checks together. A larger row group is read alone.
 const BYTES_AT_ONCE_MAX: u32 = 8 << 20;
 /// Up to this size, one GET of a whole file costs less than the three for its parts.
 const SMALL_FILE_BYTES: u32 = 256 << 10;
@@ -144,14 +144,14 @@ fn add(ranges: &mut Vec<TimeRange>, times: TimeRange) {
     }
 }
 
-fn sought(tenant: &Tenant, claims: &[Arc<Claim>]) -> Sought {
+fn row_range(tenant: &Tenant, claims: &[Arc<Claim>]) -> RowRange {
     let all = || claims.iter().flat_map(|it| &it.times_by_service);
     let of_any_service = |it: &Arc<Claim>| !it.times_of_any_service.0.is_empty();
     let services = match claims.iter().any(of_any_service) {
         true => BTreeSet::new(),
         false => all().map(|(name, _)| name.clone()).collect(),
     };
-    Sought {
+    RowRange {
         tenant: tenant.clone(),
         signal: claims[0].signal,
         times: TimeRanges::covering(all().flat_map(|(_, times)| &times.0).copied()),
@@ -159,15 +159,15 @@ fn sought(tenant: &Tenant, claims: &[Arc<Claim>]) -> Sought {
     }
 }
 
-pub(crate) struct Auditor {
+pub(crate) struct RetryChecker {
     catalog: Catalog,
     reader: Arc<Reader>,
     hasher: RandomState,
-    slow: Mutex<SlowAudits>,
+    slow: Mutex<SlowRetryChecks>,
 }
 
-/// Of the claims of one batch, or of one whose audit is resumed.
-struct Audit {
+/// Of the claims of one batch, or of one whose retry check is resumed.
+struct RetryCheck {
     claims: Vec<Arc<Claim>>,
     history: Option<Revision>,
     is_resumed: bool,
@@ -176,7 +176,7 @@ struct Audit {
 
 type Faults = Vec<(Arc<Entry>, StoreError)>;
 
-impl Auditor {
+impl RetryChecker {
     pub fn new(catalog: Catalog, store: Store) -> Self {
         Self {
             catalog,
@@ -197,33 +197,34 @@ impl Auditor {
         history: Option<Revision>,
         claims: Vec<Claim>,
     ) -> Vec<Result<(), WriteError>> {
-        let (mut fresh, mut audits) = (Vec::new(), Vec::new());
+        let (mut fresh, mut retry_checks) = (Vec::new(), Vec::new());
         for (place, claim) in claims.into_iter().map(Arc::new).enumerate() {
             match self.slow.lock().get(self.hasher.hash_one((tenant, &claim))) {
-                Some(checks) => audits.push((vec![(place, claim)], Some(checks))),
+                Some(checks) => retry_checks.push((vec![(place, claim)], Some(checks))),
                 None => fresh.push((place, claim)),
             }
         }
-        audits.extend((!fresh.is_empty()).then_some((fresh, None)));
-        let audits = Vec::from_iter(audits.into_iter().map(|(claims, checks)| {
+        retry_checks.extend((!fresh.is_empty()).then_some((fresh, None)));
+        let retry_checks = Vec::from_iter(retry_checks.into_iter().map(|(claims, checks)| {
             let (places, claims): (Vec<_>, _) = claims.into_iter().unzip();
-            let verdicts = self.audit(tenant, history, claims, checks);
+            let verdicts = self.retry_check(tenant, history, claims, checks);
             verdicts
                 .map(|verdicts| places.into_iter().zip(verdicts))
                 .boxed()
         }));
-        let verdicts = BTreeMap::from_iter(future::join_all(audits).await.into_iter().flatten());
+        let verdicts =
+            BTreeMap::from_iter(future::join_all(retry_checks).await.into_iter().flatten());
         verdicts.into_values().collect()
     }
 
-    async fn audit(
+    async fn retry_check(
         &self,
         tenant: &Tenant,
         history: Option<Revision>,
         claims: Vec<Arc<Claim>>,
         earlier: Option<Checks>,
     ) -> Vec<Result<(), WriteError>> {
-        let audit = Arc::new(Audit {
+        let retry_check = Arc::new(RetryCheck {
             claims,
             history,
             is_resumed: earlier.is_some(),
@@ -237,11 +238,11 @@ impl Auditor {
             (Instant::now(), count_done(&checks), Mutex::new(checks));
 
         let late = "this node is still looking at the records that this request repeats";
-        let faults = timeout(TIMEOUT, self.faults(tenant, &audit, &checks)).await;
+        let faults = timeout(TIMEOUT, self.faults(tenant, &retry_check, &checks)).await;
         let faults = faults.unwrap_or_else(|_| Err(WriteError::unavailable(late)));
         let checks = checks.into_inner();
         let is_idle = count_done(&checks) == checks.len() && checks.len() == done_before;
-        let is_kept = !is_idle && (audit.is_resumed || began.elapsed() > SLOW);
+        let is_kept = !is_idle && (retry_check.is_resumed || began.elapsed() > SLOW);
         let verdict = |claim: &Arc<Claim>| {
             let fault = (faults.as_ref().map_err(Clone::clone))
                 .map(|all| all.iter().find(|(file, _)| claim.may_rest_on(file)));
@@ -255,27 +256,27 @@ impl Auditor {
             }
             fault?.map_or(Ok(()), |(_, error)| Err(self.refusal(error)))
         };
-        audit.claims.iter().map(verdict).collect()
+        retry_check.claims.iter().map(verdict).collect()
     }
 
     /// The live files that could not be shown to be sound.
     async fn faults(
         &self,
         tenant: &Tenant,
-        audit: &Arc<Audit>,
+        retry_check: &Arc<RetryCheck>,
         checks: &Mutex<Checks>,
     ) -> Result<Faults, WriteError> {
         let holders = async || {
             let files = self
                 .catalog
-                .holders(sought(tenant, &audit.claims), audit.history)
+                .files_overlapping(row_range(tenant, &retry_check.claims), retry_check.history)
                 .await;
             files.map_err(WriteError::unavailable)
         };
         let mut files = holders().await?;
         loop {
-            files.retain(|file| audit.claims.iter().any(|it| it.may_rest_on(file)));
-            let faults = self.check_files(files, audit, checks).await;
+            files.retain(|file| retry_check.claims.iter().any(|it| it.may_rest_on(file)));
+            let faults = self.check_files(files, retry_check, checks).await;
             if faults.is_empty() {
                 return Ok(faults);
             }
@@ -291,7 +292,7 @@ impl Auditor {
     async fn check_files(
         &self,
         files: Vec<Arc<Entry>>,
-        audit: &Arc<Audit>,
+        retry_check: &Arc<RetryCheck>,
         checks: &Mutex<Checks>,
     ) -> Faults {
         let (mut unchecked, mut sound) = (Vec::new(), Vec::new());
@@ -308,7 +309,7 @@ impl Auditor {
                 .get(&file.object)
                 .is_none_or(|it| it.peek().is_some())
             {
-                checks.insert(file.object.clone(), self.spawn_check(file, audit));
+                checks.insert(file.object.clone(), self.spawn_check(file, retry_check));
             }
             checks[&file.object].clone()
         };
@@ -338,9 +339,9 @@ impl Auditor {
         faults.into_iter().flatten().collect()
     }
 
-    fn spawn_check(&self, file: &Arc<Entry>, audit: &Arc<Audit>) -> Check {
-        let (reader, file, audit) = (self.reader.clone(), file.clone(), audit.clone());
-        let check = async move { reader.check_file(&file, &audit).await };
+    fn spawn_check(&self, file: &Arc<Entry>, retry_check: &Arc<RetryCheck>) -> Check {
+        let (reader, file, retry_check) = (self.reader.clone(), file.clone(), retry_check.clone());
+        let check = async move { reader.check_file(&file, &retry_check).await };
         let (task, handle) = check.boxed().remote_handle();
         tokio::spawn(task);
         handle.shared()
@@ -373,15 +374,19 @@ impl Reader {
             .ok_or_else(|| StoreError::Damaged(file.object.clone()))
     }
 
-    /// Returns the file's tag, unless that would take another request and the audit is not yet slow.
-    async fn check_file(&self, file: &Entry, audit: &Audit) -> Result<Option<String>, StoreError> {
-        let (object, claims) = (&file.object, &audit.claims);
+    /// Returns the file's tag, unless that would take another request and the retry check is not yet slow.
+    async fn check_file(
+        &self,
+        file: &Entry,
+        retry_check: &RetryCheck,
+    ) -> Result<Option<String>, StoreError> {
+        let (object, claims) = (&file.object, &retry_check.claims);
         if !claims.iter().any(|it| it.has_service_in(file)) {
             return Ok(Some(self.head(file).await?.tag));
         }
         if file.bytes <= u64::from(SMALL_FILE_BYTES) {
             let mut tag = None;
-            if audit.is_resumed {
+            if retry_check.is_resumed {
                 tag = Some(self.head(file).await?.tag);
             }
             if self.is_sound_as_a_whole(file).await? {
@@ -407,7 +412,7 @@ impl Reader {
         let checks = Vec::from_iter(groups.into_iter().map(|(group, extents)| {
             let key = (object.clone(), found.tag.clone(), group);
             async move {
-                let _turn = audit.groups_at_once.acquire().await;
+                let _turn = retry_check.groups_at_once.acquire().await;
                 self.check_group(key, extents, reads).await
             }
             .boxed()

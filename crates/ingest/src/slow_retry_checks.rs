@@ -1,8 +1,8 @@
-//! What a slow audit has done, kept for its request's next try.
+//! What a slow retry check has done, kept for its request's next try.
 //!
 //! A try is answered within seconds, but its rows may lie in files that take minutes to read. So each
 //! file is checked by a task of its own, which the next try joins or finds finished. Those tasks end
-//! once no audit is left that has them.
+//! once no retry check is left that has them.
 
 use std::{collections::HashMap, time::Duration};
 
@@ -13,9 +13,9 @@ use tokio::time::Instant;
 
 /// Longer than any client waits between its tries.
 pub(crate) const UNFINISHED_LIFETIME: Duration = Duration::from_mins(10);
-/// Each takes about 300 bytes. One audit alone may have more.
+/// Each takes about 300 bytes. One retry check alone may have more.
 const CHECKS_MAX: usize = 16_384;
-const AUDITS_MAX: usize = 256;
+const RETRY_CHECKS_MAX: usize = 256;
 
 /// Gives the tag of a file that is sound, if it has asked for that.
 pub(crate) type Check = Shared<RemoteHandle<Result<Option<String>, StoreError>>>;
@@ -23,14 +23,14 @@ pub(crate) type Checks = HashMap<ObjectName, Check>;
 
 /// By a hash of what they claim.
 #[derive(Default)]
-pub(crate) struct SlowAudits(HashMap<u64, Kept>);
+pub(crate) struct SlowRetryChecks(HashMap<u64, Kept>);
 
 struct Kept {
     checks: Checks,
     until: Instant,
 }
 
-impl SlowAudits {
+impl SlowRetryChecks {
     pub fn get(&mut self, claim: u64) -> Option<Checks> {
         let now = Instant::now();
         self.0.retain(|_, it| now < it.until);
@@ -45,7 +45,7 @@ impl SlowAudits {
     pub fn keep(&mut self, claim: u64, checks: Checks, lifetime: Duration) {
         let until = Instant::now() + lifetime;
         self.0.insert(claim, Kept { checks, until });
-        let weight = |it: &Kept| it.checks.len().max(CHECKS_MAX / AUDITS_MAX);
+        let weight = |it: &Kept| it.checks.len().max(CHECKS_MAX / RETRY_CHECKS_MAX);
         while self.0.len() > 1 && self.0.values().map(weight).sum::<usize>() > CHECKS_MAX {
             let least = self
                 .0

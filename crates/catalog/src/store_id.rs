@@ -4,11 +4,11 @@
 //! in every store, so a copy overwrites them, but these two both remain.
 
 use crate::{
+    env::Bucket,
     error::{CatalogError, Result},
-    world::Bucket,
 };
 
-/// Beside the ledger, so that one store's `catalog/` in another's place shows too.
+/// Beside the metadata DB, so that one store's `catalog/` in another's place shows too.
 pub const FOLDER: &str = "catalog/store";
 
 /// The path of the manifest's copy, if there is one.

@@ -29,15 +29,15 @@
 
 use stratum_net::Peers;
 
-use crate::{watched::Watched, world::Host};
+use crate::{env::Host, watched::Watched};
 
 /// What this node knows of who shares its copy of the store.
-pub struct Place {
+pub struct StoreInstance {
     standing: Watched<Standing>,
     /// By which this node's other parts call its peers, with the same token.
     peers: Peers,
     /// A leader that has yet to be shown to share it.
-    pub(super) unproven: Watched<Option<Stranger>>,
+    pub(super) unproven: Watched<Option<UnprovenLeader>>,
     /// Whether what this node knows of the catalog has turned out to be of another copy.
     pub was_misled: Watched<bool>,
 }
@@ -49,7 +49,7 @@ pub struct Standing {
 }
 
 #[derive(Clone)]
-pub(super) struct Stranger {
+pub(super) struct UnprovenLeader {
     pub address: String,
     pub token: u64,
     /// Whether it has turned this node away though they share that token.
@@ -65,16 +65,16 @@ impl Standing {
     }
 }
 
-impl Place {
+impl StoreInstance {
     pub fn new(host: &dyn Host, peers: Peers) -> Self {
-        let place = Self {
+        let store_instance = Self {
             standing: Watched::default(),
             peers,
             unproven: Watched::default(),
             was_misled: Watched::default(),
         };
-        place.adopt(Standing::alone(host));
-        place
+        store_instance.adopt(Standing::alone(host));
+        store_instance
     }
 
     pub fn standing(&self) -> Standing {
@@ -96,7 +96,7 @@ impl Place {
 
     /// Asks for a proof, against the leader at `address` whose token this is.
     pub fn question(&self, address: &str, token: u64) {
-        let leader = Stranger {
+        let leader = UnprovenLeader {
             address: address.to_owned(),
             token,
             has_objected: token == self.standing().token,

@@ -1,7 +1,7 @@
 //! Keeps two sound copies of every segment and list: one under `ids/`, and one under `id-copies/`.
 //!
 //! A segment is in trouble if a read of it failed, or if a listing shows one copy missing or of
-//! another length. The mender reads both copies of such a segment whole, and writes the sound one over
+//! another length. The repairer reads both copies of such a segment whole, and writes the sound one over
 //! the other. Segments never change, so that is safe whoever else does it. A list with no sound copy
 //! is made again (`relisting`).
 
@@ -22,19 +22,19 @@ use super::{
     troubles::LIST_TIMEOUT,
 };
 
-/// Before a segment that could not be mended is tried again.
+/// Before a segment that could not be repaired is tried again.
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// By a recovery. Each is read whole.
 const MENDED_AT_ONCE_MAX: usize = 8;
 
-pub(super) struct Mender {
+pub(super) struct Repairer {
     listing: Listing,
-    /// When each segment that could not be mended was last tried.
+    /// When each segment that could not be repaired was last tried.
     tried_at: HashMap<SegmentName, Duration>,
     relisting: Option<Relisting>,
 }
 
-impl Mender {
+impl Repairer {
     pub fn new(index: &IdIndex) -> Self {
         Self {
             listing: Listing::resume(index),
@@ -48,7 +48,7 @@ impl Mender {
     pub async fn step(&mut self, index: &IdIndex, now: Now) -> Option<Relisting> {
         if self.relisting.is_none() {
             self.note_missing_copies(index, now).await;
-            self.relisting = self.mend_next(index, now).await.map(Relisting::of);
+            self.relisting = self.repair_next(index, now).await.map(Relisting::of);
         }
         let relisting = self.relisting.as_mut()?;
         match relisting.advance(index).await {
@@ -65,7 +65,7 @@ impl Mender {
         if manifest.segments.is_empty() || reader.store.copies().is_none() {
             self.listing.skip(now);
         }
-        // All of one folder may be gone, and is then noted no faster than it is mended.
+        // All of one folder may be gone, and is then noted no faster than it is repaired.
         if reader.troubles.names().len() < Listing::slice_names(index)
             && let Some(slices) = self.listing.next(index, now).await
         {
@@ -79,11 +79,11 @@ impl Mender {
     }
 
     /// Returns its entry if it is a list of which no copy is left.
-    async fn mend_next(&mut self, index: &IdIndex, now: Now) -> Option<Segment> {
+    async fn repair_next(&mut self, index: &IdIndex, now: Now) -> Option<Segment> {
         let troubles = &index.reader.troubles;
         let troubled = troubles.names();
         self.tried_at.retain(|name, _| troubled.contains(name));
-        // The one that has waited longest, so that those which cannot be mended starve no other.
+        // The one that has waited longest, so that those which cannot be repaired starve no other.
         // Among new ones, those that hold up writes go first.
         let tried_at = |name: &SegmentName| self.tried_at.get(name).copied();
         let can_wait = |name| !troubles.has_failed_for(name, Duration::ZERO);
@@ -101,8 +101,8 @@ impl Mender {
         let has_rested = |name| tried_at(&name).is_none_or(|at| now.uptime >= at + RETRY_PAUSE);
         let next = troubled.into_iter().min_by_key(order);
         let name = next.filter(|&name| is_urgent(name) || has_rested(name))?;
-        let mended = mend(&index.reader, &index.manifest(), name).await;
-        mended.unwrap_or_else(|error| {
+        let repaired = repair(&index.reader, &index.manifest(), name).await;
+        repaired.unwrap_or_else(|error| {
             tracing::warn!(object = %name, %error, "could not mend stored ids");
             self.tried_at.insert(name, now.uptime);
             None
@@ -111,7 +111,7 @@ impl Mender {
 }
 
 impl Manifest {
-    /// Of one that was rebuilt: mends each segment of which a listing shows one copy missing or of
+    /// Of one that was rebuilt: repairs each segment of which a listing shows one copy missing or of
     /// another length. `announce` is first told how many there are, if any. One that fails does not
     /// stop the others.
     pub async fn restore_copies(
@@ -132,7 +132,7 @@ impl Manifest {
             copies.is_some_and(|it| !matches!(it[..], [(_, one), (_, other)] if one == other))
         };
         let mends = (self.segments.iter().filter(lacks_a_copy))
-            .map(|segment| mend_copies(&reader, segment).boxed())
+            .map(|segment| repair_copies(&reader, segment).boxed())
             .collect_vec();
         if !mends.is_empty() {
             announce(mends.len());
@@ -143,18 +143,22 @@ impl Manifest {
     }
 }
 
-async fn mend(reader: &Reader, manifest: &Manifest, name: SegmentName) -> Result<Option<Segment>> {
+async fn repair(
+    reader: &Reader,
+    manifest: &Manifest,
+    name: SegmentName,
+) -> Result<Option<Segment>> {
     let mut located = locate(reader, manifest, [name].into()).await?;
     let Some(segment) = &located.found.pop() else {
         located.lost.map_or(Ok(()), |list| Err(lost(list)))?;
         reader.troubles.remove(name);
         return Ok(None);
     };
-    mend_copies(reader, segment).await
+    repair_copies(reader, segment).await
 }
 
 /// Returns `segment` if it is a list of which no copy is left.
-async fn mend_copies(reader: &Reader, segment: &Segment) -> Result<Option<Segment>> {
+async fn repair_copies(reader: &Reader, segment: &Segment) -> Result<Option<Segment>> {
     let name = segment.name;
     let (mut sound, mut unsound, mut failure) = (None, Vec::new(), None);
     for store in reader.stores() {

@@ -1,6 +1,6 @@
 //! The ids of a line of a file, which must not depend on how the line was read.
 //!
-//! A log with a uid is known by its service, time and body too, so a mended parser would make it
+//! A log with a uid is known by its service, time and body too, so a repaired parser would make it
 //! another log. A loader therefore ends the log's attributes with [`KEY`], which is not stored:
 //!
 //! ```text

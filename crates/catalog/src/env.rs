@@ -93,16 +93,23 @@ pub trait Bucket: Send + Sync {
     async fn remove_unfinished(&self, _age: Duration) -> Result<()> {
         Ok(())
     }
-    async fn has_ledger(&self) -> Result<bool>;
-    /// Fences every ledger that was opened before: what they wrote is visible in this one, or never
+    async fn has_metadata_db(&self) -> Result<bool>;
+    /// Fences every metadata DB that was opened before: what they wrote is visible in this one, or never
     /// will be anywhere. Gives up after [`OPEN_TIMEOUT`], unless it is getting through a long log.
-    async fn open_ledger(&self, now: Nanos, permit: Arc<dyn Permit>) -> Result<Arc<dyn Ledger>>;
-    /// Sets the ledger aside, and gives the one of `version` an empty place. Returns where the old
+    async fn open_metadata_db(
+        &self,
+        now: Nanos,
+        permit: Arc<dyn Permit>,
+    ) -> Result<Arc<dyn MetadataDb>>;
+    /// Sets the metadata DB aside, and gives the one of `version` an empty place. Returns where the old
     /// one now is, if there was one.
-    async fn replace_ledger(&self, version: Version, permit: &dyn Permit)
-    -> Result<Option<String>>;
-    /// The ledger as it is now, only to be read. It needs no write, and fences nobody.
-    async fn read_ledger(&self) -> Result<Arc<dyn Ledger>>;
+    async fn replace_metadata_db(
+        &self,
+        version: Version,
+        permit: &dyn Permit,
+    ) -> Result<Option<String>>;
+    /// The metadata DB as it is now, only to be read. It needs no write, and fences nobody.
+    async fn read_metadata_db(&self) -> Result<Arc<dyn MetadataDb>>;
     fn id_segments(&self) -> Arc<dyn SegmentStore>;
     fn folder(&self) -> Option<&Path>;
     /// Fails for good if the bucket is seen to be a copy of the one that an earlier call found.
@@ -122,7 +129,7 @@ pub trait Bucket: Send + Sync {
     }
 }
 
-/// What a ledger waits for before each write that only a condition would otherwise fence.
+/// What a metadata DB waits for before each write that only a condition would otherwise fence.
 #[async_trait]
 pub trait Permit: Send + Sync {
     /// Returns once nobody else can have led, and fails once that will never be sure again.
@@ -142,14 +149,14 @@ pub enum Condition {
 
 /// A durable, ordered map with one writer. Reads see only what is durable.
 #[async_trait]
-pub trait Ledger: Send + Sync {
+pub trait MetadataDb: Send + Sync {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>>;
     /// The values from `first` on, of the keys that share its first byte. Write nothing until they
     /// are read.
     async fn scan(&self, first: Bytes) -> Result<BoxStream<'static, Result<Bytes>>>;
-    /// Atomic, and durable once it succeeds. After an error the ledger is of no more use.
+    /// Atomic, and durable once it succeeds. After an error the metadata DB is of no more use.
     async fn write(&self, batch: Batch) -> Result<()>;
-    /// Lets the ledger drop, whenever it likes, the rows that are obsolete at this horizon.
+    /// Lets the metadata DB drop, whenever it likes, the rows that are obsolete at this horizon.
     fn forget(&self, horizon: Horizon);
     /// Stops its background work. Nothing is lost without it.
     async fn close(&self);

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use crate::{
     config::Config,
+    env::{Bucket, Host},
     settings::Settings,
     state::Replica,
-    world::{Bucket, Host},
 };
 
 /// What a node has whether or not it leads.
 #[derive(Clone)]
-pub struct Surroundings {
+pub struct Context {
     pub host: Arc<dyn Host>,
     pub bucket: Arc<dyn Bucket>,
     pub replica: Arc<Replica>,

@@ -18,12 +18,12 @@ use stratum_model::Version;
 
 use super::universe::{Place, Universe};
 use crate::{
+    env::{Batch, Horizon, MetadataDb},
     error::{CatalogError, Result},
     leader::rows,
-    world::{Batch, Horizon, Ledger},
 };
 
-pub struct SimulatedLedger {
+pub struct SimulatedMetadataDb {
     universe: Arc<Universe>,
     route: (Place, Place),
     epoch: u64,
@@ -33,15 +33,18 @@ pub struct SimulatedLedger {
     view: Mutex<OrdMap<Bytes, Bytes>>,
 }
 
-impl SimulatedLedger {
+impl SimulatedMetadataDb {
     pub async fn open(universe: Arc<Universe>, route: (Place, Place)) -> Result<Self> {
         let opened = universe.clone();
         let fence = async move {
             opened.check_room(route.0, true)?;
             let stored = &mut *opened.stored.lock();
-            stored.ledger_epoch += 1;
-            stored.log.push((stored.ledger.clone(), Batch::new()));
-            let (epoch, view) = (stored.ledger_epoch, Mutex::new(stored.ledger.clone()));
+            stored.metadata_db_epoch += 1;
+            stored.log.push((stored.metadata_db.clone(), Batch::new()));
+            let (epoch, view) = (
+                stored.metadata_db_epoch,
+                Mutex::new(stored.metadata_db.clone()),
+            );
             Ok(Self {
                 universe: opened.clone(),
                 route,
@@ -51,7 +54,7 @@ impl SimulatedLedger {
                 view,
             })
         };
-        let millis = universe.network.lock().ledger_opening_millis.clone();
+        let millis = universe.network.lock().metadata_db_opening_millis.clone();
         universe
             .exchange(route, millis.unwrap_or(200..700), fence)
             .await
@@ -59,7 +62,7 @@ impl SimulatedLedger {
 
     /// Any write of it is fenced.
     pub fn reader(universe: Arc<Universe>, route: (Place, Place)) -> Self {
-        let view = Mutex::new(universe.stored.lock().ledger.clone());
+        let view = Mutex::new(universe.stored.lock().metadata_db.clone());
         let generation = universe.stored.lock().generation;
         Self {
             universe,
@@ -79,7 +82,7 @@ impl SimulatedLedger {
 }
 
 #[async_trait]
-impl Ledger for SimulatedLedger {
+impl MetadataDb for SimulatedMetadataDb {
     async fn get(&self, key: &Bytes) -> Result<Option<Bytes>> {
         let value = self.view.lock().get(key).cloned();
         if self.universe.chance(0.1) {
@@ -122,7 +125,7 @@ impl Ledger for SimulatedLedger {
                 universe.note("overwritten log");
                 stored.log[position].1 = batch.clone();
             } else {
-                stored.log.push((stored.ledger.clone(), batch.clone()));
+                stored.log.push((stored.metadata_db.clone(), batch.clone()));
             }
             *next.lock() += 1;
             if universe.is_judged() {
@@ -132,10 +135,10 @@ impl Ledger for SimulatedLedger {
                     .became_durable(&batch, universe.true_time());
                 universe.check_rebuild();
             }
-            stored.ledger = stored.log[position].0.clone();
+            stored.metadata_db = stored.log[position].0.clone();
             for (before, batch) in &mut stored.log[position..] {
-                *before = stored.ledger.clone();
-                replay(&mut stored.ledger, batch);
+                *before = stored.metadata_db.clone();
+                replay(&mut stored.metadata_db, batch);
             }
             Ok(())
         };
@@ -155,8 +158,8 @@ impl Ledger for SimulatedLedger {
             .filter(|(key, _)| rows::is_obsolete(key, horizon))
         {
             view.remove(key);
-            if (stored.ledger_epoch, stored.generation) == (self.epoch, self.generation) {
-                stored.ledger.remove(key);
+            if (stored.metadata_db_epoch, stored.generation) == (self.epoch, self.generation) {
+                stored.metadata_db.remove(key);
             }
         }
     }
