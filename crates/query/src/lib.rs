@@ -26,4 +26,6 @@ pub use stratum_scan::{
     Batches, Coverage, FairPool, FairSemaphore, Holding, Interrupt, Owner, Pick, QueryError,
     SUM_OVERFLOW, Stats, bytes_of, equal_rows_at_end, passing, row_digest,
 };
-pub use traces::{SpanCounts, Trace, TraceSearch, TraceSummary, shorten_largest, shown_service};
+pub use traces::{
+    SpanCounts, Trace, TraceSearch, TraceSummary, service_of, shorten_largest, shown_service,
+};

@@ -10,10 +10,9 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 use stratum_model::{
-    Attributes, Event, Nanos, Origin, Span, SpanId, SpanStatus, TraceId, UNKNOWN_SERVICE, Value,
-    attribute,
+    Attributes, Event, Nanos, Origin, Span, SpanId, SpanStatus, TraceId, Value, attribute,
 };
-use stratum_query::Trace;
+use stratum_query::{Trace, service_of};
 
 use super::{
     operation::kind_name,
@@ -120,13 +119,6 @@ pub fn trace(trace: &Trace, warnings: Vec<String>) -> impl Serialize {
         processes,
         warnings: Some(warnings).filter(|it| !it.is_empty()),
     }
-}
-
-fn service_of(origin: &Origin) -> String {
-    let service = attribute(&origin.resource, "service.name").map(Value::to_text);
-    service
-        .filter(|name| !name.is_empty())
-        .map_or(UNKNOWN_SERVICE.into(), Into::into)
 }
 
 fn process(origin: &Origin) -> Json {

@@ -55,7 +55,8 @@ const KUBERNETES_SERVICE_KEYS: [&str; 14] = [
     "k8s.container.name",
 ];
 
-pub(super) fn kubernetes_service<'r>(resource: &'r Attributes) -> Option<&'r str> {
+/// The service of a resource that states none.
+pub fn kubernetes_service<'r>(resource: &'r Attributes) -> Option<&'r str> {
     (KUBERNETES_SERVICE_KEYS.iter()).find_map(|key| match attribute(resource, key)? {
         Value::Text(name) if !name.is_empty() => Some(&**name),
         _ => None,

@@ -16,7 +16,7 @@ pub(crate) use self::{
 };
 pub use self::{
     fetch::{Trace, shorten_largest},
-    names::shown_service,
+    names::{service_of, shown_service},
     search::TraceSearch,
     summaries::{SpanCounts, TraceSummary},
 };

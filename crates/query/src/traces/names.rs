@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use arrow::array::AsArray;
-use stratum_model::{Signal, SpanKind, TimeRange, UNKNOWN_SERVICE};
+use stratum_format::{bytes_as_text, kubernetes_service};
+use stratum_model::{Origin, Signal, SpanKind, TimeRange, UNKNOWN_SERVICE, Value, attribute};
 use stratum_plan::{
     AttributeMap, Fixed, Output, Predicate, SERVICE_BYTES_MAX, Scalar, ScanRequest, SortKey,
 };
@@ -26,6 +27,18 @@ pub fn shown_service(name: &str) -> &str {
     } else {
         name
     }
+}
+
+/// The same of a span as it was sent, by the rule that fills the column `service`.
+pub fn service_of(origin: &Origin) -> String {
+    let name = match attribute(&origin.resource, "service.name") {
+        None | Some(Value::Empty) => kubernetes_service(&origin.resource)
+            .unwrap_or_default()
+            .to_owned(),
+        Some(Value::Bytes(name)) if let Some(name) = bytes_as_text(name) => name.to_owned(),
+        Some(name) => name.to_text(),
+    };
+    shown_service(&name).to_owned()
 }
 
 pub(super) fn is_of_service(shown: &str) -> Predicate {

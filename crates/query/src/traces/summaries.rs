@@ -52,8 +52,15 @@ pub(crate) async fn summaries(session: &Session, ids: &[TraceId]) -> Result<Vec<
     if ids.is_empty() {
         return Ok(Vec::new());
     }
-    let columns = [Fixed::TraceId, Fixed::SpanId, ParentSpanId, Name, Status];
-    // The column of that name has only the start of a long one.
+    let columns = [
+        Fixed::TraceId,
+        Fixed::SpanId,
+        ParentSpanId,
+        Name,
+        Status,
+        Fixed::Service,
+    ];
+    // The column has only the start of a long name.
     let service = Scalar::attribute(AttributeMap::Resource, "service.name");
     let columns =
         (columns.map(Scalar::from).into_iter()).chain([service, Time.into(), Duration.into()]);
@@ -77,17 +84,18 @@ pub(crate) async fn summaries(session: &Session, ids: &[TraceId]) -> Result<Vec<
 }
 
 fn add(tallies: &mut HashMap<TraceId, Tally>, batch: &RecordBatch) {
-    let texts: [_; 6] = std::array::from_fn(|at| batch.column(at).as_string_view());
-    let starts = batch.column(6).as_primitive::<TimestampNanosecondType>();
-    let durations = batch.column(7).as_primitive::<Int64Type>();
+    let texts: [_; 7] = std::array::from_fn(|at| batch.column(at).as_string_view());
+    let starts = batch.column(7).as_primitive::<TimestampNanosecondType>();
+    let durations = batch.column(8).as_primitive::<Int64Type>();
     for (row, duration) in durations.iter().enumerate() {
-        let [trace, span, parent, name, status, service] =
+        let [trace, span, parent, name, status, service, stated] =
             texts.map(|it| if it.is_valid(row) { it.value(row) } else { "" });
         let Some(id) = TraceId::from_hex(trace) else {
             continue;
         };
         let tally = tallies.entry(id).or_insert_with(|| Tally::new(id));
-        let (summary, service) = (&mut tally.summary, shown_service(service));
+        let service = shown_service(if stated.is_empty() { service } else { stated });
+        let summary = &mut tally.summary;
         let [span, parent] = [span, parent].map(SpanId::from_hex);
         let start = starts.value(row);
         summary.times = summary.times.hull(TimeRange {

@@ -496,3 +496,31 @@ async fn a_trace_that_is_too_large_for_an_answer_fails_no_search() {
         1
     );
 }
+
+#[tokio::test]
+async fn a_service_that_kubernetes_names_is_shown_as_it_is_listed() {
+    let bed = Bed::single().await;
+    let pod = [("k8s.deployment.name", "shop")];
+    let spans = resource_spans(&pod, vec![span(1, 1, "pay", now() - HOUR)]);
+    bed.store(&Export::traces(&ExportTraceServiceRequest {
+        resource_spans: vec![spans],
+    }))
+    .await;
+    for (path, at) in [
+        ("/api/services", "/data/0"),
+        (
+            "/api/traces?service=shop",
+            "/data/0/processes/p1/serviceName",
+        ),
+        (
+            &format!("/api/v3/trace-summaries?{ALL_TIME}"),
+            "/summaries/0/rootServiceName",
+        ),
+    ] {
+        assert_eq!(
+            get(&bed, path).await.1.pointer(at).unwrap(),
+            "shop",
+            "{path}"
+        );
+    }
+}
