@@ -8,7 +8,7 @@ use std::{
 
 use chrono::{DateTime, Utc};
 use datafusion::execution::{memory_pool::GreedyMemoryPool, runtime_env::RuntimeEnvBuilder};
-use futures::stream::BoxStream;
+use futures::{future::BoxFuture, stream::BoxStream};
 use itertools::Itertools;
 use stratum_catalog::Catalog;
 use stratum_cluster::{QueryPeers, RemoteTasks};
@@ -25,6 +25,7 @@ use stratum_worker::{Invitation, Pool, Statement};
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::answering::Answering;
 use crate::{
     interest::Interest,
     newest, prefetch,
@@ -156,7 +157,29 @@ struct Inner {
 
 enum SqlRunner {
     Workers(Arc<Pool>),
-    InProcess(Box<Planner>),
+    InProcess(Box<dyn StartsSql>),
+}
+
+/// Hides a [`Planner`]'s type. It holds all of DataFusion's, through which the compiler would prove anew,
+/// for seconds, that each future with an [`Engine`] in it is `Send`. See `journal/build-time.md`.
+trait StartsSql: Send + Sync {
+    fn start<'a>(
+        &'a self,
+        host: Arc<dyn Host>,
+        sql: &'a str,
+        now: DateTime<Utc>,
+    ) -> BoxFuture<'a, Result<Batches>>;
+}
+
+impl StartsSql for Planner {
+    fn start<'a>(
+        &'a self,
+        host: Arc<dyn Host>,
+        sql: &'a str,
+        now: DateTime<Utc>,
+    ) -> BoxFuture<'a, Result<Batches>> {
+        Box::pin(async move { self.plan(host, sql, now).await?.start() })
+    }
 }
 
 struct Terms {
@@ -236,7 +259,7 @@ impl Engine {
                         config.spill_dir,
                         &catalog.peers(),
                     )),
-                    None => SqlRunner::InProcess(Planner::new(runtime, config.cores).into()),
+                    None => SqlRunner::InProcess(Box::new(Planner::new(runtime, config.cores))),
                 },
                 catalog,
                 slow_query: config.slow_query,
@@ -327,43 +350,42 @@ impl Engine {
     }
 
     /// The request's whole answer. Dropping the future stops the work.
-    pub async fn scan(
-        &self,
-        tenant: &Tenant,
+    pub fn scan<'a>(
+        &'a self,
+        tenant: &'a Tenant,
         request: ScanRequest,
         options: QueryOptions,
-    ) -> Result<Answer<Table>> {
+    ) -> Answering<'a, Table> {
         let pick = options.pick.clone();
         let terms = Terms {
             options,
             ..Terms::of("search", request.to_string())
         };
-        self.answer(tenant, terms, async |session| {
+        self.answer(tenant, terms, |session| async move {
             session.answer_picking(request, pick).await
         })
-        .await
     }
 
     /// The answer to `whole` over the rows that `pieces` match, for a predicate that is too large to
     /// work out at once. They differ from it only in their predicates and times, and must divide
     /// its times. If it wants the first rows by time, they must come in that order, and the later
     /// ones may not be asked for.
-    pub async fn scan_in_pieces(
-        &self,
-        tenant: &Tenant,
+    pub fn scan_in_pieces<'a>(
+        &'a self,
+        tenant: &'a Tenant,
         whole: ScanRequest,
-        pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>>,
+        pieces: impl FnOnce(Scanner) -> BoxStream<'static, Result<ScanRequest>> + Send + 'a,
         options: QueryOptions,
-    ) -> Result<Answer<Table>> {
+    ) -> Answering<'a, Table> {
         let pick = options.pick.clone();
         let terms = Terms {
             options,
             ..Terms::of("search", format!("in pieces: {whole}"))
         };
-        let work = |session: Arc<Session>| async move {
+        let work = move |session: Arc<Session>| async move {
             session.answer_in_pieces(whole, pieces, pick).await
         };
-        self.answer(tenant, terms, work).await
+        self.answer(tenant, terms, work)
     }
 
     /// Dropping the future stops the work.
@@ -384,14 +406,14 @@ impl Engine {
     }
 
     /// As [`Engine::sql`], with every option.
-    pub async fn sql_with(
-        &self,
-        tenant: &Tenant,
-        sql: &str,
+    pub fn sql_with<'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        sql: &'a str,
         options: QueryOptions,
-    ) -> Result<Answer<Table>> {
+    ) -> Answering<'a, Table> {
         let watch = options.watch.clone();
-        let work = |session: Arc<Session>| async move {
+        let work = move |session: Arc<Session>| async move {
             session
                 .collect(self.start_sql(&session, sql, watch).await?, "add a LIMIT")
                 .await
@@ -404,7 +426,6 @@ impl Engine {
             },
             work,
         )
-        .await
     }
 
     async fn start_sql(
@@ -419,7 +440,7 @@ impl Engine {
         }
         let now = watch.map_or(now, |watch| watch.now(now));
         match &self.0.sql {
-            SqlRunner::InProcess(planner) => planner.plan(session.clone(), sql, now).await?.start(),
+            SqlRunner::InProcess(planner) => planner.start(session.clone(), sql, now).await,
             SqlRunner::Workers(pool) => {
                 let (query, host) = (session.query.clone(), session.clone());
                 pool.start(Statement {
@@ -442,14 +463,14 @@ impl Engine {
     /// For answers too large to hold: `consume` reads the rows at its own pace, for as long as any
     /// query may run. They are never partial or stale, since their readers have no place to be told
     /// so.
-    pub async fn stream_sql<T, F: Future<Output = Result<T>>>(
-        &self,
-        tenant: &Tenant,
-        sql: &str,
+    pub fn stream_sql<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        sql: &'a str,
         timeout: Duration,
-        consume: impl FnOnce(Batches) -> F,
-    ) -> Result<Answer<T>> {
-        let work = |session: Arc<Session>| async move {
+        consume: impl FnOnce(Batches) -> F + Send + 'a,
+    ) -> Answering<'a, T> {
+        let work = move |session: Arc<Session>| async move {
             let batches = self.start_sql(&session, sql, None).await?;
             if self.may_miss_by_now(&session.query) {
                 return Err(QueryError::Invalid(
@@ -477,61 +498,62 @@ impl Engine {
             never_stale: true,
             ..Terms::of("sql_stream", sql.to_owned())
         };
-        self.answer(tenant, terms, work).await
+        self.answer(tenant, terms, work)
     }
 
     /// Those of `ids` that exist, in the order given.
-    pub async fn traces(&self, tenant: &Tenant, ids: &[TraceId]) -> Result<Answer<Vec<Trace>>> {
-        let work = |session: Arc<Session>| async move {
+    pub fn traces<'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        ids: &'a [TraceId],
+    ) -> Answering<'a, Vec<Trace>> {
+        let work = move |session: Arc<Session>| async move {
             traces::fetch(&session, ids, Oversized::Refused).await
         };
         self.answer(tenant, Terms::of("trace", ids.iter().join(" ")), work)
-            .await
     }
 
     /// Newest first. If they do not fit, the largest have only their earliest spans.
-    pub async fn search_traces(
-        &self,
-        tenant: &Tenant,
+    pub fn search_traces<'a>(
+        &'a self,
+        tenant: &'a Tenant,
         search: TraceSearch,
-    ) -> Result<Answer<Vec<Trace>>> {
+    ) -> Answering<'a, Vec<Trace>> {
         let terms = Terms::of("trace_search", format!("{search:?}"));
-        let work = |session: Arc<Session>| async move {
+        let work = move |session: Arc<Session>| async move {
             let ids = traces::search(&session, &search).await?;
             traces::fetch(&session, &ids, Oversized::Shortened).await
         };
-        self.answer(tenant, terms, work).await
+        self.answer(tenant, terms, work)
     }
 
     /// Of the traces that [`Self::search_traces`] finds.
-    pub async fn summarize_traces(
-        &self,
-        tenant: &Tenant,
+    pub fn summarize_traces<'a>(
+        &'a self,
+        tenant: &'a Tenant,
         search: TraceSearch,
-    ) -> Result<Answer<Vec<TraceSummary>>> {
+    ) -> Answering<'a, Vec<TraceSummary>> {
         let terms = Terms::of("trace_search", format!("{search:?}"));
-        let work = |session: Arc<Session>| async move {
+        let work = move |session: Arc<Session>| async move {
             traces::summaries(&session, &traces::search(&session, &search).await?).await
         };
-        self.answer(tenant, terms, work).await
+        self.answer(tenant, terms, work)
     }
 
     /// Those that have spans.
-    pub async fn services(&self, tenant: &Tenant) -> Result<Answer<Vec<String>>> {
-        let work = |session: Arc<Session>| async move { traces::services(&session).await };
+    pub fn services<'a>(&'a self, tenant: &'a Tenant) -> Answering<'a, Vec<String>> {
+        let work = move |session: Arc<Session>| async move { traces::services(&session).await };
         self.answer(tenant, Terms::of("services", String::new()), work)
-            .await
     }
 
-    pub async fn operations(
-        &self,
-        tenant: &Tenant,
-        service: &str,
-    ) -> Result<Answer<Vec<(String, SpanKind)>>> {
+    pub fn operations<'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        service: &'a str,
+    ) -> Answering<'a, Vec<(String, SpanKind)>> {
         let work =
-            |session: Arc<Session>| async move { traces::operations(&session, service).await };
+            move |session: Arc<Session>| async move { traces::operations(&session, service).await };
         self.answer(tenant, Terms::of("operations", service.to_owned()), work)
-            .await
     }
 
     /// Where a rounded search should end in place of `now`, if many of the newest rows have no summary
@@ -545,22 +567,28 @@ impl Engine {
     }
 
     /// What `now` means in SQL and in searches.
-    pub async fn now(&self) -> Result<DateTime<Utc>> {
+    pub fn now(&self) -> BoxFuture<'_, Result<DateTime<Utc>>> {
         let catalog = &self.0.catalog;
-        if !catalog.is_ready() {
-            // A node learns the bucket's time from the leader, which it waits for as any query
-            // would.
-            catalog.snapshot(None).await?;
-        }
-        Ok(DateTime::from_timestamp_nanos(
-            catalog.now_for_query().await?.time,
-        ))
+        Box::pin(async {
+            if !catalog.is_ready() {
+                // A node learns the bucket's time from the leader, which it waits for as any query
+                // would.
+                catalog.snapshot(None).await?;
+            }
+            Ok(DateTime::from_timestamp_nanos(
+                catalog.now_for_query().await?.time,
+            ))
+        })
     }
 
     /// Where a range that ends at `now` ends. That is later if clocks disagree, and records have been
     /// stamped by the later.
-    pub async fn end_of_present(&self, tenant: &Tenant, now: Nanos) -> Result<Nanos> {
-        present::end(&self.0.catalog, tenant, now).await
+    pub fn end_of_present<'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        now: Nanos,
+    ) -> BoxFuture<'a, Result<Nanos>> {
+        Box::pin(present::end(&self.0.catalog, tenant, now))
     }
 
     /// Tells that the request reckons its times from `now`, so that its answers are stale if that may

@@ -2,7 +2,7 @@
 
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use stratum_model::Tenant;
 use stratum_scan::{Execution, Owner, QueryError, Result};
 use stratum_telemetry::span;
@@ -17,13 +17,25 @@ use crate::{
     slow_log::Stopwatch,
 };
 
+/// Boxed, or each route would compile a query's whole future again, and prove again that it is `Send`.
+pub(super) type Answering<'a, T> = BoxFuture<'a, Result<Answer<T>>>;
+
 impl Engine {
     pub(super) fn may_miss_by_now(&self, query: &Execution) -> bool {
         let reliance = self.1.reliance_on_now.as_ref().and_then(|it| it.get());
         reliance.is_some_and(|it| it.may_miss(&self.0.catalog, &query.snapshot, &query.tenant))
     }
 
-    pub(super) async fn answer<T, F: Future<Output = Result<T>>>(
+    pub(super) fn answer<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        terms: Terms,
+        work: impl FnOnce(Arc<Session>) -> F + Send + 'a,
+    ) -> Answering<'a, T> {
+        Box::pin(self.admit_and_run(tenant, terms, work))
+    }
+
+    async fn admit_and_run<T, F: Future<Output = Result<T>>>(
         &self,
         tenant: &Tenant,
         terms: Terms,
