@@ -12,4 +12,4 @@
 
 Merges needed nothing: they go by the bytes of a segment's texts, which include its labels.
 
-The cost is that such a service gets more summaries, and they grow with its names as its data does. The sizes (512 bytes a name, 64 a value, three copies of each text) are from reading the structures, and were checked only by the outcome.
+The cost is that such a service gets more summaries, and they grow with its names as its data does. The sizes (512 bytes a name, 64 a value, three copies of each text) are from reading the structures, and were checked only by the outcome: on a node of 512 MiB no job fails with one million names or with four, and the peak with four is 266 MiB.

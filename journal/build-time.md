@@ -11,7 +11,7 @@ Measured on an idle machine of 32 cores (AMD EPYC), at the release profile, by `
 
 sqlparser's walk is generic over its visitor, and we had 38 visitors and closures. `dialect::walk` puts each behind one type, and a lint forbids the direct calls. We expected a half, by the share of the machine code, and got four fifths.
 
-**The aim is missed by 28 s.** The fastest of the three rebuilds, in seconds:
+Those two missed the aim by 28 s. The fastest of the three rebuilds, in seconds:
 
 | crate | starts | takes |
 |---|--:|--:|
@@ -22,4 +22,27 @@ sqlparser's walk is generic over its visitor, and we had 38 visitors and closure
 | `api` | 36 | 83 |
 | the binary | 120 | 19 |
 
-The bottleneck has moved to `api`.
+## Then `api`
+
+It has only 6 MB of machine code. `-Ztime-passes` put more of its time in checking types than in LLVM. These are single runs of that crate alone, at opt-level 3, on a machine with a load of 30 to 55, so only the large differences count.
+
+| | checking types, s | all of it, s | processor, s |
+|---|--:|--:|--:|
+| before | 59 | 151 | 471 |
+| the engine's futures boxed (the crate had also gained three inputs) | 54 | 136 | 436 |
+| and its `Planner` behind `dyn` | 20 | 99 | 252 |
+
+**The wrong guess** was that the futures were too deep. Boxing them gained little. A probe then found the cause: 20 generic functions, each of which asks whether a future that holds one type is `Send`.
+
+| the future holds | seconds for each proof |
+|---|--:|
+| `Engine` | 4.5 |
+| `Planner`, which is in it | 3.2 |
+| `QueryOptions`, by way of `Execution` | 1.2 |
+| `Resources` | 0.7 |
+| `Ingester` | 0.5 |
+| `Catalog` | 0.2 |
+
+The proof walks every type that DataFusion's session can reach, and is evidently not kept between functions. `dyn … + Send + Sync` ends the walk.
+
+**The whole rebuild was not timed again on an idle machine.** A third off `api`'s 83 to 94 s would make it about 120 s, and the crate is growing. Next are `Resources` behind `dyn`, the 22 s in which `api` collects its generic instances, and a crate of their own for the inputs, which need no engine.

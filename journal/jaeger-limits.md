@@ -33,3 +33,7 @@ Jaeger's own `raw_traces` settles that. The default fits the schema, and `raw_tr
 Only our own headers marked them, which Jaeger's clients never show. A stale trace now has a warning on its first span, since both UIs show only those of spans.
 A dependency has no place for one. So the counts are exact unless the client says `sample=true`, and a range of over 50 million spans is refused at once. That number is a guess at what could never be joined in 30 s.
 The cost: Jaeger's UI cannot add a parameter, so on a busy store its graph needs a shorter `dependencies` lookback or a proxy that adds it.
+
+## A service that Kubernetes names
+Once a node named a service after Kubernetes' attributes, the lists had that name and a trace, which is rebuilt as sent, showed `unknown_service`. The older routes and the summaries now apply the same rule.
+A span that release 0.1 stored is shown by the new rule too, but is still listed and found as `unknown_service`.
