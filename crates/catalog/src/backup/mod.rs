@@ -16,9 +16,9 @@
 
 mod contents;
 mod copying;
-mod folder;
+pub mod folder;
 mod report;
-mod restore;
+pub mod restore;
 mod source;
 
 use std::{sync::Arc, time::Duration};
@@ -28,11 +28,13 @@ use stratum_dedup::{IdExport, IdObject};
 use stratum_store::Store;
 use tokio::time::sleep;
 
-use self::{contents::Contents, copying::Copying, folder::Folder};
+use self::{
+    contents::Contents,
+    copying::Copying,
+    folder::{Folder, Name},
+};
 pub use self::{
-    folder::{FOLDER, Name},
     report::{Backup, BackupProgress, FileCopier},
-    restore::{Restorer, restore},
     source::inspect,
 };
 use crate::{

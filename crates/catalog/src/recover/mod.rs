@@ -47,7 +47,7 @@ use self::{
     surviving::SurvivingObjects,
 };
 use crate::{
-    backup::{self, Restorer},
+    backup::restore::{Restorer, restore},
     election,
     env::Bucket,
     error::{CatalogError, Result},
@@ -89,7 +89,7 @@ pub(crate) async fn recover_in(
     let context = &context;
     let work = |leadership: Arc<Leadership>| async move {
         let bucket = &*context.bucket;
-        backup::restore(context, &leadership, Restorer::Recovery).await?;
+        restore(context, &leadership, Restorer::Recovery).await?;
         progress(Progress::Listing);
         let mut surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
         surviving.open_files(files, in_doubt, progress).await?;

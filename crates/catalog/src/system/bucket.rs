@@ -18,7 +18,7 @@ use super::{
     slate::Slate, slate_reader::SlateReader,
 };
 use crate::{
-    backup,
+    backup::folder as backup_folder,
     env::{Bucket, Condition, MetadataDb, Permit, Tag},
     error::{CatalogError, Result},
     leader::{CopyName, Mark, UNKNOWN_PATH},
@@ -26,7 +26,7 @@ use crate::{
 };
 
 const CONTROL_FOLDERS: [&str; 11] = [
-    backup::FOLDER,
+    backup_folder::FOLDER,
     "catalog",
     "checkpoints",
     "cluster",
@@ -174,7 +174,7 @@ impl Bucket for StoreBucket {
                 || Markers::is_marker(path)
                 || path == LIVE_PATH
                 || CopyName::parse(path).is_some()
-                || backup::Name::parse(path).is_some()
+                || backup_folder::Name::parse(path).is_some()
                 || Mark::parse(path).is_some()
                 || generation::is_of_metadata_db(path)
                 || FIXED_PATHS.contains(&path)
