@@ -26,7 +26,7 @@ use crate::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restorer {
     /// It refuses a backup that is not whole.
-    NodeInfo,
+    Node,
     /// It takes what there is, and then judges that like any damaged store.
     Recovery,
 }
@@ -66,7 +66,7 @@ pub async fn restore(
     let lost_ids = ids.iter().find(|it| !contents.copies_of(it).any(|has| has));
     let lost_ids = lost_ids.map(|it| it.name()).or(lost_list);
     let lost = (lost_file.map(|it| it.object.to_string())).or(lost_ids.map(|it| it.to_string()));
-    if let Some(lost) = lost.filter(|_| restorer == Restorer::NodeInfo) {
+    if let Some(lost) = lost.filter(|_| restorer == Restorer::Node) {
         return Err(CatalogError::Unusable(format!(
             "it is a backup that lacks {lost}. If it is being copied, wait until that is done. \
              Otherwise run `stratum backup` again, or if the original is lost, `stratum recover --keep-all`"

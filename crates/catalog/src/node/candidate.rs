@@ -330,7 +330,7 @@ async fn restore_if_cold(context: &Context, leadership: &Arc<Leadership>) -> Res
     if context.is_new_store || context.replica.get().is_some() {
         return Ok(());
     }
-    let restore = restore(context, leadership, Restorer::NodeInfo);
+    let restore = restore(context, leadership, Restorer::Node);
     let restored = leadership.ended.run_until_cancelled(restore).await;
     let restored = restored.unwrap_or(Ok(()));
     restored.inspect_err(|_| leadership.ended.cancel())
