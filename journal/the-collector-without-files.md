@@ -31,3 +31,5 @@ But a new gRPC connection cannot finish its handshake while replies are lost. Th
 
 These need `file_log` in our settings: `the-collector-cuts-buffered-lines-in-two`, `the-collector-doubles-lines-with-other-date-formats`, `the-collector-forgets-files-that-are-away-for-a-second`,
 `the-collector-misses-a-file-rotated-while-it-is-down`, `the-upgraded-collector-doubles-or-skips-files-with-a-banner` and `the-recommended-collector-drops-lines`.
+Four more fill a queue from a file, and so can no longer set themselves up: `a-full-disk-empties-the-collectors-queue`, `a-minutes-outage-fills-the-collectors-queue`, `switching-the-collector-to-http-strands-its-queue` and `the-collector-drops-everything-at-the-http-port`.
+They would hold or fail on their merits if they sent their lines as a program does.

@@ -12,7 +12,7 @@
 
 use std::borrow::Cow;
 
-use crate::{LINE_BYTES_MAX, members::Members};
+use crate::{limits::LINE_BYTES_MAX, members::Members};
 
 /// Docker cuts only where its buffer is full. A shorter `log` without a line break is a whole line.
 const DOCKER_PART_BYTES: usize = 16 << 10;

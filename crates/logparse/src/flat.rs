@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde_json::Value;
 
-use crate::{LINE_BYTES_MAX, members::Members, repair, text};
+use crate::{limits::LINE_BYTES_MAX, members::Members, repair, text};
 
 /// Deeper objects stay JSON.
 const DEPTH_MAX: usize = 4;

@@ -4,10 +4,14 @@ use serde_json::Value;
 use stratum_model::{Level, Nanos};
 
 use crate::{
-    Calendar, LINE_BYTES_MAX, Record, containers, header,
+    containers, header,
     json::{Content, Objects},
     layout::Offer,
+    limits::LINE_BYTES_MAX,
     pairs,
+    record::Record,
+    stamp::Calendar,
+    time_zone::TimeZone,
 };
 
 /// Reads the lines of one source.
@@ -136,4 +140,18 @@ pub fn value_of(field: Value) -> stratum_model::Value<'static> {
         _ if let Some(float) = field.as_f64().filter(|_| field.is_f64()) => Double(float),
         other => Text(other.to_string().into()),
     }
+}
+
+/// The time that a line states, if no other line is needed to be sure of that. Its zone may be wrong.
+pub fn certain_time(line: &str) -> Option<Nanos> {
+    let calendar = Calendar {
+        zone: TimeZone::Offset(chrono::FixedOffset::east_opt(3600)?),
+        date_order: None,
+        written: None,
+    };
+    let time = match Objects::default().read(line, calendar) {
+        Some((offer, _)) => offer.time.filter(|it| !it.is_guess),
+        None => header::read(line, calendar).time.filter(|it| it.is_proved),
+    };
+    Some(time?.time)
 }

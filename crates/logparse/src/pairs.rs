@@ -4,9 +4,10 @@
 use stratum_model::{SpanId, TraceId, token::uncoloured};
 
 use crate::{
-    Calendar, fields, grammars,
+    fields, grammars,
     json::{Content, SPANS, TRACES},
     level,
+    stamp::Calendar,
 };
 
 /// A line that dumps a structure may have thousands. The others are still in its text.

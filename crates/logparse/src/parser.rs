@@ -9,12 +9,14 @@ use chrono::{DateTime, Utc};
 use stratum_model::Nanos;
 
 use crate::{
-    Calendar, LINE_BYTES_MAX, RECORD_BYTES_MAX,
     containers::Joiner,
     json::Content,
     layout::{Layouts, Offer, Sequel},
+    limits::{LINE_BYTES_MAX, RECORD_BYTES_MAX},
     line::LineReader,
     order::Order,
+    record::Record,
+    stamp::Calendar,
     text,
 };
 
@@ -24,17 +26,7 @@ const ATTRIBUTE_BYTES: usize = 18;
 const AHEAD_LINES: usize = 512;
 const AHEAD_BYTES: usize = 1 << 20;
 
-/// What a line says.
-#[derive(Debug)]
-pub struct Record<T> {
-    /// `None` if neither it nor a line before it states one.
-    pub time: Option<Nanos>,
-    /// The whole line, or the message of a JSON object.
-    pub body: String,
-    pub content: Content,
-    pub tag: T,
-}
-
+/// Reads the lines of one source, each in the light of those around it.
 pub struct Parser<T> {
     calendar: Calendar,
     /// The clock by which the node judges the age of a log, as near as this machine has it.

@@ -3,7 +3,11 @@
 use chrono::{DateTime, Datelike, FixedOffset, NaiveDate, NaiveTime, TimeDelta, Utc};
 use stratum_model::Nanos;
 
-use super::{TimeZone, time_zone::Instants, zone};
+use super::{
+    text::digits,
+    time_zone::{Instants, TimeZone},
+    zone,
+};
 
 /// A time without a year is in the latest year that puts it less than this after the text was
 /// written. A line from a clock that is days ahead is so refused as too new, and stored when its
@@ -337,11 +341,6 @@ fn month(text: &str) -> Option<(u32, &str)> {
         index as u32 + 1,
         text.strip_prefix(MONTHS[index]).unwrap_or(&text[3..]),
     ))
-}
-
-/// Those with which `text` begins.
-pub fn digits(text: &str) -> &str {
-    &text[..text.bytes().take_while(u8::is_ascii_digit).count()]
 }
 
 /// The number that `digits` make if they are cut, or filled up with zeros, to `count`.

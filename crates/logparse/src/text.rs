@@ -1,8 +1,8 @@
-//! Bytes as text.
+//! Bytes as text, and the digits of a text.
 
 use std::fmt::Write;
 
-use crate::RECORD_BYTES_MAX;
+use crate::limits::RECORD_BYTES_MAX;
 
 /// A control character that text does not have. Text has tabs, line breaks, bells and colours.
 pub fn is_control(byte: &u8) -> bool {
@@ -24,4 +24,9 @@ pub fn of_bytes(line: &[u8]) -> String {
         }
     }
     String::from_utf8_lossy(line).into_owned()
+}
+
+/// Those with which `text` begins.
+pub fn digits(text: &str) -> &str {
+    &text[..text.bytes().take_while(u8::is_ascii_digit).count()]
 }

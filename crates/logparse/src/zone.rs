@@ -2,7 +2,7 @@
 
 use chrono::FixedOffset;
 
-use super::{TimeZone, stamp::digits};
+use super::{text::digits, time_zone::TimeZone};
 
 /// Minutes east of UTC. Where a name has several, a default that is an offset chooses, or else the first counts.
 const NAMES: [(&[&str], &[i32]); 23] = [

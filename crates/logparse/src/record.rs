@@ -1,0 +1,16 @@
+//! What the parser gives for a line.
+
+use stratum_model::Nanos;
+
+use crate::json::Content;
+
+/// What a line says.
+#[derive(Debug)]
+pub struct Record<T> {
+    /// `None` if neither it nor a line before it states one.
+    pub time: Option<Nanos>,
+    /// The whole line, or the message of a JSON object.
+    pub body: String,
+    pub content: Content,
+    pub tag: T,
+}
