@@ -23,7 +23,7 @@ In the crate's test, on 46 faults and 27 fault-free windows. "Padded" selections
 | a baseline of the nearest 360,000 rows; each measure tested in its worst stretch | 33, 2 | 34, 2 |
 | up to three bouts left out of the baseline; more are a habit, and cancel a stretch | 39, 6 | 40, 7 |
 | sides that were chosen by their points need a higher threshold, and 20 seconds of five or more hits | 39, 4 | 39, 4 |
-| after, through a node | 39, 4 | 40, 4 |
+| after, through a node | 39, 4 | 39, 4 |
 
 The first two steps were not measured apart. Padding in the second and third rows left other faults' traces out, and in the others it stops at them.
 
@@ -60,4 +60,4 @@ every job that ends, and every service that is renamed, would be one. It ranks b
 
 ## The cost
 
-The median answer on these faults went from 0.5 s to 1.5 s, and from 1.1 s to 4 s when padded, as the baseline is larger. The later figures are of a build with little optimisation on a busy machine, so they are upper bounds. The bound on rows is unchanged.
+The median answer on these faults went from between 0.5 and 1.1 s to between 1.5 and 4 s, as the baseline is larger. The later figures are of a build with little optimisation on a busy machine, so they are upper bounds. The bound on rows is unchanged.

@@ -39,18 +39,16 @@ type LineProps = { property: Property } & Partial<FieldActions>;
 
 /** A map or a list is followed by its members, each of which a click can filter by. */
 function WithMembers({ property, ...actions }: LineProps) {
-  const { key, name, value, isParsed } = property;
-  const members = name && !isParsed ? membersOf(parseNested(value)) : [];
-  // A search of an event's list tries its items, and so never finds the list as a whole.
-  const whole = property.isMember && members.length > 0 ? { key, value } : property;
+  const { key, name, value, isParsed, isMember } = property;
+  const members = isParsed || isMember ? [] : membersOf(parseNested(value));
   return (
     <>
-      <Line property={whole} {...actions} />
+      <Line property={property} {...actions} />
       {members.slice(0, MEMBERS_MAX).map(({ path, place, value }) => (
         <Line
           key={place}
           className="member"
-          property={{ key: key + place, name: spellName(unquote(name!) + path), value, isMember: true }}
+          property={{ key: key + place, name: spellName(unquote(name) + path), value, isMember: true }}
           {...actions}
         />
       ))}
@@ -65,13 +63,13 @@ function WithMembers({ property, ...actions }: LineProps) {
 
 function Line({ property, className, columns, onNarrow, onToggleColumn }: LineProps & { className?: string }) {
   const { key, name, value, isParsed, isMember } = property;
-  const filter = name && (isParsed ? onlyParsed(key, value) : only(name, value));
+  const filter = isParsed ? onlyParsed(key, value) : only(name, value);
   return (
     <div className={value.includes("\n") ? "multiline" : className}>
       <dt>{key}</dt>
       <dd>{value.replace(/^\n/, "")}</dd>
       <dd className="on-hover">
-        {onNarrow && filter && (
+        {onNarrow && (
           <>
             <IconButton
               className="quiet small"
@@ -87,7 +85,7 @@ function Line({ property, className, columns, onNarrow, onToggleColumn }: LinePr
             />
           </>
         )}
-        {onToggleColumn && name && !isMember && (
+        {onToggleColumn && !isMember && (
           <IconButton
             className="quiet small"
             icon="column"

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import type { Row } from "../api/search";
-import { findRow, propertiesOf, rowKey, valueOf } from "./row";
+import { itemProperties, findRow, propertiesOf, rowKey, valueOf } from "./row";
 
 const row = (body: string, attributes = {}): Row => ({
   ...{ time: "2027-01-01T00:00:00.000000001Z", service: "shop", host: null, trace_id: null, span_id: null },
@@ -16,10 +16,19 @@ test("a key finds its row among others of the same time, and among its twins", (
 test("every attribute is read back by the name that it is given", () => {
   const attributes = { service: "1", "a b": "2", "resource.zone": "3", plain: "4" };
   for (const { name, value } of propertiesOf("attributes", attributes))
-    expect(valueOf(row("", attributes), name!)).toBe(value);
-  expect(["service", "zone", "constructor"].map((name) => valueOf(row("", attributes), name!))).toEqual([
+    expect(valueOf(row("", attributes), name)).toBe(value);
+  expect(["service", "zone", "constructor"].map((name) => valueOf(row("", attributes), name))).toEqual([
     "shop",
     "b",
     undefined,
+  ]);
+});
+
+test("an event's map has members, and its text has none", () => {
+  const properties = itemProperties("events", { name: "retry", attributes: { map: { k: ["a"] }, text: '{"k": 1}' } });
+  expect(properties.map(({ key, name, value }) => [key, name, value])).toEqual([
+    ["name", "events.name", "retry"],
+    ["map.k[0]", "events.attributes.map.k", "a"],
+    ["text", "events.attributes.text", '{"k": 1}'],
   ]);
 });

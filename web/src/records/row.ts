@@ -4,6 +4,7 @@ import type { Row } from "../api/search";
 import { absolute } from "../time/range";
 import type { Route } from "../url/route";
 import { nameIn } from "./filters";
+import { membersOf } from "./members";
 import { spellName, term, unquote } from "./query";
 
 /** The columns that are shown elsewhere than among a row's properties. */
@@ -20,8 +21,8 @@ const PARSED = "parsed.";
 export interface Property {
   key: string;
   value: string;
-  /** What a search calls it, if it can. */
-  name?: string;
+  /** What a search calls it. */
+  name: string;
   isParsed?: boolean;
   /** Of a map or a list. */
   isMember?: boolean;
@@ -37,13 +38,13 @@ export function columnsOf(row: Row): Property[] {
     .sort((a, b) => place(a.key) - place(b.key) || 0);
 }
 
-/** An event or a link of a span. */
+/** An event or a link of a span. It is a member of a list, so a text in it has no members, even if it is JSON. */
 export function itemProperties(list: "events" | "links", item: object): Property[] {
   const { attributes = {}, ...own } = item as { attributes?: object };
   const described = (prefix: string, values: object) =>
-    Object.entries(values).map(([key, value]) => ({
-      ...{ key, name: spellName(`${prefix}.${key}`), isMember: true },
-      value: typeof value === "string" ? value : JSON.stringify(value),
+    membersOf(values).map(({ path, place, value }) => ({
+      ...{ key: place.slice(1), value },
+      ...{ name: spellName(prefix + path), isMember: true },
     }));
   return [...described(list, own), ...described(`${list}.attributes`, attributes)];
 }

@@ -2,6 +2,7 @@ import type { Row } from "../api/search";
 import { attributeTexts, type KeyValue } from "../api/trace";
 import { writeFilters } from "../records/filters";
 import { Lines } from "../records/Lines";
+import { parseNested } from "../records/members";
 import { Properties } from "../records/Properties";
 import { term } from "../records/query";
 import { itemProperties, propertiesOf } from "../records/row";
@@ -88,10 +89,7 @@ export function SpanPanel({
                 <span className="muted">at {duration(Number(BigInt(event.timeUnixNano) - trace.startNanos))}</span>
               )}
             </p>
-            <Properties
-              properties={itemProperties("events", { attributes: attributeTexts(event.attributes) })}
-              onNarrow={onNarrow}
-            />
+            <Properties properties={propertiesOfEvent(event.attributes)} onNarrow={onNarrow} />
           </section>
         ))}
         {raw.links && <h3>Links</h3>}
@@ -108,6 +106,15 @@ export function SpanPanel({
       </div>
     </aside>
   );
+}
+
+function propertiesOfEvent(pairs: KeyValue[] = []) {
+  const nested = new Set(pairs.filter(({ value }) => value?.arrayValue ?? value?.kvlistValue).map(({ key }) => key));
+  const values = Object.entries(attributeTexts(pairs)).map(([key, text]) => [
+    key,
+    nested.has(key) ? parseNested(text) : text,
+  ]);
+  return itemProperties("events", { attributes: Object.fromEntries(values) });
 }
 
 export function TraceLogsPanel({ logs }: { logs: Logs }) {
