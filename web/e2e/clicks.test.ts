@@ -72,6 +72,7 @@ const TYPED = {
   codes: { kvlistValue: { values: ["b", "404", "200"].map((key) => ({ key, value: { stringValue: `"${key}` } })) } },
   large: { doubleValue: 1.5e300 },
   bytes: { bytesValue: "aGk=" },
+  binary: { arrayValue: { values: ["/w==", "AQI=", "Wm/Dqw=="].map((bytesValue) => ({ bytesValue })) } },
 };
 
 test("a span is found by each of its attributes, and by no other field", async () => {

@@ -64,7 +64,19 @@ function textOf(any: AnyValue = {}): string {
   }
   if (any.doubleValue !== undefined)
     return Object.is(any.doubleValue, -0) ? "-0" : String(any.doubleValue).replace("e+", "e");
+  if (any.bytesValue !== undefined) return bytesAsText(any.bytesValue);
   return String(Object.values(any)[0] ?? "");
+}
+
+/** As `bytes_as_text` in the server: UTF-8 with no control character but white space and colours, or else base64. */
+function bytesAsText(base64: string): string {
+  try {
+    const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+    const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+    return /(?![\t\n\r\x1b])\p{Cc}/u.test(text) ? base64 : text;
+  } catch {
+    return base64;
+  }
 }
 
 function jsonOf(any: AnyValue = {}): string {
