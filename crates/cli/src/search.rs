@@ -30,7 +30,7 @@ pub struct Args {
     /// Goes on to print each match as it is stored, late ones too
     #[arg(short, long, conflicts_with = "until")]
     follow: bool,
-    /// Also prints each row's host, trace id, scope and attributes, and a span's events and links
+    /// Also prints each row's host, trace id, scope and attributes, and a span's status message, events and links
     #[arg(short, long)]
     verbose: bool,
 
@@ -372,6 +372,7 @@ impl Args {
                     "scope_name",
                     "scope_version",
                     "scope_attributes",
+                    "status_message",
                     "trace_state",
                     "events",
                     "links",
@@ -382,7 +383,7 @@ impl Args {
                 &["scope_name", "scope_version", "scope_attributes"],
             ),
         };
-        // A log's event name and a span's status message are printed as parsed fields are.
+        // A log's event name is printed as a parsed field is: it may be all that the log says.
         let parsed =
             by_key(&row).filter(|(key, _)| !unprinted.contains(key) && !if_verbose.contains(key));
         words.extend(

@@ -381,6 +381,9 @@ async fn a_trace_is_drawn_by_its_id_alone() {
         failed.ends_with(&format!("Z ERROR pay charge 1.0ms trace_id={id}\n")),
         "{failed}"
     );
+    let verbose = ["search", "-v", "--spans", "--since", "7d", "status:error"];
+    let verbose = shell.piped(&verbose).await;
+    assert!(verbose.contains(" status_message=declined"), "{verbose}");
 }
 
 #[tokio::test]
