@@ -1,6 +1,8 @@
 # Everything builds in the release profile, so that the dependencies compile once.
 
 RUST_VERSION := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
+ARCHIVE := stratum-$(VERSION)-$(shell uname -sm | tr 'A-Z ' 'a-z-')
 REQUIREMENTS := crates/stratum/tests/e2e/python/requirements.txt
 NODE_SDK := crates/stratum/tests/e2e/sdks/node_modules/.package-lock.json
 GO_MODULES := crates/stratum/tests/e2e/go
@@ -12,12 +14,25 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql logrotate
+.PHONY: build dist archive ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql logrotate
 
 build: toolchain
 	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
 	cargo build --release --locked --workspace
 	@test -f $(UI) || echo "The server is built, but its web UI is left out. Run 'make ui' to see why." >&2
+
+# Unlike `build`, it fails rather than leave the web UI out.
+dist: toolchain ui
+	cargo build --release --locked --workspace --bin stratum
+	@$(MAKE) --no-print-directory archive
+
+BINARY ?= target/release/stratum
+OUT ?= target/dist
+archive:
+	rm -rf "$(OUT)/$(ARCHIVE)" && mkdir -p "$(OUT)/$(ARCHIVE)"
+	strip -o "$(OUT)/$(ARCHIVE)/stratum" "$(BINARY)"
+	cp -R README.md CHANGELOG.md LICENSE docs deploy "$(OUT)/$(ARCHIVE)"
+	cd "$(OUT)" && tar -czf $(ARCHIVE).tar.gz $(ARCHIVE) && rm -r $(ARCHIVE)
 
 test: linters deny tools ui chromium postgresql logrotate
 	cargo fmt --all --check

@@ -28,6 +28,7 @@ mod month;
 mod operation;
 mod overload;
 mod own_traces;
+mod packages;
 mod passed_on_tail;
 mod poison;
 mod progress;
