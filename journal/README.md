@@ -13,7 +13,10 @@ One file for each decision that would be costly to undo: the problem, the option
 | [catalog.md](catalog.md) | a leased leader on SlateDB, and what it was chosen over |
 | [sick-nodes.md](sick-nodes.md) | takeovers in two seconds, health judged against peers, and a full bucket |
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
+| [last-commit.md](last-commit.md), [backup.md](backup.md) | telling a rolled-back commit from a crash; backing up a running store |
+| [feature-level.md](feature-level.md) | shutting out a release that cannot be changed, and where rolling upgrades begin |
 | [file-layout.md](file-layout.md) | what is in a data file |
+| [equal-times.md](equal-times.md) | the order of logs that have the same time |
 | [stripes.md](stripes.md) | narrow columns side by side, and what that costs a look-up |
 | [template-column.md](template-column.md) | finding words without reading bodies, and why bodies are not sorted by template |
 | [lineage.md](lineage.md) | finding the live files and the stored ids without the catalog; `stratum recover` |
@@ -23,6 +26,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [progress.md](progress.md) | answers so far, by running a query again over what its scans have yielded |
 | [sql-answers.md](sql-answers.md) | where DataFusion answers wrongly, and how DuckDB showed it |
 | [sql-lists.md](sql-lists.md) | closed lists of functions, casts and rules for SQL |
+| [dividing-sums.md](dividing-sums.md) | how a sum divides as a decimal without changing its type |
 | [rows-by-counts.md](rows-by-counts.md) | finding the newest and the slowest rows through summaries |
 | [shuffles.md](shuffles.md) | Large joins and groups on all nodes, and spilling on one |
 | [own-traces.md](own-traces.md) | How Stratum traces itself |
@@ -31,12 +35,15 @@ One file for each decision that would be costly to undo: the problem, the option
 | [rollups.md](rollups.md) | counts without reading rows, and remembered partial results |
 | [summaries.md](summaries.md) | exact counts of words, phrases and fields, without reading rows |
 | [summary-cost.md](summary-cost.md) | the bytes and CPU that summaries take, and the rewrites that were saved to pay for them |
+| [attribute-names.md](attribute-names.md) | summaries of millions of attribute names |
 | [segments.md](segments.md) | any filter within one service, from counts by shape and their projections |
 | [newest-minutes.md](newest-minutes.md) | the files that no index covers yet |
 | [fan-out.md](fan-out.md) | sharing a scan among nodes, and why not by datafusion-distributed |
 | [query-priority.md](query-priority.md) | keeping large queries out of the way of small ones |
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [file-identity.md](file-identity.md) | which lines of a loaded file are the same lines, however they are read |
+| [following.md](following.md), [the-collector-without-files.md](the-collector-without-files.md) | shipping files as they grow, and why the Collector no longer does |
+| [parsing-at-the-server.md](parsing-at-the-server.md), [lines-that-were-lost-or-misread.md](lines-that-were-lost-or-misread.md) | one parser for every input, without touching identity; cut lines, archives within text, and zones |
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
 | [compaction.md](compaction.md) | which files merge, and when |
@@ -46,14 +53,21 @@ One file for each decision that would be costly to undo: the problem, the option
 | [cache.md](cache.md) | reading the bucket |
 | [catalog-at-scale.md](catalog-at-scale.md), [index-at-scale.md](index-at-scale.md), [full-rate.md](full-rate.md) | thirty days of catalog, fourteen of index, and the full rate on real machines |
 | [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |
+| [members.md](members.md), [two-readings.md](two-readings.md) | members of lists and maps without losing the shortcuts; when only the rows can tell what a search means |
+| [web-ui-times.md](web-ui-times.md) | why only a range that ends now is rounded, and what a link carries |
+| [jaeger-limits.md](jaeger-limits.md) | Jaeger's parameters, huge traces, estimates and stale answers |
 | [tokens.md](tokens.md) | one rule for words in any script |
 | [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |
+| [suspects-at-the-defaults.md](suspects-at-the-defaults.md) | finding the cause in any range that holds the incident |
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
+| [safe-defaults.md](safe-defaults.md) | revoked and late keys, a folder's modes, and the slow-query log |
 | [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [overload.md](overload.md) | keeping acks up when five times too much is offered |
 | [level-memory.md](level-memory.md) | what made memory creep, and mimalloc against jemalloc |
 | [starved.md](starved.md) | why a node that is short of processor time is late, and neither unavailable nor partial |
 | [outside-references.md](outside-references.md) | holding summaries to DuckDB, and measuring them on real logs |
+| [build-time.md](build-time.md) | what each step took off a rebuild |
+| [true-rate.md](true-rate.md), [benchmark-runs.md](benchmark-runs.md) | the benchmark at 1.9M records a second, and where the time goes; earlier runs of the smaller ones |
 | [benchmark.md](benchmark.md), [lifelike-benchmarks.md](lifelike-benchmarks.md), [synthesised-past.md](synthesised-past.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
 
 The prototypes that the design was first measured on are in commit 8ffcbfd.

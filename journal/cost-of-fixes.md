@@ -406,7 +406,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A look-up of ids at the leader names its tenant. One from an earlier release counts as the default tenant's | [U11](bugs/U11-floods-and-unfinished-bodies.md) |
 | The partial states of sums and statistics have changed, so old and new nodes do not help with each other's scans or shuffles. The web UI refuses an old node's answer to a search with filters | [SE8](bugs/SE8-sums-are-not-exact.md), [N](bugs/N-statistics-differ-between-runs.md), [UI2](bugs/UI2-a-click-finds-other-rows.md) |
 | `stratum ingest` sends files to the new `/v1/lines`, so nodes are upgraded first. Its uids and its notes, now in `files/`, are new | [FI1](bugs/FI1-equal-lines-of-different-files.md), [FI2](bugs/FI2-a-rotated-file-is-stored-again.md), [FI3](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md) |
-| `deploy/collector.yaml` sends only over gRPC, and its upgrade takes [four steps](../docs/collector.md#upgrading) | [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL5](bugs/CL5-the-collector-cuts-and-misses-lines.md), [CL6](bugs/CL6-the-collector-doubles-lines.md) |
+| `deploy/collector.yaml` sends only over gRPC, and its upgrade takes four steps | [CL4](bugs/CL4-the-collector-loses-its-queue.md), [CL5](bugs/CL5-the-collector-cuts-and-misses-lines.md), [CL6](bugs/CL6-the-collector-doubles-lines.md) |
 | **Replies** | |
 | **An export under overload or at a tenant's limit gets a 503,** where it got a 429 | [CL2](bugs/CL2-older-sdks-drop-a-batch-on-429.md) |
 | An export with a bad value beside readable records gets a 200 with `partial_success`, where it got a 400, and in JSON is read several times. `partial_success` has a new reason, for records that are older than some that were dropped | [CL8](bugs/CL8-one-bad-value-costs-the-batch.md), [WR8](bugs/WR8-a-longer-retention.md) |

@@ -346,7 +346,7 @@ So the overload was reached, and its refusals were judged under R1 and B7, which
 | the recorder, seed 70108 | 8,720,569 records acknowledged, through 52 faults and 16 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429", H4, H6 and H7 |
 
 ## An upgrade from c796b1d under load
-The steps were those of [the guide](../docs/guide.md#6-upgrading), [the loader](../docs/cli.md#loading-again) and [the Collector](../docs/collector.md#upgrading), in that order.
+The steps were those of [the guide](../docs/guide.md#6-upgrading), [the loader](../docs/cli.md#loading-again) and the Collector, in that order.
 Meanwhile four clients sent seven kinds of request and repeated them, whole and cut. A program sent logs and spans through the Collector, which also tailed three files.
 `stratum ingest` loaded four growing files every 2 s. logrotate rotated the files three times. The old Collector was stopped in an outage, with requests in its queue.
 

@@ -14,7 +14,7 @@ A program that writes through stdio had one line of each buffer stored as two. L
 A line waits an hour for its newline. `include` has the rotated files, by counter or by date, and the Collector goes on in them from its position. That needs `on_truncate: read_new`: with `read_whole_file`, one slow `copytruncate` doubled 2,546 lines. Both cases were run again, and hold.
 
 ## Cost
-Each poll saves the fingerprints of the rotated files too. An upgrade needs [four steps](../../docs/collector.md#upgrading).
+Each poll saves the fingerprints of the rotated files too. An upgrade needs four steps.
 
 ## Still open
 The fix brings three rarer losses, and doubles [a short copy](N-the-collector-reads-a-short-copy-again.md) and [a linked file](N-the-collector-reads-a-file-and-its-link.md). A file that equals its rotated predecessor is not read. Of a file that shares 16 KiB with a longer predecessor, what the first poll finds is skipped. A last line without a newline is lost if its file goes within the hour.

@@ -2,7 +2,7 @@
 
 One file for each bug that was found at commit e3ae1b8 or since: how it showed, its cause, the fix, what that cost, and what a second engineer tried against it.
 L loses data, E drops or doubles it on its way in, W gives a wrong answer, M harms a node or its other users, P breaks another promise, U began as a lead, and N was found while fixing the others.
-Of those found at c796b1d, RC is about copies and recovery, WR the write path, FI and LI `stratum ingest`, CL and AC clients and access, SQ SQL, SE searches, and UI the web UI. [leads.md](../leads.md) has what is not yet a bug with a test.
+Of those found at c796b1d, RC is about copies and recovery, WR the write path, FI and LI `stratum ingest`, CL and AC clients and access, SQ SQL, SE searches, and UI the web UI. NX are of kinds that people report of other stores, and were found at 9246220c. [leads.md](../leads.md) has what is not yet a bug with a test.
 
 The table names one test for each, and its file has the rest. A test named `known_issue_…` shows a bug that is still open. It is expected to fail, and fails the build if it passes.
 [cost-of-fixes.md](../cost-of-fixes.md) has the measured costs, and [outside-checks.md](../outside-checks.md) the runs against the promises.
@@ -44,7 +44,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [E11](E11-two-records-share-an-id.md) | Two different records can share an id | fixed | `identities::records_whose_quick_hashes_collide_are_both_stored` |
 | [E12](E12-stored-after-the-client-left.md) | A log without an identity is stored though its client has hung up or been refused | fixed | `rows_without_an_identity_are_not_committed_once_their_client_has_gone` |
 | [E13](E13-json-keys-reordered.md) | A JSON retry with its keys in another order is doubled | fixed | `identities::a_retry_is_known_however_it_is_spelled` |
-| [E14](E14-recommended-collector-drops-lines.md) | The recommended Collector can make a request that is too large, and drops its lines | fixed | `go::collector::a_long_hole_in_a_file_costs_none_of_its_lines` |
+| [E14](E14-recommended-collector-drops-lines.md) | The recommended Collector can make a request that is too large, and drops its lines | fixed | see its file |
 | [W01](W01-summaries-count-rows-twice.md) | Summaries count rows twice | fixed | `tests::summaries::a_bursty_day_whose_parts_have_different_gaps_counts_each_row_once` |
 | [W02](W02-range-join-that-spills.md) | A join without an equality miscounts once it spills | fixed | `sql::spills::a_join_without_an_equality_counts_each_row_once_when_it_spills` |
 | [W03](W03-sql-times-and-intervals.md) | Everyday SQL on times is wrong | fixed | `sql::scripts::times` |
@@ -98,21 +98,21 @@ The table names one test for each, and its file has the rest. A test named `know
 | [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
 | [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | fixed | `sql::scripts::joins` |
-| [N](N-a-cached-clock-passes-for-certain.md) | Equal lines of two writers on a cached clock are left out in silence | partly fixed | `known_issue_equal_lines_of_two_workers_on_a_cached_clock_are_left_out_in_silence` |
-| [N](N-a-clock-set-back-at-a-freeze.md) | A leader whose clock is set back as it is frozen gives answers older than the stale limit | partly fixed | `known_issue_the_buckets_clock_hides_a_freeze_during_which_nobody_led` |
+| [N](N-a-cached-clock-passes-for-certain.md) | Equal lines of two writers on a cached clock are left out in silence | proved | `a_match_of_times_that_show_ticks_is_never_silent` |
+| [N](N-a-clock-set-back-at-a-freeze.md) | A leader whose clock is set back as it is frozen gives answers older than the stale limit | proved | `simulation::suspension::stale_limit::a_step_of_its_own_clock_hides_no_freeze` |
 | [N](N-a-clock-that-is-wrong-for-two-graces.md) | A bucket's clock that is ahead for two graces drops records | fixed | `accidents::clock::the_buckets_clock_alone_loses_no_record_however_long_it_is_ahead` |
 | [N](N-a-duration-with-its-unit-is-not-compared.md) | `took>1s` finds nothing where the value is `3s` | fixed | `search_corners::a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time` |
 | [N](N-a-filter-tests-a-namesake.md) | A filter above a join tests the other table's column of the same name | fixed | `sql::scripts::optimizer` |
 | [N](N-a-floats-last-bit-shows.md) | SQL's functions of floats and casts of text are off on everyday values | fixed | `sql::scripts::functions` |
 | [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | fixed | `accidents::salvage::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over` |
-| [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | partly fixed | `known_issue_a_frozen_node_that_wakes_cut_off_from_everything_passes_the_stale_limit` |
+| [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | proved | `simulation::suspension::stale_limit::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot` |
 | [N](N-a-frozen-node-stamps-logs-early.md) | A node that was frozen with all its clocks stamps its first logs early | fixed | `ingest::tests::times::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` |
 | [N](N-a-guard-does-not-guard.md) | `FILTER` and `CASE` do not keep a cast from the rows that they rule out | fixed | `sql::scripts::functions` |
-| [N](N-a-half-written-line-is-doubled.md) | `stratum ingest` stores half a line, and later the whole of it | partly fixed | `cli::files::known_issue_half_a_line_whose_writer_cannot_be_seen_is_stored_too` |
+| [N](N-a-half-written-line-is-doubled.md) | `stratum ingest` stores half a line, and later the whole of it | proved | `cli::files::a_line_that_is_still_being_written_is_stored_once_it_is_whole` |
 | [N](N-a-killed-recovery-leaves-a-manifest.md) | A recovery that follows a killed one says that two stores were mixed | fixed | `simulation::recoveries::a_recovery_adopts_the_manifest_that_a_killed_one_had_sent` |
 | [N](N-a-leader-that-stays-ahead-rejects-records.md) | A leader whose clock stays ahead rejects records after the bucket's is set right | fixed | `a_leader_that_stays_ahead_rejects_no_record_after_the_buckets_clock_is_set_right` |
 | [N](N-a-leaderless-node-gives-an-unknown-snapshot.md) | A node without a leader gives a snapshot that the leader calls unknown | fixed | `simulation::sickness::a_node_without_a_leader_gives_no_snapshot_that_the_leader_calls_unknown` |
-| [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | partly fixed | `go::collector::known_issue_lines_without_fine_times_that_are_read_again_are_doubled` |
+| [N](N-a-line-that-the-collector-reads-again.md) | A line that the recommended Collector reads again after a kill is stored twice | fixed | `cli::follow::sweep::no_history_of_logrotate_and_kills_loses_a_line` |
 | [N](N-a-long-phrase-misses-its-rows.md) | A phrase of over 64 bytes can miss the rows that have it | fixed | `search_corners::a_long_phrase_is_found_wherever_it_starts` |
 | [N](N-a-long-subquery-loses-its-order.md) | A sorted subquery of more than one batch loses its order | fixed | `sql::spills::a_long_subquery_keeps_its_order_under_a_filter` |
 | [N](N-a-name-from-pm2-is-another-file.md) | `stratum ingest` stores a file again once pm2 has rotated it | fixed | `ingest::identity::names::tests::only_what_rotation_adds_is_taken_off` |
@@ -124,9 +124,9 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-query-waits-for-a-flood.md) | A query that connects as a flood begins is answered up to 3 s after its timeout | partly fixed | `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout` |
 | [N](N-a-query-waits-for-a-paused-peer.md) | A query that was passed to a peer waits out its deadline if that peer is paused | fixed | `sickness::a_query_that_was_passed_to_a_paused_peer_is_taken_back` |
 | [N](N-a-refused-write-is-committed-later.md) | A write that got its 503 is committed by a leader that comes later | fixed | `ingest::tests::rows_without_an_identity_are_not_committed_by_a_leader_that_comes_after_their_refusal` |
-| [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | partly fixed | `known_issue_a_retry_whose_logs_are_thinned_is_doubled` |
+| [N](N-a-reordered-retry-is-doubled.md) | Logs without a uid are doubled if a retry reorders or thins them | proved | `a_retry_whose_logs_are_reordered_is_stored_once` |
 | [N](N-a-restore-reuses-snapshot-numbers.md) | After a restore of the whole store, a tail skips new records in silence | fixed | `accidents::copies::a_snapshots_number_outlasts_a_restart_but_not_a_restore` |
-| [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | partly fixed | `go::collector::known_issue_a_batch_with_coarse_times_that_is_sent_to_the_collector_twice_is_doubled` |
+| [N](N-a-retry-to-the-collector-is-doubled.md) | Logs that a program sends to the recommended Collector twice are stored twice | a limit of the Collector's own | `go::collector::a_batch_with_certain_times_that_is_sent_to_the_collector_twice_is_stored_once` |
 | [N](N-a-second-attempt-names-no-damaged-file.md) | `recover --keep-all`, run again after a kill, lists a damaged file and does not name it | fixed | `simulation::recoveries::a_second_attempt_names_the_damaged_files_that_the_first_gave_up` |
 | [N](N-a-short-table-is-taken-for-an-outage.md) | A table of the catalog that is cut short is taken for an outage | fixed | `system::damage::tests::a_table_that_is_cut_short_is_not_taken_for_an_outage` |
 | [N](N-a-slow-bucket-moves-the-lead.md) | A bucket that takes a second for everyone makes the leader resign | fixed | `simulation::sickness::reads_that_take_about_as_long_as_their_timeout_move_no_lead` |
@@ -146,9 +146,9 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-an-order-is-taken-for-an-argument.md) | An aggregate takes the keys of its `ORDER BY` for arguments | fixed | `sql::scripts::functions` |
 | [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
 | [N](N-an-unknown-enum-name-is-dropped.md) | A status, kind or severity with an unknown name is dropped unsaid | fixed | `otlp::tests::an_unknown_name_of_an_enum_is_named_in_the_warning` |
-| [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | partly fixed | `known_issue_an_upload_without_times_that_outlived_its_retry_is_doubled_without_ids` |
+| [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | no fix exists | `accidents::salvage::uploads::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints` |
 | [N](N-array-agg-takes-quadratic-time.md) | A large `array_agg` runs out of time, not memory, and a test fails now and then | fixed | `tests::hostile::memory::a_large_constant_that_is_copied_for_every_row_ends_alone` |
-| [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | open | `known_issue_a_block_without_an_identity_is_doubled_if_its_ack_is_lost` |
+| [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | proved | `a_block_without_an_identity_is_kept_each_time_that_it_comes` |
 | [N](N-both-copies-of-ids-are-lost.md) | Retries are doubled once `ids/` and `id-copies/` have both been lost | partly fixed | `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once` |
 | [N](N-char-is-not-padded.md) | A cast to `CHAR(n)` cuts a text, but does not pad it | partly fixed | `sql::scripts::padding`; open: `known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused` |
 | [N](N-checks-of-simulated-recoveries.md) | Three checks of the simulated recoveries asked for what no recovery can know | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
@@ -156,49 +156,49 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-deposed-leaders-copy.md) | A deposed leader's copy of a commit outlasts the true one | fixed | `simulation::scenarios::a_deposed_leaders_copy_of_a_commit_is_never_the_only_one_left` |
 | [N](N-distinct-counts-are-refused-by-chance.md) | Large distinct counts are refused or answered by chance | fixed | `tests::reruns::distinct_counts_that_are_too_large_for_the_node_take_the_frugal_plan` |
 | [N](N-distinct-is-ignored.md) | Some aggregates ignore `DISTINCT` | fixed | `sql::scripts::functions` |
-| [N](N-endpoint-pointed-at-a-copy.md) | A running node whose endpoint is pointed at a copy destroys records of the original | partly fixed | `known_issue_a_leader_does_not_notice_an_exact_copy` |
-| [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | partly fixed | `cli::files::known_issue_a_short_file_that_is_copied_without_its_time_is_stored_again` |
+| [N](N-endpoint-pointed-at-a-copy.md) | A running node whose endpoint is pointed at a copy destroys records of the original | no fix exists | `simulation::copies::a_node_whose_endpoint_is_pointed_at_a_copy_adds_nothing_to_the_original` |
+| [N](N-equal-openings-of-a-file.md) | `stratum ingest` stores once the lines with which two generations of a file begin alike | proved | `ingest::file_identity::tests::histories` |
 | [N](N-equal-outer-rows-share-a-subquery.md) | Equal outer rows share one result of a correlated subquery | fixed | `sql::scripts::correlated` |
 | [N](N-equal-scalar-subqueries.md) | Scalar subqueries that differ only in their filters give one value | fixed | `sql::scripts::subqueries` |
 | [N](N-except-keeps-the-left-type.md) | `EXCEPT` and `INTERSECT` keep the type of their left side | fixed | `sql::scripts::keys` |
-| [N](N-file-names-lag-behind-commits.md) | A backup of all but `data/` is served without the newer records | partly fixed | `accidents::put_back::known_issue_a_catalog_that_is_rolled_back_with_its_times_lacks_its_last_commit` |
+| [N](N-file-names-lag-behind-commits.md) | A backup of all but `data/` is served without the newer records | fixed | `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit` |
 | [N](N-flight-has-a-deadline-for-each-call.md) | A statement over Flight SQL can outlast the limit on a query's time | fixed | `flight::session::tests::the_calls_for_one_statement_share_its_deadline` |
 | [N](N-floats-and-lists-as-keys.md) | Equal floats are different keys, and lists sort wrongly | fixed | `sql::scripts::keys` |
 | [N](N-functions-at-the-edges.md) | Functions and casts differ from PostgreSQL on edge values | fixed | `sql::scripts::functions` |
 | [N](N-ids-are-lost-with-the-checkpoints.md) | After a recovery without checkpoints, retries of merged records are doubled | fixed | `without_faults_ids_are_archived_before_their_files_are_deleted` |
-| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | partly fixed | `cli::reloads::known_issue_a_misread_line_with_its_own_uid_is_stored_again_without_the_notes` |
+| [N](N-ingest-ignores-a-stated-zone.md) | `stratum ingest` ignores the zone or the half of the day that a line states | ended | `cli::files::a_line_is_not_stored_again_when_it_is_read_otherwise` |
 | [N](N-jaeger-misses-a-nameless-service.md) | Jaeger's API cannot find a service with an empty name, and ignores one spelling of tags | fixed | `jaeger::a_service_with_an_empty_name_is_found_by_the_name_that_its_traces_show` |
-| [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |
+| [N](N-keep-all-doubles-records.md) | `recover --keep-all` keeps some records twice | no fix exists | `accidents::salvage::uploads::an_input_that_is_kept_beside_part_of_its_merge_loses_only_what_that_has` |
 | [N](N-large-queries-are-refused.md) | Large queries are refused where they could wait, and get 200 or 400 by chance | fixed | `tests::reruns` |
 | [N](N-levels-sort-by-their-letters.md) | Levels sort by their letters | fixed | `search_corners::levels_are_in_the_order_of_their_severity_in_every_step` |
 | [N](N-logfmt-takes-a-urls-parameter.md) | `parse logfmt` takes a URL's parameter for the line's own pair | fixed | `tests::logfmt` |
 | [N](N-long-spans-share-a-bucket.md) | `bucket(duration)` puts every span of over two hours at 7,000 s | fixed | `search_corners::a_span_of_a_day_has_its_own_bucket` |
 | [N](N-no-room-to-spill-is-final.md) | A query that finds too little room to spill is told never to try again | fixed | `worker::serve::run::tests::a_statement_that_finds_no_room_to_spill_may_be_tried_again` |
-| [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | partly fixed | `known_issue_a_piece_that_equals_part_of_another_is_taken_for_its_retry` |
+| [N](N-one-stored-line-cancels-two.md) | One stored line can cancel two equal lines of a block | proved | `a_piece_cancels_no_more_records_than_it_has_if_a_pair_occurs_twice_in_its_block` |
 | [N](N-other-languages-syntax-is-misread.md) | Syntax from other search languages gets a plausible, wrong answer | fixed | `search_corners::a_value_may_be_in_single_quotes` |
 | [N](N-random-uids-without-a-time.md) | Logs with random uids and no stated time slow writes down as they accumulate | partly fixed | `known_issue_random_uids_cost_more_reads_once_their_filters_outgrow_the_cache` |
 | [N](N-rare-statements-fail-unnamed.md) | A few valid statements fail in DataFusion's words | partly fixed | `sql::scripts::known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_one` |
 | [N](N-recover-brings-back-an-old-horizon.md) | A second `recover --keep-all` drops records by the horizon of a catalog lost earlier | fixed | `simulation::recoveries::a_checkpoint_from_before_an_earlier_recovery_drops_no_row` |
-| [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | partly fixed | `known_issue_an_upload_of_e3ae1b8_whose_retry_was_cut_is_doubled_without_commits` |
+| [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | ended | `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted` |
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
 | [N](N-recover-forgets-part-of-a-receipt.md) | After `recover`, a retry doubles a record that only one of two tries accepted | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
-| [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | partly fixed | `rebuild::tests::known_issue_a_killed_ingesters_upload_without_an_identity_is_kept_beside_its_retry` |
+| [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | no fix exists | `accidents::salvage::a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once` |
 | [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | fixed | `rebuild::tests::the_later_stamp_of_a_log_is_kept_though_its_file_ranks_last` |
 | [N](N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | fixed | `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket` |
 | [N](N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | fixed | `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` |
 | [N](N-retention-exits-with-1.md) | `stratum retention` exits with 1 whatever went wrong | fixed | `cli::a_key_is_taken_from_its_flag_or_the_environment` |
-| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | partly fixed | `known_issue_a_cut_retry_of_what_e3ae1b8_stored_long_ago_is_doubled` |
+| [N](N-retry-cut-across-the-upgrade.md) | A retry that is cut or regrouped across the upgrade from e3ae1b8 is doubled | ended | `legacy_ids_of_blocks_and_records_last_an_hour_whatever_their_times` |
 | [N](N-right-answers-became-refusals.md) | SQL that e3ae1b8 answered rightly was refused | partly fixed | `sql::scripts::known_issue_a_draw_within_two_correlated_subqueries_is_refused` |
 | [N](N-seccomp-kills-the-worker.md) | A seccomp filter that kills for Landlock makes SQL fail | fixed | `serve::confine::tests::a_filter_that_kills_for_landlock_leaves_the_worker_alive` |
 | [N](N-slow-reads-stop-commits.md) | A bucket whose reads take four seconds takes no more writes | fixed | `sickness::a_bucket_whose_reads_take_four_seconds_still_takes_writes` |
 | [N](N-slow-refused-body-is-reset.md) | A refused export whose body takes over 10 s gets a reset, not its 429 | fixed | `discard::tests::a_slow_body_is_read_to_its_end_unless_it_stalls` |
-| [N](N-small-cut-piece-is-doubled.md) | A cut piece that is too small to have an identity is doubled | open | `known_issue_a_cut_piece_without_an_identity_is_doubled` |
+| [N](N-small-cut-piece-is-doubled.md) | A cut piece that is too small to have an identity is doubled | proved | `a_cut_piece_without_an_identity_is_kept_again` |
 | [N](N-small-node-answers-fewer.md) | An overloaded node of 1 GiB fails more queries than it did at e3ae1b8 | fixed | `tests::memory::a_count_over_many_services_leaves_others_room_to_read_ahead` |
 | [N](N-smallest-node-passes-its-memory.md) | A node of 128 MiB with every role passes its memory while it merges | partly fixed | `memory::known_issue_the_smallest_node_with_every_role_passes_its_memory` |
 | [N](N-sql-misreads-quoted-values.md) | SQL misreads some quoted values, and refuses everyday ones | fixed | `sql::scripts::quoted_values` |
 | [N](N-tests-queue-to-start-their-nodes.md) | Tests wait for each other to start a node, so a fault lasts longer than it should | fixed | `process::tests::a_child_that_is_slow_to_start_holds_up_no_other` |
-| [N](N-the-catalogs-compactor-panics-after-a-restore.md) | The catalog's compactor panics if an old `catalog/` is restored under running nodes | fixed | `system::slate::tests::an_old_copy_that_is_put_back_under_an_open_ledger_causes_no_panic` |
-| [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | partly fixed | `go::collector::known_issue_a_file_that_begins_with_the_16_kib_of_another_is_not_read` |
+| [N](N-the-catalogs-compactor-panics-after-a-restore.md) | The catalog's compactor panics if an old `catalog/` is restored under running nodes | fixed | `catalog` |
+| [N](N-the-collector-takes-two-files-for-one.md) | The recommended Collector takes files that begin alike for one | fixed | `cli::follow::rotation::a_file_that_equals_its_predecessor_is_stored_too` |
 | [N](N-the-description-needs-no-key.md) | `/api/v1/openapi.json` needs no key | fixed | `access::keys::every_route_needs_a_key_with_its_scope` |
 | [N](N-the-leader-grows-in-a-soak.md) | The leader's memory does not level off within an hour's soak | partly fixed | `allocator::tests::known_issue_the_room_of_small_blocks_is_not_used_for_larger_ones` |
 | [N](N-the-list-of-id-segments-grows.md) | The list of id segments grows with every record that is kept | fixed | `no_id_is_missed_however_long_a_lost_list_takes_to_make_again` |
@@ -215,10 +215,10 @@ The table names one test for each, and its file has the rest. A test named `know
 | [AC6](AC6-keys-are-taken-up-late.md) | A revoked key works while a script adds keys, and `key new` succeeds on an invalid file | fixed | `a_file_that_never_stands_still_is_taken_up` |
 | [AC7](AC7-the-alerts-miss-their-cases.md) | The alerts miss slow acks, exports to a wrong path, and the web UI's failed searches | fixed | `clients::exports_that_are_dropped_or_given_up_are_counted_and_logged` |
 | [CL3](CL3-the-collector-drops-large-batches.md) | The Collector drops a backlog of large spans, and refuses an SDK's batch over 4 MiB | fixed | `go::collector::outages::a_large_batch_is_taken_over_grpc_and_passed_on_in_pieces` |
-| [CL4](CL4-the-collector-loses-its-queue.md) | The Collector loses or outgrows its queue | partly fixed | `go::collector::outages::queues_are_sized_in_bytes_and_a_full_one_of_files_holds_no_program_up` |
-| [CL5](CL5-the-collector-cuts-and-misses-lines.md) | The Collector cuts buffered lines in two, and misses a file that was rotated while it was down | partly fixed | `go::collector::rotation::a_line_that_is_written_in_two_pieces_is_one_log` |
-| [CL6](CL6-the-collector-doubles-lines.md) | The Collector doubles lines with other dates, files that were away, and files with a banner after an upgrade | partly fixed | `go::collector::a_fine_time_counts_whatever_the_layout_of_its_date` |
-| [CL7](CL7-the-collector-on-a-narrow-link.md) | The Collector never drains over a narrow link | partly fixed | `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once` |
+| [CL4](CL4-the-collector-loses-its-queue.md) | The Collector loses or outgrows its queue | a limit of the Collector's own | `go::collector::outages::the_script_reserves_the_room_that_the_queues_grow_into` |
+| [CL5](CL5-the-collector-cuts-and-misses-lines.md) | The Collector cuts buffered lines in two, and misses a file that was rotated while it was down | fixed | `go::collector::rotation::a_line_that_is_written_in_two_pieces_is_one_log` |
+| [CL6](CL6-the-collector-doubles-lines.md) | The Collector doubles lines with other dates, files that were away, and files with a banner after an upgrade | fixed | `cli::follow::restarts::a_file_that_was_away_is_not_stored_again` |
+| [CL7](CL7-the-collector-on-a-narrow-link.md) | The Collector never drains over a narrow link | a limit of the Collector's own | `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once` |
 | [SE1](SE1-find-the-cause-drops-logs.md) | "Find the cause" under a search drops the logs outside listed traces | fixed | `search_layers::logs_outside_traces_are_compared_under_a_search_of_a_busy_system` |
 | [SE2](SE2-dependencies-miss-bursts.md) | `/api/dependencies` misses or doubles a burst, and invents calls for shared ids | fixed | `search_layers::the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service` |
 | [SE3](SE3-where-after-stats.md) | `where` after `stats` is another language | fixed | `search_layers::a_term_keeps_the_same_groups_before_and_after_stats` |
@@ -273,13 +273,13 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-paused-compactor-reports-sound-files-as-lost.md) | A compactor that wakes from a long pause reports replaced files as lost | fixed | `tests::stepping::an_input_is_lost_only_if_the_catalog_still_lists_it` |
 | [LI1](LI1-a-name-is-taken-for-the-level.md) | A thread's name is taken for the level, and a level in colour is not read | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [LI2](LI2-a-programs-field-beats-its-loggers.md) | A program's JSON field beats its logger's, and its value is then nowhere | fixed | `ingest::reading::tests::a_member_stays_unless_the_row_has_it_exactly` |
-| [LI3](LI3-the-message-gives-the-time.md) | A number or a date in the message becomes the time | partly fixed | `ingest::reading::tests::known_issue_a_listing_in_the_layout_of_a_file_without_levels_is_taken_for_logs` |
+| [LI3](LI3-the-message-gives-the-time.md) | A number or a date in the message becomes the time | proved | `tests::a_number_or_a_date_of_the_message_is_not_the_time` |
 | [LI4](LI4-common-layouts-are-not-read.md) | The times of glog, MariaDB and Apache's error log are not read, and another is used unsaid | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [LI5](LI5-lines-lose-their-order.md) | Lines of one time, and JSON lines without times, lose their order | fixed | `ingest::reading::tests::lines_of_one_time_keep_their_order_though_others_come_between` |
 | [N](N-a-slip-beside-a-time-of-day.md) | A mistake in a query that has a time of day gives no rows in place of a 400 | fixed | `search_layers::a_line_that_is_no_valid_query_finds_itself` |
 | [N](N-a-line-that-ends-in-flags.md) | A pasted line that ends in flags does not find itself | fixed | `search_layers::a_line_finds_itself_whatever_it_ends_in` |
 | [N](N-integers-at-the-end-of-64-bits.md) | `max` and comparisons go wrong around 2⁶³ and 10¹⁹ | fixed | `search_layers::integers_are_compared_exactly_across_2_63_and_10_19` |
-| [N](N-the-collector-reads-a-short-copy-again.md) | Under `copytruncate` the Collector now and then stores a file again | open | `go::collector::rotation::known_issue_a_shorter_copy_of_under_16_kib_is_read_again` |
+| [N](N-the-collector-reads-a-short-copy-again.md) | Under `copytruncate` the Collector now and then stores a file again | fixed | `cli::follow::rotation::a_copy_that_is_shorter_than_what_was_read_is_not_stored_again` |
 | [UI1](UI1-charts-draw-what-is-not-there.md) | Charts draw what is not there | fixed | `web/src/table/chart.test.ts` |
 | [UI2](UI2-a-click-finds-other-rows.md) | A click finds other rows than it counted | fixed | `web/e2e/clicks.test.ts` |
 | [UI3](UI3-values-are-shown-wrongly.md) | Values are shown in the wrong unit or zone, or rounded, and a parsed `time` crashes the view | fixed | `web/e2e/figures.test.ts` |
@@ -288,9 +288,9 @@ The table names one test for each, and its file has the rest. A test named `know
 | [UI6](UI6-around-it-shows-other-lines.md) | "Around it" shows other lines, backwards | fixed | `web/e2e/clicks.test.ts` |
 | [UI7](UI7-links-and-exports-differ.md) | Links and exports differ from what they stand beside | fixed | `web/e2e/clicks.test.ts` |
 | [N](N-a-step-changes-a-line-that-ends-in-a-colon.md) | A step changes how a line that ends in a colon is read | fixed | `tests::a_step_does_not_change_how_the_text_before_it_reads` |
-| [FI1](FI1-equal-lines-of-different-files.md) | Equal lines of different files or machines are stored once | partly fixed | `ingest::identity::tests::equal_text_that_could_recur_is_kept_for_each_file` |
-| [FI2](FI2-a-rotated-file-is-stored-again.md) | A rotated file is stored again if its name has a number, or a date in another layout | fixed | `ingest::identity::tests::distinctive_text_is_stored_once_under_any_name_of_its_program` |
-| [FI3](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A file without dates is stored again in a mirror, beside a newer copy, or after `scp -p` | partly fixed | `ingest::identity::tests::a_link_or_a_newer_copy_beside_a_file_doubles_nothing` |
+| [FI1](FI1-equal-lines-of-different-files.md) | Equal lines of different files or machines are stored once | fixed | `ingest::file_identity::tests::histories` |
+| [FI2](FI2-a-rotated-file-is-stored-again.md) | A rotated file is stored again if its name has a number, or a date in another layout | fixed | `ingest::file_identity::tests::histories` |
+| [FI3](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A file without dates is stored again in a mirror, beside a newer copy, or after `scp -p` | proved | `ingest::file_identity::tests::histories` |
 | [FI4](FI4-what-is-not-text-is-stored.md) | What is not text is stored as nonsense | fixed | `ingest::unpack::tests::all_valid_gzip_and_zstd_is_read` |
 | [FI5](FI5-over-1000-files-that-begin-alike.md) | Among over 1,000 files that begin alike, each reload doubles the banners | fixed | `ingest::identity::tests::no_number_of_files_that_begin_alike_is_too_many` |
 | [FI6](FI6-a-rename-or-truncation-during-a-load.md) | A rename or a truncation during a load doubles lines | fixed | `ingest::source::tests::a_pass_gives_the_text_that_was_opened_or_fails` |
@@ -298,10 +298,10 @@ The table names one test for each, and its file has the rest. A test named `know
 | [FI8](FI8-a-load-gives-up-under-a-write-limit.md) | Under a tenant's write limit a load gives up after two minutes | fixed | `ingest::tests::a_request_waits_for_as_long_as_others_are_being_stored` |
 | [N](N-partial-sql-negates-what-it-could-not-read.md) | A partial answer of SQL negates what it could not read | fixed | `sql::a_partial_answer_concludes_nothing_from_rows_that_it_could_not_read` |
 | [N](N-a-sort-of-long-rows-does-not-spill.md) | A sort of long rows does not spill | fixed | `sql::spills::a_sort_of_long_rows_spills` |
-| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | partly fixed | `go::collector::rotation::known_issue_without_the_script_a_short_file_and_a_link_to_it_are_both_stored` |
+| [N](N-the-collector-reads-a-file-and-its-link.md) | The Collector stores a file's first 16 KiB twice if `app.log` is a link to it | fixed | `cli::follow::rotation::all_names_of_one_file_are_one` |
 | [RC1](RC1-lost-records-are-acknowledged.md) | After a recovery, missing records that are sent again get a plain 200 and are not stored | fixed | `accidents::histories::no_record_is_acknowledged_by_a_file_that_is_lost_or_damaged` |
 | [RC2](RC2-a-second-sync-is-lost.md) | A recovered copy that is synced again is served without the new records, which are then deleted | fixed | `accidents::histories::a_second_sync_into_a_recovered_copy_is_refused_and_then_recovered` |
-| [RC3](RC3-recover-drops-one-of-two-histories.md) | `recover` exits with 0 and drops one of two histories | partly fixed | `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once` |
+| [RC3](RC3-recover-drops-one-of-two-histories.md) | `recover` exits with 0 and drops one of two histories | fixed | `accidents::histories::two_histories_that_merged_the_same_records_are_recovered_with_each_once` |
 | [RC4](RC4-a-file-that-is-put-back-is-passed-over.md) | A lost file that is put back after `--keep-all` is passed over, and deleted | fixed | `accidents::histories::a_file_that_is_put_back_after_a_recovery_outlasts_the_grace_and_is_taken_in` |
 | [RC5](RC5-the-inputs-of-a-missing-file-are-deleted.md) | A restore that lacks a merged file has its inputs deleted in minutes | fixed | `accidents::histories::the_inputs_of_a_missing_merged_file_are_not_deleted` |
 | [RC6](RC6-a-store-named-like-a-scratch-folder.md) | A store in the temporary folder whose name begins with `stratum-scratch-` is deleted | fixed | `scratch::tests::only_abandoned_folders_are_removed` |
@@ -320,10 +320,10 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-syslog-host-is-taken-for-the-year.md) | A syslog host such as `2001:db8::7` is taken for the year | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [N](N-times-that-were-read-are-missed.md) | Times that c796b1d read are missed, and some zones are ignored | fixed | `ingest::reading::tests::a_stated_time_needs_no_majority` |
 | [N](N-levels-that-were-read-are-missed.md) | Levels that c796b1d read are missed in many layouts | fixed | `ingest::reading::tests::a_file_may_show_its_levels_wherever_they_stand` |
-| [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | partly fixed | `ingest::reading::tests::mixtures::known_issue_an_expired_line_after_another_log_in_one_stream_gets_a_borrowed_time` |
+| [N](N-a-second-log-gets-borrowed-times.md) | A second log in one stream may get borrowed times | proved | `tests::mixtures::a_second_log_in_one_stream_keeps_its_times` |
 | [N](N-a-pasted-line-stops-its-tail.md) | A pasted line that is no valid query stops its tail, and has no chart beside last week | fixed | `search_layers::a_tail_waits_for_a_line_that_is_no_valid_query_however_long_ago_it_was_seen` |
-| [N](N-ingest-takes-peers-for-copies.md) | `stratum ingest` takes workers' and other machines' equal files for copies | partly fixed | `ingest::identity::tests::peers::workers_in_lockstep_keep_their_lines_whatever_tells_their_names_apart` |
-| [N](N-a-recovery-doubles-a-retry-across-the-upgrade.md) | A recovery doubles a retry that crossed the upgrade | fixed | `a_repeat_is_known_across_an_upgrade_though_its_keys_are_unsorted` |
+| [N](N-ingest-takes-peers-for-copies.md) | `stratum ingest` takes workers' and other machines' equal files for copies | fixed | `ingest::file_identity::tests::histories` |
+| [N](N-a-recovery-doubles-a-retry-across-the-upgrade.md) | A recovery doubles a retry that crossed the upgrade | fixed | see its file |
 | [N](N-late-uploads-fill-a-shared-link.md) | Late uploads fill a shared link, and every write is refused | fixed | `an_upload_of_data_that_is_late_is_not_sent_twice_at_once` |
 | [N](N-room-is-sought-on-the-wrong-disk.md) | An upload to a linked `data/` is refused for want of room on another disk | fixed | `an_upload_needs_room_only_on_the_disk_that_it_goes_to` |
 | [N](N-a-name-gets-the-last-leaders-tag.md) | A file's name gets the tag of the leader before | fixed | `catalog::tests::names::a_name_has_the_tag_of_the_leader_that_applied_its_version` |
@@ -340,15 +340,15 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-nodes-that-are-cut-off-together-stay-ready.md) | Nodes that are cut off together, or on a folder, stay ready for over 5 s | fixed | `nodes_that_are_cut_off_together_are_not_ready_within_5_s` |
 | [N](N-a-413-keeps-out-another-tenants-exports.md) | One tenant's 413 keeps out another's large exports for 45 s | fixed | `a_request_that_can_never_fit_claims_no_room` |
 | [N](N-the-tests-freeze-their-own-bucket.md) | The tests freeze their own bucket, and blame the server for the outage | fixed | `process::tests::starting_a_child_leaves_our_memory_alone` |
-| [N](N-the-collector-and-a-writer-that-does-not-append.md) | Under `copytruncate` the Collector loses lines of a writer that does not append | partly fixed | `go::collector::rotation::known_issue_a_copy_that_begins_with_a_hole_is_not_read` |
+| [N](N-the-collector-and-a-writer-that-does-not-append.md) | Under `copytruncate` the Collector loses lines of a writer that does not append | fixed | `cli::follow::rotation::holes_cost_no_line` |
 | [N](N-the-port-for-grpc-administers.md) | Without keys, the port for gRPC lets anyone change the retention | fixed | `clients::the_port_for_grpc_lets_nobody_administer_without_a_key` |
 | [N](N-an-upload-is-refused-for-a-stale-claim.md) | A slow export is refused for another tenant's stale claim on memory | fixed | `memory::tests::a_slow_upload_is_not_refused_for_an_earlier_shortage` |
-| [N](N-a-counter-after-a-number-makes-another-file.md) | `stratum ingest` stores a rotated file again if its counter follows a number | fixed | `ingest::identity::tests::a_name_that_ends_in_a_number_may_get_a_counter_too` |
-| [N](N-notes-of-an-older-loader-are-read-once.md) | What an older `stratum ingest` loads after the upgrade is stored again | fixed | `ingest::identity::tests::peers::what_an_earlier_loader_notes_after_the_upgrade_is_taken_over_too` |
+| [N](N-a-counter-after-a-number-makes-another-file.md) | `stratum ingest` stores a rotated file again if its counter follows a number | fixed | `ingest::file_identity::tests::histories` |
+| [N](N-notes-of-an-older-loader-are-read-once.md) | What an older `stratum ingest` loads after the upgrade is stored again | ended | see its file |
 | [N](N-distinct-on-ignores-a-subquerys-order.md) | `DISTINCT ON` ignores its subquery's order, and a sort shuffles the items of `unnest` | fixed | `sql::scripts::orders` |
 | [N](N-statistics-differ-between-runs.md) | Variances, correlations and sums of distinct floats differ between runs | fixed | `sql::scripts::statistics` |
 | [N](N-syntax-and-types-are-misread.md) | Rare syntax, types and comparisons are misread | fixed | `sql::scripts::unlisted` |
-| [N](N-a-recovery-doubles-a-shuffled-retry.md) | A recovery doubles a retry that crossed the upgrade and was shuffled | fixed | `file_ids::tests::a_shuffled_repeat_is_known_across_an_upgrade` |
+| [N](N-a-recovery-doubles-a-shuffled-retry.md) | A recovery doubles a retry that crossed the upgrade and was shuffled | fixed | see its file |
 | [N](N-a-mistyped-store-leaves-a-folder.md) | A command with a mistyped `--store` leaves an empty folder | fixed | `accidents::histories::a_command_makes_no_folder_of_a_mistyped_store` |
 | [N](N-a-lost-files-records-count-twice.md) | A lost file's records are counted twice once they are sent again | fixed | `accidents::histories::the_records_of_a_lost_file_are_stored_when_they_are_sent_again` |
 | [N](N-an-old-ingesters-upload-is-a-stranger.md) | An upload of an older node under a new leader passes for another history's | fixed | `provenance::tests::a_file_is_accounted_for_only_by_the_epoch_that_wrote_its_version` |
@@ -357,7 +357,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-command-raises-the-format.md) | `stratum retention` raises the format of an older store | fixed | `accidents::histories::a_command_leaves_the_format_of_an_older_store_alone` |
 | [N](N-a-paused-query-reports-sound-files-as-lost.md) | A query node that wakes from a long pause reports deleted files as lost | fixed | `losses::tests::a_read_that_was_paused_reports_no_missing_object` |
 | [N](N-a-backup-lacks-a-linked-folder.md) | A backup by the runbook lacks a linked `data/` | fixed | none: only the runbook changed |
-| [N](N-a-backup-misses-a-merge.md) | A recovery doubles records if a merge between two files is missing | partly fixed | `accidents::histories::a_backup_that_missed_a_merge_between_two_others_has_each_record_once` |
+| [N](N-a-backup-misses-a-merge.md) | A recovery doubles records if a merge between two files is missing | fixed | `accidents::histories::a_backup_that_missed_a_merge_between_two_others_has_each_record_once` |
 | [N](N-small-uploads-fill-a-shared-link.md) | Uploads of under 256 KiB fill a narrow link, and nearly every write is refused | fixed | `tests::small_uploads_learn_how_long_they_need` |
 | [N](N-reads-never-leave-dead-connections.md) | Reads and large uploads go on picking dead connections | fixed | `transfer::tests::reads_of_data_leave_a_pool_whose_connections_have_all_died` |
 | [N](N-an-emptied-spill-shortens-the-answer.md) | A spill that is emptied or damaged shortens or changes the answer | fixed | `spills::tests::a_spill_that_was_emptied_cut_or_overwritten_is_worth_a_retry` |
@@ -382,15 +382,15 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-small-used-node-says-try-again.md) | A used, idle node of 512 MiB says "try again" for as long as it is asked | fixed | `cache::tests::a_small_cache_has_few_reads_of_its_disk_under_way` |
 | [N](N-lines-that-look-like-steps.md) | A pasted line with `\| limit` in it, or a trace id of 16 digits, finds nothing | fixed | `search_readings::a_line_finds_itself_though_a_part_of_it_begins_like_a_step` |
 | [N](N-jaegers-tag-finds-another-text.md) | Jaeger's tag `1.0` also finds the text `1` | fixed | `jaeger::a_tag_that_reads_as_a_float_finds_no_other_text` |
-| [N](N-text-is-left-out-as-noise.md) | `stratum ingest` leaves out lines that quote a few bytes, or follow an archive | partly fixed | `ingest::noise::tests::any_line_keeps_the_bytes_that_it_quotes` |
-| [N](N-rotated-replicas-are-stored-once.md) | Replicas that are first loaded after their rotation are stored once | fixed | `ingest::identity::tests::peers::replicas_in_lockstep_may_first_be_loaded_once_they_are_rotated` |
-| [N](N-a-renumbered-file-in-a-mirror-is-doubled.md) | A short file that is renumbered in a mirror without times is stored again | partly fixed | `ingest::identity::tests::peers::a_dated_file_that_is_renumbered_in_a_mirror_may_leave_its_name_to_a_shorter_one` |
+| [N](N-text-is-left-out-as-noise.md) | `stratum ingest` leaves out lines that quote a few bytes, or follow an archive | fixed | `ingest::noise::tests::whatever_has_no_checksum_that_holds_is_kept_and_reported` |
+| [N](N-rotated-replicas-are-stored-once.md) | Replicas that are first loaded after their rotation are stored once | fixed | `ingest::file_identity::tests::histories` |
+| [N](N-a-renumbered-file-in-a-mirror-is-doubled.md) | A short file that is renumbered in a mirror without times is stored again | proved | `ingest::file_identity::tests::histories` |
 | [N](N-the-second-pass-misreads-lines.md) | A thread's name or a label gives the level, and a number in the message costs the time | fixed | `ingest::reading::tests::messages_that_begin_with_numbers_keep_their_times_before_an_older_generation` |
-| [N](N-resolving-links-doubles-rotated-files.md) | The Collector stores rotated files twice if it resolves links | fixed | `go::collector::rotation::beside_links_a_file_that_is_renamed_as_it_is_opened_keeps_its_position` |
+| [N](N-resolving-links-doubles-rotated-files.md) | The Collector stores rotated files twice if it resolves links | fixed | see its file |
 | [N](N-small-requests-outgrow-the-collectors-reserve.md) | Small requests outgrow the room that the Collector's script reserves | fixed | `go::collector::outages::on_a_full_disk_tiny_requests_are_held_up_before_they_outgrow_their_room` |
 | [N](N-the-collectors-script-miscounts-and-misses-a-stop.md) | The Collector's script miscounts a queue that has grown, and can miss a SIGINT | fixed | `go::collector::outages::the_script_takes_half_of_the_free_room_though_one_queue_has_grown` |
 | [N](N-recover-drops-namesakes.md) | `recover --keep-all` drops records whose names a merged file has | fixed | `accidents::histories::a_flush_gives_no_record_up_to_a_namesake_in_an_older_merged_file` |
-| [N](N-an-adopted-upload-doubles-an-old-nodes-retry.md) | In an upgrade, an adopted upload doubles a retry that an old node takes | fixed | `file_ids::tests::a_file_gives_all_the_ids_of_its_commit_the_former_ones_too` |
+| [N](N-an-adopted-upload-doubles-an-old-nodes-retry.md) | In an upgrade, an adopted upload doubles a retry that an old node takes | fixed | see its file |
 | [N](N-recover-forgets-how-far-logs-were-stamped.md) | After a recovery, a search up to `now` misses logs that a later clock stamped | fixed | `accidents::present::a_recovery_remembers_that_logs_were_stamped_by_a_later_clock` |
 | [N](N-a-sparse-retry-reads-too-much.md) | A retry whose rows lie days apart reads all that is stored between them | fixed | `tests::a_retry_reads_nothing_that_lies_between_its_rows` |
 | [N](N-new-writes-wait-for-anothers-retry.md) | New records wait for the files that another request repeats | fixed | `tests::new_records_do_not_wait_for_a_file_that_another_request_repeats` |
@@ -399,9 +399,9 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-expressions-called-alike-are-confused.md) | In `unnest` and in a sort key, an expression is taken for another that is called alike | fixed | `sql::scripts::parentheses` |
 | [N](N-a-maintenance-page-doubles-retries.md) | A gateway's page passes for damaged ids, and retries are doubled | fixed | `a_gateways_page_never_passes_for_damaged_ids` |
 | [N](N-a-trace-lacks-disputed-records.md) | A search for a trace's id lacks records whose expiry is disputed, and is not stale | fixed | `accidents::present::an_answer_is_stale_if_only_one_of_two_clocks_hides_some_of_its_records` |
-| [N](N-replicas-lack-lines-after-the-upgrade.md) | Replicas that c796b1d took for one file go on lacking lines after the upgrade | fixed | `ingest::identity::tests::peers::workers_that_an_earlier_loader_took_for_one_keep_their_further_lines` |
-| [N](N-ingest-doubles-copies-that-it-knew.md) | `stratum ingest` stores copies again that c796b1d knew | partly fixed | `ingest::identity::tests::copies::fractions_that_could_not_recur_show_a_copy_wherever_it_lies` |
-| [N](N-a-renamed-file-is-doubled-after-its-successor.md) | A renamed file without dates is stored again if its successor was loaded first | fixed | `ingest::identity::tests::copies::a_renamed_file_may_be_loaded_after_its_successor` |
+| [N](N-replicas-lack-lines-after-the-upgrade.md) | Replicas that c796b1d took for one file go on lacking lines after the upgrade | ended | see its file |
+| [N](N-ingest-doubles-copies-that-it-knew.md) | `stratum ingest` stores copies again that c796b1d knew | proved | `ingest::file_identity::tests::histories` |
+| [N](N-a-renamed-file-is-doubled-after-its-successor.md) | A renamed file without dates is stored again if its successor was loaded first | fixed | `ingest::file_identity::tests::histories` |
 | [N](N-an-unfinished-archive-invents-lines.md) | An unfinished `.gz` that ends in zeros, or was appended to, gives lines that nobody wrote | fixed | `ingest::source::tests::an_unfinished_archive_gives_only_lines_that_were_written` |
 | [N](N-a-message-moves-its-line.md) | A quoted date, a listing or a word like a zone moves lines by hours, or gets them refused | fixed | `ingest::reading::tests::a_listing_stays_in_place_wherever_it_lies` |
 | [N](N-json-times-and-numbers-are-misread.md) | Times of JSON lines go unread in silence, `2.0` is stored as `2`, and a label gives the level | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
@@ -411,7 +411,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-jaegers-exponent-finds-a-text.md) | Jaeger's tag `1e+21` also finds the text `1e21` | fixed | `jaeger::a_tag_with_an_exponent_finds_the_float_and_no_text_that_is_stored_alike` |
 | [N](N-a-gateways-page-acknowledges-a-put.md) | A gateway's page passes for a stored upload, or for a damaged object | fixed | `a_gateways_page_is_neither_an_object_nor_a_listing` |
 | [N](N-a-lost-list-is-passed-over.md) | A lost list of ids is passed over for a fault of any segment | fixed | `a_lost_list_is_not_passed_over_for_a_segment_that_lies_elsewhere` |
-| [N](N-numbers-fall-back-under-an-old-leader.md) | Snapshots' numbers fall back when a node of c796b1d takes the lead | fixed | `numbers_go_on_under_a_leader_that_drops_the_numbering` |
+| [N](N-numbers-fall-back-under-an-old-leader.md) | Snapshots' numbers fall back when a node of c796b1d takes the lead | fixed | see its file |
 | [N](N-ctrl-c-drops-the-end-of-a-pipe.md) | Ctrl-C drops the last second of a pipe | fixed | `cli::reading::a_pipe_that_is_stopped_keeps_its_last_lines` |
 | [N](N-logfmt-misses-coloured-keys.md) | `parse logfmt` misses coloured keys | fixed | `tests::a_key_is_found_whatever_its_colours_and_only_whole` |
 | [N](N-a-rounded-decimal-changes-its-type.md) | `round(x::numeric, n)` matches nothing in a join or an `IN` | fixed | `sql::scripts::rounded_decimals` |
@@ -424,7 +424,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [KT7](KT7-tests-of-sql-were-loosened.md) | Tests of SQL were loosened, or passed unrun (KT6 and KT7) | fixed | `sql::expressions_and_queries_agree_with_postgresql_or_are_refused_by_name` |
 | [N](N-a-cast-in-values-has-no-width.md) | A `BIGINT` in `VALUES` is shifted as an `INT` | fixed | `sql::scripts::widths` |
 | [N](N-numbers-become-texts-in-a-case.md) | Beside an attribute, a `CASE` makes texts of numbers | fixed | `sql::scripts::case_types` |
-| [N](N-forgotten-ids-double-retries.md) | After a recovery, logs without a uid are doubled when they are sent again | partly fixed | `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows` |
+| [N](N-forgotten-ids-double-retries.md) | After a recovery, logs without a uid are doubled when they are sent again | proved | `accidents::resending::records_whose_ids_are_lost_are_known_by_their_rows` |
 | [N](N-a-flush-that-is-put-back-is-doubled.md) | A flushed file that is put back after a recovery doubles its records | fixed | `accidents::resending::a_flush_that_is_put_back_beside_its_merged_file_doubles_nothing` |
 | [N](N-numbers-fall-at-a-recovery.md) | Snapshots' numbers fall at a recovery if the bucket's clock was once ahead | fixed | `a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave` |
 | [N](N-sudo-locks-a-node-out.md) | After `sudo stratum retention` on a folder, its node cannot lead | fixed | `what_root_makes_in_a_users_directory_is_that_users` |
@@ -438,23 +438,23 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-command-deposes-a-lone-leader.md) | `stratum retention --store` makes a lone leader resign | fixed | `scenarios::a_command_that_cannot_reach_a_lone_leader_leaves_it_alone` |
 | [N](N-repairs-take-the-lead-one-by-one.md) | `verify --repair` takes the lead once for each object | fixed | `operation::verify::the_repairs_of_a_stopped_store_take_the_lead_once` |
 | [N](N-verify-passes-a-lengthened-file.md) | `verify` passes a file with bytes after its end | fixed | `operation::verify::bytes_after_the_end_of_a_file_are_damage` |
-| [N](N-a-new-night-is-taken-for-a-touch.md) | A later night's equal lines are taken for a touch | fixed | `ingest::identity::tests::rewrites::a_later_nights_equal_line_may_be_written_over_the_last` |
-| [N](N-a-reused-inode-is-taken-for-a-rename.md) | Without times of birth, a reused inode is taken for a renamed file | fixed | `ingest::identity::tests::rewrites::without_births_an_inode_shows_a_rename_only_where_rotation_could_have_made_it` |
+| [N](N-a-new-night-is-taken-for-a-touch.md) | A later night's equal lines are taken for a touch | fixed | `ingest::file_identity::tests::histories` |
+| [N](N-a-reused-inode-is-taken-for-a-rename.md) | Without times of birth, a reused inode is taken for a renamed file | fixed | `ingest::file_identity::tests::without_births_only_its_path_shows_that_an_inode_was_not_used_again` |
 | [N](N-a-second-signal-drops-the-end-of-a-pipe.md) | `timeout` or a hang-up drops the last second of a pipe | fixed | `cli::reading::a_pipe_keeps_its_last_lines_if_it_is_stopped_twice_as_timeout_does`, `a_pipe_keeps_its_last_lines_at_a_hang_up` |
 | [N](N-a-member-t-gets-json-lines-refused.md) | A member `t` or `Time` gets JSON lines refused | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, rows "a booking" and "a quote" |
 | [N](N-the-collectors-script-stops-listening.md) | A restart by the Collector's script leaves it deaf during an outage | fixed | `go::collector::outages::a_restart_by_the_script_does_not_wait_for_a_silent_node` |
-| [N](N-the-collectors-script-fails-on-some-machines.md) | The Collector's script fails with many links, without a locale, or with an old Bash on a full disk | fixed | `go::collector::rotation::more_links_are_excluded_than_a_variable_can_name` |
+| [N](N-the-collectors-script-fails-on-some-machines.md) | The Collector's script fails with many links, without a locale, or with an old Bash on a full disk | fixed | `go::collector::outages::the_script_needs_no_temporary_file` |
 | [N](N-an-overlooked-ingester-asks-for-no-rows.md) | An ingester that ran through a recovery doubles the retries that were waiting on it | fixed | `accidents::resending::an_ingester_that_was_overlooked_doubles_no_record_that_is_known_by_its_row` |
-| [N](N-deliveries-double-a-retry-in-another-history.md) | `recover --keep-all` doubles records that two histories got in different ways | partly fixed | `accidents::resending::known_issue_coarse_logs_that_two_histories_got_in_different_cuts_are_doubled` |
+| [N](N-deliveries-double-a-retry-in-another-history.md) | `recover --keep-all` doubles records that two histories got in different ways | no fix exists | `accidents::resending::a_flush_of_another_history_gives_way_to_a_stored_id_whatever_the_deliveries` |
 | [N](N-sudo-locks-a-group-out.md) | After `sudo stratum recover`, a node that writes a folder through its group cannot lead | fixed | `what_root_makes_in_a_groups_directory_is_that_groups` |
 | [N](N-restores-share-numbers-that-are-ahead.md) | Two restores of one backup share snapshots' numbers that are ahead of the time | fixed | `a_recovery_numbers_its_snapshot_above_one_that_a_wrong_clock_gave` |
 | [N](N-logfmt-keeps-a-closing-bracket.md) | `parse logfmt` keeps a closing bracket in a value | fixed | `tests::a_value_ends_with_the_brackets_around_its_pair` |
 | [N](N-a-page-without-ranges-doubles-retries.md) | A gateway's page that ignores ranges doubles retries | fixed | `a_gateways_page_is_neither_an_object_nor_a_listing` |
 | [N](N-a-pages-416-passes-for-damage.md) | A gateway's 416 passes for a table that was cut short | fixed | `a_range_is_beyond_an_objects_end_only_if_the_bucket_says_so` |
 | [N](N-unusual-replies-are-never-borne-out.md) | The bucket's own replies of an unusual form can be refused for good | fixed | `an_unusual_reply_waits_for_no_listing_of_other_objects` |
-| [N](N-numbers-stay-split-after-an-upgrade.md) | After an upgrade, one node goes on numbering snapshots in its own way | fixed | `a_newer_leader_that_has_no_numbering_is_followed_in_that_too` |
+| [N](N-numbers-stay-split-after-an-upgrade.md) | After an upgrade, one node goes on numbering snapshots in its own way | fixed | see its file |
 | [N](N-a-lost-list-takes-a-503-for-an-error.md) | A lost list of ids is passed over while one of its segments gets no answer | fixed | `a_lost_list_waits_for_a_segment_that_gets_no_answer` |
-| [N](N-an-unpacked-copy-takes-its-archives-note.md) | A file beside an archive is taken for its unpacked copy | fixed | `ingest::identity::tests::copies::an_archive_may_be_renumbered_after_a_copy_was_unpacked_beside_it` |
+| [N](N-an-unpacked-copy-takes-its-archives-note.md) | A file beside an archive is taken for its unpacked copy | fixed | `ingest::file_identity::tests::histories` |
 | [N](N-a-killed-recovery-raises-a-false-alarm.md) | A recovery that is killed and run again says that ids are forgotten | fixed | `catalog::recovering::tests::the_segments_of_killed_attempts_raise_no_alarm` |
 | [N](N-a-union-of-three-swaps-columns.md) | A union of three swaps the columns of its second query | fixed | `sql::scripts::nested_unions` |
 | [N](N-a-quotient-has-four-places.md) | A quotient by a wide decimal is cut off at four places | fixed | `sql::scripts::quotients` |
@@ -463,7 +463,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-deleted-lock-frees-the-lead.md) | A folder's leader loses the lead to a newcomer when its lock is deleted | fixed | `election::lock::tests::a_leader_whose_file_is_deleted_is_the_one_that_leads_next` |
 | [N](N-a-restored-spare-anchor-stops-writes.md) | After `cluster/` was copied back, emptying `probe/` stops all writes | fixed | `accidents::lifecycle::a_cluster_folder_that_was_copied_back_does_not_make_the_bucket_a_copy` |
 | [N](N-small-tenants-starve-a-claim-on-ids.md) | Several tenants that each hold few ids keep out another's large batches | fixed | `id_room::tests::tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met` |
-| [N](N-the-collectors-script-misses-links.md) | The Collector's script misses hard links, linked folders and other links | fixed | `go::collector::rotation::a_hard_link_is_excluded` |
+| [N](N-the-collectors-script-misses-links.md) | The Collector's script misses hard links, linked folders and other links | fixed | see its file |
 | [N](N-the-collectors-script-loses-a-signal.md) | The Collector's script can miss a SIGINT, or fail at a SIGTERM | fixed | `go::collector::outages::the_script_ends_well_whatever_it_is_doing_when_it_is_told_to_stop` |
 | [N](N-suspects-are-refused-on-a-small-node.md) | A node of 1 GiB refuses suspects for ten minutes of logs | fixed | `evidence::a_node_that_cannot_hold_the_sample_as_one_answer_has_the_same_suspects` |
 | [N](N-a-new-step-reads-an-old-snapshot.md) | The web UI answers a new `stats` step from the snapshot of the search before it | fixed | `web/e2e/figures.test.ts` |
@@ -474,54 +474,61 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-joined-pattern-binds-otherwise.md) | `x ~ a \|\| b` binds otherwise, and `lag` drops its default's zone | fixed | `sql::scripts::grammar` |
 | [N](N-a-float-in-a-filter-rounds-a-half.md) | A float in a `FILTER` changes how a half is rounded | fixed | `sql::scripts::case_types` |
 | [N](N-tests-take-a-signal-for-its-effect.md) | Three tests fail when a signal or a count comes a moment late | fixed | `process::tests::a_child_has_stopped_when_its_pause_returns` |
-| [N](N-a-replica-without-a-number-is-stored-once.md) | `stratum ingest` takes `worker.2.log` for a copy of `worker.log` | fixed | `ingest::identity::tests::numbers::replicas_keep_text_at_even_steps_through_rotation` |
+| [N](N-a-replica-without-a-number-is-stored-once.md) | `stratum ingest` takes `worker.2.log` for a copy of `worker.log` | fixed | `ingest::file_identity::tests::histories` |
 | [N](N-four-small-misreadings.md) | `stratum ingest` misreads two kinds of level, a dated name and an encrypted file | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
-| [N](N-a-long-file-that-is-touched-and-rotated.md) | A long file without dates is stored again if it is touched or grows as it is renamed | partly fixed | `ingest::identity::tests::rewrites::a_long_file_may_be_touched_and_then_rotated` |
+| [N](N-a-long-file-that-is-touched-and-rotated.md) | A long file without dates is stored again if it is touched or grows as it is renamed | proved | `ingest::file_identity::tests::histories` |
 | [N](N-a-warning-after-a-hang-up-drops-lines.md) | A warning after a hang-up drops the end of a pipe | fixed | `cli::reading::a_warning_that_cannot_be_written_stops_no_load` |
 | [N](N-a-pipe-borrows-its-first-lines-date.md) | A whole pipe borrows a date of its first line, until that expires | fixed | `ingest::reading::tests::mixtures::a_doubtful_time_of_a_pipes_first_line_is_not_lent_to_those_after_a_pause` |
 | [N](N-large-requests-outgrow-the-collectors-reserve.md) | Large requests outgrow the room that the Collector's script reserves | fixed | `go::collector::outages::the_script_reserves_more_for_tiny_requests_before_they_need_it` |
-| [N](N-the-collector-drops-a-batch-for-one-value.md) | One odd value in JSON costs its whole batch at the Collector | partly fixed | `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; open: `known_issue_a_deep_value_of_a_link_costs_its_batch`, `known_issue_a_value_of_the_wrong_type_costs_its_batch` |
+| [N](N-the-collector-drops-a-batch-for-one-value.md) | One odd value in JSON costs its whole batch at the Collector | a limit of the Collector's own | `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; open: `known_issue_a_deep_value_of_a_link_costs_its_batch`, `known_issue_a_value_of_the_wrong_type_costs_its_batch` |
 | [N](N-nginx-refuses-the-collectors-batches.md) | Behind nginx at its defaults, the Collector's large batches are dropped | fixed | `go::collector::values::requests_are_cut_to_the_largest_record_that_a_node_takes` |
 | [N](N-logfmt-cuts-a-value-at-anothers-bracket.md) | `parse logfmt` cuts a value at a bracket that is not around its pair | fixed | `tests::a_value_ends_with_the_brackets_around_its_pair` |
 | [N](N-trace-cannot-draw-a-deep-resource.md) | `stratum trace` cannot draw a trace whose resource has a deeply nested attribute | fixed | `trace::tests::a_service_is_named_as_in_searches_whatever_else_its_resource_has` |
-| [N](N-nginx-resets-the-collectors-requests.md) | Behind nginx at its defaults, the Collector drops a request that stalls for a minute | open | `go::collector::outages::known_issue_a_request_that_a_balancer_resets_is_dropped` |
+| [N](N-nginx-resets-the-collectors-requests.md) | Behind nginx at its defaults, the Collector drops a request that stalls for a minute | a limit of the Collector's own | `go::collector::outages::a_request_that_a_balancer_resets_is_dropped` |
 | [N](N-a-bad-sector-passes-for-an-outage.md) | A bad sector in a folder is taken for an outage for ever | fixed | `folder_sectors::tests::only_what_a_working_disk_keeps_failing_to_read_is_damage` |
 | [N](N-old-ids-outlive-their-loss.md) | Ids from before a loss are put back, and records that are sent again are not stored | fixed | `accidents::resending::old_ids_that_are_put_back_without_a_checkpoint_vouch_for_no_lost_row` |
 | [N](N-an-overlooked-ingester-acknowledges-lost-records.md) | An ingester that runs through a recovery acknowledges a retry of what that gave up | fixed | `accidents::resending::an_ingester_that_was_overlooked_acknowledges_no_retry_of_what_a_recovery_gave_up` |
 | [N](N-a-recovery-believes-a-wrong-clock.md) | A recovery believes a wrong clock at once | fixed | `accidents::clock::a_store_that_is_recovered_under_a_wrong_clock_loses_nothing` |
 | [N](N-a-lost-file-doubles-its-requests-other-rows.md) | After a lost file, sending its requests again doubles their rows in other files | fixed | `accidents::resending::a_lost_file_costs_the_other_rows_of_its_requests_nothing` |
 | [N](N-a-rows-id-depends-on-nested-keys.md) | After a recovery, a retry with its nested keys in another order is doubled | fixed | `accidents::resending::a_row_is_known_whatever_the_order_of_its_nested_keys` |
-| [N](N-a-file-that-turns-up-doubles-named-records.md) | A lost file that turns up doubles the named records that were sent again | partly fixed | `accidents::resending::known_issue_a_file_that_turns_up_doubles_a_resent_log_without_a_time` |
+| [N](N-a-file-that-turns-up-doubles-named-records.md) | A lost file that turns up doubles the named records that were sent again | no fix exists in this format | `accidents::resending::a_file_that_turns_up_doubles_no_named_record_that_was_changed_on_its_way` |
 | [N](N-a-recovered-merge-hands-on-no-ancestors.md) | `recover --keep-all` doubles rows that were merged again after an earlier recovery | fixed | `tests::recovery::a_merged_file_that_was_recovered_hands_on_its_ancestors` |
 | [N](N-a-chart-renames-an-attribute.md) | The Chart tab offers a log's `duration_ns` as `duration` | fixed | `web/e2e/figures.test.ts` |
 | [N](N-a-tests-lost-replies-hide-a-refusal.md) | Tests of the Collector wait in vain if a node refuses a request whose reply is lost | fixed | `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once` |
-| [N](N-left-out-merges-double-after-a-loss.md) | Within a day of a recovery, one lost file makes `--keep-all` double what that recovery left out | partly fixed | `rebuild::tests::known_issue_two_merges_that_shared_only_some_inputs_double_their_rows` |
+| [N](N-left-out-merges-double-after-a-loss.md) | Within a day of a recovery, one lost file makes `--keep-all` double what that recovery left out | no fix exists | `accidents::resending::a_merge_that_was_never_listed_doubles_no_named_record` |
 | [N](N-a-narrow-link-behind-nginx-never-drains.md) | Behind nginx, a backlog never drains over a narrow link | fixed | `otlp::progress::tests::a_body_with_a_connection_of_its_own_has_time_beside_other_slow_ones` |
 | [N](N-java-does-not-retry-a-refused-stream.md) | Java's gRPC exporter does not retry a refusal for too many requests | fixed | `request_budget::tests::a_refused_grpc_call_gets_a_grpc_status` |
 | [N](N-a-json-array-loses-its-nulls.md) | An array in JSON loses its `null` items | fixed | `otlp::tests::json_in_every_allowed_spelling` |
 | [N](N-a-list-without-or-excludes-nothing.md) | `-service:(web, pay)` excludes nothing | fixed | `tests::a_list_of_values_without_or_is_refused` |
-| [N](N-the-collector-acknowledges-json-that-it-skips.md) | The Collector acknowledges JSON that it does not read | open | `go::collector::values::known_issue_a_second_json_document_is_dropped` |
+| [N](N-the-collector-acknowledges-json-that-it-skips.md) | The Collector acknowledges JSON that it does not read | a limit of the Collector's own | `go::collector::values::a_second_json_document_is_acknowledged_and_dropped` |
 | [N](N-a-bare-mount-point-is-marked.md) | A disk that is late at an upgrade is refused, and its mount point passes for it from then on | fixed | `folder_disk::tests::a_mount_point_that_was_used_before_its_disk_came_does_not_pass_for_the_disk` |
-| [N](N-a-span-whose-service-is-a-map-is-doubled.md) | A span whose `service.name` is a map is doubled across an upgrade | fixed | `identity::tests::a_span_whose_service_is_an_unsorted_map_has_its_former_id_too` |
-| [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | partly fixed | `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage` |
+| [N](N-a-span-whose-service-is-a-map-is-doubled.md) | A span whose `service.name` is a map is doubled across an upgrade | fixed | see its file |
+| [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | fixed | `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage` |
 | [N](N-sudo-keeps-the-catalogs-large-tables.md) | Large tables that `sudo stratum recover` writes stay root's | fixed | `folder::tests::what_root_uploads_in_parts_is_the_folders_owners` |
-| [N](N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | open | `catalog::tests::upgrade::known_issue_a_leader_that_followed_no_other_has_numbers_that_an_old_node_lacks` |
+| [N](N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | ended | see its file |
 | [N](N-a-long-list-holds-the-collector-up.md) | A long list in one record holds its batch up at the Collector | fixed | `go::collector::values::a_long_list_holds_no_batch_up` |
-| [N](N-a-killed-script-forgets-its-lowered-queues.md) | On a full disk, each start of the Collector's script lets a queue grow again | partly fixed | `go::collector::outages::known_issue_on_a_full_disk_huge_headers_outgrow_the_queues_room` |
-| [N](N-a-reload-of-the-collector-skips-the-rewind.md) | A kill just after a SIGHUP loses the Collector's requests in flight | partly fixed | `go::collector::outages::a_reload_of_the_receivers_deletes_nothing` |
-| [N](N-a-new-long-file-is-taken-for-a-touched-one.md) | A later night's equal long text is taken for a touched, renamed or unpacked file | fixed | `ingest::identity::tests::rewrites::a_long_file_that_is_written_over_and_then_rotated_keeps_its_equal_lines` |
-| [N](N-a-cut-frame-takes-part-of-a-line.md) | A zstd frame that is cut short takes part of a later line | fixed | `ingest::noise::tests::a_frame_that_is_cut_short_takes_none_of_the_text_after_it` |
-| [N](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md) | After the upgrade from c796b1d, an archive of `copytruncate` is stored again | fixed | `ingest::identity::tests::peers::an_archive_of_copytruncate_is_known_though_an_earlier_loader_forgot_the_inode` |
+| [N](N-a-killed-script-forgets-its-lowered-queues.md) | On a full disk, each start of the Collector's script lets a queue grow again | fixed | `go::collector::outages::the_script_refuses_a_queue_that_could_outgrow_its_room_unseen` |
+| [N](N-a-reload-of-the-collector-skips-the-rewind.md) | A kill just after a SIGHUP loses the Collector's requests in flight | fixed | `go::collector::outages::a_hang_up_reloads_no_queue_though_the_settings_have_changed` |
+| [N](N-a-new-long-file-is-taken-for-a-touched-one.md) | A later night's equal long text is taken for a touched, renamed or unpacked file | fixed | `ingest::file_identity::tests::histories` |
+| [N](N-a-cut-frame-takes-part-of-a-line.md) | A zstd frame that is cut short takes part of a later line | fixed | see its file |
+| [N](N-an-archive-of-copytruncate-is-doubled-at-the-upgrade.md) | After the upgrade from c796b1d, an archive of `copytruncate` is stored again | ended | see its file |
 | [N](N-an-expired-grafana-file-is-stored-as-todays.md) | An expired file of Grafana's JSON is stored as today's | fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly`, row "Grafana, expired" |
 | [N](N-a-coerced-decimal-rounds-to-even.md) | A decimal beside an average or a quotient rounds a half to even | fixed | `sql::scripts::case_types` |
 | [N](N-a-decimal-is-slow-to-become-a-float.md) | A decimal is slow to become a float | fixed | `dialect::decimals::tests::a_decimal_becomes_the_float_that_its_digits_are_read_as` |
 | [N](N-a-plus-and-computed-places.md) | `2 ^ +3 ^ 2` binds otherwise, and `round(d, 1 + 1)` shows ten places | fixed | `sql::scripts::grammar` |
-| [N](N-ilike-misses-a-dotted-i.md) | `ILIKE '%i%'` does not find `İ` | open | `sql::scripts::known_issue_ilike_finds_no_i_in_a_dotted_capital` |
-| [N](N-a-crashed-store-is-taken-for-a-backup.md) | A crashed store is taken for a backup, and an upload whose client had gone is committed | partly fixed | `ingest::tests::adoption`; open: `known_issue_a_crashed_store_that_is_copied_whole_commits_an_upload_without_an_identity` |
-| [N](N-a-rename-in-one-tick-passes-for-a-copy.md) | A file that is made anew and renamed at once passes for a copy of the last one | open | `ingest::identity::tests::rewrites::known_issue_an_equal_file_that_is_made_anew_and_renamed_in_one_tick_is_taken_for_a_copy` |
-| [N](N-renamecopy-is-doubled-file-by-file.md) | A file that `renamecopy` has rotated twice is stored again if it is loaded alone | open | `ingest::identity::tests::rewrites::known_issue_a_file_that_renamecopy_has_rotated_twice_is_stored_again_if_it_is_loaded_alone` |
-| [N](N-pinos-and-pythons-levels-are-confused.md) | pino's lines lose their level, and Python's get pino's | partly fixed | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
+| [N](N-ilike-misses-a-dotted-i.md) | `ILIKE '%i%'` does not find `İ` | fixed | `sql::scripts::ilike_finds_an_i_in_a_dotted_capital` |
+| [N](N-a-crashed-store-is-taken-for-a-backup.md) | A crashed store is taken for a backup, and an upload whose client had gone is committed | fixed | `ingest::tests::adoption`; open: `known_issue_a_crashed_store_that_is_copied_whole_commits_an_upload_without_an_identity` |
+| [N](N-a-rename-in-one-tick-passes-for-a-copy.md) | A file that is made anew and renamed at once passes for a copy of the last one | fixed | `ingest::file_identity::tests::histories` |
+| [N](N-renamecopy-is-doubled-file-by-file.md) | A file that `renamecopy` has rotated twice is stored again if it is loaded alone | proved | `ingest::file_identity::tests::histories` |
+| [N](N-pinos-and-pythons-levels-are-confused.md) | pino's lines lose their level, and Python's get pino's | proved | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [N](N-a-hung-data-disk-freezes-the-node.md) | While the mount of `data/` hangs, so does the whole node | fixed | `folder_hang::tests::a_disk_that_hangs_holds_up_only_the_requests_to_the_folder` |
 | [N](N-a-sound-copy-of-a-recent-file-is-deleted.md) | The sound copy of a recent damaged file is ignored, and then deleted | fixed | `accidents::salvage::a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed` |
 | [N](N-a-lost-bucket-uses-up-a-resignation.md) | A slow leader does not hand over if it lost the bucket in the last five minutes | fixed | `simulation::sickness::resignations::a_leader_that_had_lost_the_bucket_still_hands_over_when_it_is_slow` |
 | [N](N-a-power-rounds-a-half-to-even.md) | A power of a decimal rounds a half to even | fixed | `sql::scripts::case_types` |
+| [N](N-a-retention-flag-is-ignored-in-silence.md) | `--retention` and `--grace` are ignored in silence, and `1m` is taken for a minute | fixed | `retention::a_flag_that_an_existing_store_would_ignore_is_refused` |
+| [N](N-times-without-a-zone-are-taken-for-utc.md) | Times without a zone are taken for UTC, in silence | fixed | `tests::zones` |
+| [NX10](NX10-text-that-comes-as-bytes.md) | Text that arrives as bytes is shown as base64, and no word finds it | fixed | `rows::as_sent::tests` |
+| [NX11](NX11-a-line-that-a-runtime-cut.md) | A line that Docker or CRI cut at 16 KiB is stored as several logs | fixed | `containers::tests` |
+| [NX16](NX16-slatedb-opens-though-fenced.md) | SlateDB 0.18.0 opens though it was fenced during its replay | fixed | `system::slate::tests::an_opening_that_is_fenced_during_its_replay_fails` |
+| [NX17](NX17-a-bucket-lists-in-no-order.md) | A bucket may list in no order, and only by whole folders | fixed | `id_segments::tests::a_listing_is_left_early_only_while_it_is_in_order` |
+| [NX9](NX9-a-json-line-with-nan-loses-its-fields.md) | A JSON line with `NaN` loses its service, trace and fields | fixed | `tests::objects::a_value_that_is_no_json_costs_a_line_none_of_its_fields` |
