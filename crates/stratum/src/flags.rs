@@ -342,7 +342,7 @@ mod tests {
         check("--syslog 0.0.0.0:1", false);
         check("--syslog 127.0.0.1:1 --keys file", false);
         check("--syslog 0.0.0.0:1 --keys file --syslog-key k", true);
-        check("--syslog 127.0.0.1:1 --roles query", false);
+        check("--syslog 127.0.0.1:1 --role query", false);
         check("--peer 10.0.0.1:1", false);
         check("--http 0.0.0.0:1 --no-auth", true);
         check("--peer 0.0.0.0:1 --keys file", true);
