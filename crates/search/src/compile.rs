@@ -32,6 +32,8 @@ pub(crate) struct Compiler<'a> {
     pub negates_a_relation: bool,
     pub possible_lists: Vec<PossibleList>,
     is_negated: bool,
+    /// Within a `count_if`.
+    is_counted: bool,
 }
 
 impl<'a> Compiler<'a> {
@@ -42,11 +44,21 @@ impl<'a> Compiler<'a> {
             negates_a_relation: false,
             possible_lists: Vec::new(),
             is_negated: false,
+            is_counted: false,
         }
+    }
+
+    /// The filter of a `count_if`. A count of 0 gets no hints, so its lists are judged as negated ones are.
+    pub fn condition(&mut self, names: &Names, query: &Query) -> Result<Predicate> {
+        self.is_counted = true;
+        let condition = self.filter(names, query);
+        self.is_counted = false;
+        condition
     }
 
     /// While a relation has no answer, this passes every row that might match, and others.
     pub fn filter(&mut self, names: &Names, query: &Query) -> Result<Predicate> {
+        let earlier_lists = self.possible_lists.len();
         let mut each = |parts: &[Query]| {
             parts
                 .iter()
@@ -55,7 +67,20 @@ impl<'a> Compiler<'a> {
         };
         Ok(match query {
             Query::All(parts) => Predicate::all(each(parts)?),
-            Query::Any(parts) => Predicate::any(each(parts)?),
+            Query::Any(parts) => {
+                let readings = each(parts)?;
+                // In a line that some row has, `-p:80-90` is text.
+                if let ([_, Query::Term(line)], false) = (&parts[..], self.is_negated)
+                    && line.field.is_none()
+                    && line.pasted.is_some()
+                {
+                    for list in &mut self.possible_lists[earlier_lists..] {
+                        list.as_value =
+                            Predicate::any([list.as_value.clone(), readings[1].clone()]);
+                    }
+                }
+                Predicate::any(readings)
+            }
             Query::Not(part) => {
                 self.is_negated ^= true;
                 let part = self.filter(names, part)?;
@@ -66,7 +91,7 @@ impl<'a> Compiler<'a> {
             Query::Term(term) => match &term.field {
                 Some(name) if name == EVERY_KEY => text::in_any_value(names.signal, term)?,
                 Some(name) => {
-                    if self.is_negated {
+                    if self.is_negated || self.is_counted {
                         lists::refuse_bad_subnet(term)?;
                         let list = PossibleList::of(names.signal, term, |it| {
                             fields::field_or_text(names, name, it)

@@ -235,6 +235,9 @@ fn a_list_of_values_without_or_is_refused() {
         "-service:«[web*|pay*]»",
         "-service:«'web','pay'»",
         r#"-code:«"500", "503"»"#,
+        r#"-code:«"500"|"503"»"#,
+        r#"-code:«["500"»,"503"]"#,
+        r#"-service:«[ "web"» ]"#,
         "| parse json | where -service:«web,pay»",
         "-service:(«web* or pay*»)",
         "-service:(«web*, pay*»)",
@@ -389,6 +392,8 @@ fn guesses_at_what_was_meant() {
     check("time /a+/", "*:time *:/a+/");
     check("http.route: /pay", "http.route:/pay");
     check("ls -la | limit 1", r#""ls -la" | limit 1"#);
+    let guesses = Search::compile(Logs, "time").unwrap().guesses(known);
+    assert_eq!(guesses[1].query, "*time*");
 }
 
 #[test]

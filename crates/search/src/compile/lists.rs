@@ -18,12 +18,12 @@ use crate::{
     syntax::{Comparison, Form, LIST_SEPARATORS, Term},
 };
 
-/// A negated term such as `-code:500,503` or `-code:500-599`. It is a mistake if no row has the whole value, and some
-/// row has one of its items.
+/// A term such as `code:500,503` or `code:500-599` that is negated, or in a `count_if`. It is a mistake if no
+/// row has the whole value, and some row has one of its items.
 #[derive(Clone, Debug)]
 pub struct PossibleList {
     pub signal: Signal,
-    /// Passes the rows that have the whole value.
+    /// Passes the rows that have the whole value, or the pasted line that it is a part of.
     pub as_value: Predicate,
     /// Passes those that have an item.
     pub as_items: Predicate,
@@ -52,27 +52,31 @@ impl PossibleList {
         if name == "body" || term.form != Form::Word || term.comparison != Comparison::Is {
             return None;
         }
+        let within = |[least, most]: [&str; 2]| {
+            Some(Predicate::all([
+                with(Comparison::AtLeast, least)?,
+                with(Comparison::AtMost, most)?,
+            ]))
+        };
         let (as_items, mistake) = if let Some([least, most]) = bounds_of(&term.value) {
             let message = format!(
                 "a range is written as comparisons: {name}:(>={least} AND <={most}); for that very text, put it in quotes"
             );
-            let bounds = [
-                with(Comparison::AtLeast, least)?,
-                with(Comparison::AtMost, most)?,
-            ];
             (
-                Predicate::all(bounds),
+                within([least, most])?,
                 Mistake::new(term.at.clone(), message),
             )
         } else {
             // As in `[web]`, and in `[web pay]`, whose first word this is.
             let first = term
                 .value
-                .strip_prefix('[')
-                .map(|it| vec![it.trim_end_matches(']')]);
+                .strip_prefix(['[', '{'])
+                .map(|it| vec![it.trim_end_matches([']', '}'])]);
             let items = items_of(term).or(first)?;
-            let each = items.iter().filter_map(|it| with(Comparison::Is, it));
-            (Predicate::any(each), needs_or(name, &items, term))
+            let each = items
+                .iter()
+                .flat_map(|it| [with(Comparison::Is, it), bounds_of(it).and_then(within)]);
+            (Predicate::any(each.flatten()), needs_or(name, &items, term))
         };
         Some(Self {
             signal,
@@ -83,9 +87,11 @@ impl PossibleList {
     }
 }
 
-/// Of a range such as `500-599` or `500..599`.
+/// Of a range such as `500-599` or `[500..599]`.
 fn bounds_of(value: &str) -> Option<[&str; 2]> {
-    let (least, most) = value.split_once("..").or_else(|| value.split_once('-'))?;
+    let value = value.trim_matches(['[', ']', '{', '}']);
+    let mut marks = ["...", "..=", "..", "–", "-"].into_iter();
+    let (least, most) = marks.find_map(|mark| value.split_once(mark))?;
     (quantity::number(least)? < quantity::number(most)?).then_some([least, most])
 }
 

@@ -45,11 +45,15 @@ impl Parser<'_> {
         self.operand(scope).map(Some)
     }
 
-    /// As in `service:"web","pay"`. `first` has just been read.
+    /// As in `service:"web","pay"` and `service:["web"]`. `first` has just been read.
     pub(super) fn refuse_quoted_list(&self, name: &str, first: &Term) -> Result<()> {
         let mut rest = Parser { ..*self };
-        let is_followed = (rest.take(",") || rest.take(";")) && rest.skip_spaces() == Some('"');
-        match first.form == Form::Quoted && is_followed && rest.quoted().is_ok() && !rest.sees(":")
+        let goes_on = match first.form {
+            Form::Quoted => rest.take(",") || rest.take(";") || rest.take("|"),
+            Form::Word => first.value == "[" && name != "body",
+            Form::Regex => false,
+        };
+        match goes_on && rest.skip_spaces() == Some('"') && rest.quoted().is_ok() && !rest.sees(":")
         {
             true => Err(needs_or(name, first.at.start..rest.at)),
             false => Ok(()),

@@ -232,7 +232,11 @@ impl Parser<'_> {
     fn is_word_or_pair(&self, query: &Query) -> bool {
         match query {
             Query::Not(part) => is_free(part),
-            Query::Term(term) => term.field.is_none() || self.separator(term) == Some('='),
+            // In a line, `*:8080` is a word.
+            Query::Term(term) => {
+                term.field.as_deref().is_none_or(|it| it == "*")
+                    || self.separator(term) == Some('=')
+            }
             _ => false,
         }
     }

@@ -56,7 +56,7 @@ impl Stats {
                 if filter.has_relations() {
                     return wrong("count_if cannot have in_trace: or under:");
                 }
-                let condition = compiler.filter(names, filter)?;
+                let condition = compiler.condition(names, filter)?;
                 if !self.conditions.contains(&condition) {
                     self.conditions.push(condition.clone());
                 }

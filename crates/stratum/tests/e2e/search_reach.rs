@@ -170,9 +170,30 @@ async fn a_subnet_is_understood_and_a_list_without_or_is_refused() {
         let message = refusal(&bed, "", json!({ "query": query })).await;
         assert!(message.contains("code:(500 OR 503)"), "{message}");
     }
-    for query in ["-code:500-599", "-code:500..599", "-code:[500]"] {
+    for query in [
+        "-code:500-599",
+        "-code:500..599",
+        "-code:[500]",
+        "-code:{500}",
+        "-code:[500..599]",
+        "-code:500...599",
+        "-code:500..=599",
+        "-code:500–599",
+        "-code:400-499,500-599",
+    ] {
         refusal(&bed, "", json!({ "query": query })).await;
     }
+    for filter in ["code:500,503", "code:500-599", "peer:10.0.0.0/33"] {
+        let query = format!("| stats count_if({filter})");
+        refusal(&bed, "/table", json!({ "query": query })).await;
+    }
+    let counts = table(
+        &bed,
+        "logs",
+        "| stats count_if(tags:a,b), count_if(code:1,2)",
+    )
+    .await;
+    assert_eq!(counts, json!([[1, 0]]));
     let after_stats = |filter: &str| format!("tags:* | stats count() by tags | where {filter}");
     refusal(&bed, "/table", json!({ "query": after_stats("-tags:a,c") })).await;
     assert_eq!(
@@ -184,6 +205,24 @@ async fn a_subnet_is_understood_and_a_list_without_or_is_refused() {
         hints(&bed, "logs", "code:500,503").await[0],
         "code:(500 OR 503)"
     );
+}
+
+#[tokio::test]
+async fn a_pasted_line_with_a_list_or_a_star_finds_itself() {
+    let lines = [
+        "scan with -p:80-90 has now begun",
+        "12:00:01 retry -p:85,86",
+        r#"got tags:["a","b"]"#,
+        "bound proto:tcp to *:8080 again",
+    ];
+    let mut rows = Vec::from(lines.map(|line| (line, "", "")));
+    rows.push(("port", "p", "85"));
+    let bed = bed_with(&rows).await;
+    for line in lines {
+        check_bodies(&bed, line, &[line]).await;
+    }
+    let absent = json!({ "query": "scan with -p:80-90 has not begun" });
+    refusal(&bed, "", absent).await;
 }
 
 #[tokio::test]
@@ -319,11 +358,10 @@ async fn a_measure_takes_durations_and_says_how_many_values_it_skipped() {
     let p99 = table(&bed, "logs", "| stats p99(took)").await[0][0].as_f64();
     assert!((p99.unwrap() / 1.5e9 - 1.0).abs() < 0.02, "{p99:?}");
     let unitless = json!({ "query": "| stats max(size) | where max>1s" });
-    assert!(
-        refusal(&bed, "/table", unitless)
-            .await
-            .contains("no known unit")
-    );
+    let (status, mistake) = post(&bed, 0, "/table", unitless).await;
+    assert_eq!(status, 400);
+    assert!(mistake.to_string().contains("no known unit"), "{mistake}");
+    assert_eq!(mistake["at"], json!({ "start": 30, "end": 32 }));
 }
 
 #[tokio::test]
