@@ -7,11 +7,14 @@
 //!   day to the millisecond. Its own writer does not write it again. One date may be a banner's.
 //!
 //! Invariant: the line at which text becomes unique never changes, since the uids depend on it. So this
-//! has its own notion of a time, and does not use the parser's.
+//! has its own notion of a time. The parser's, which knows more layouts, can only make text timed.
 
 use std::{collections::HashSet, sync::LazyLock};
 
+use chrono::{Offset, Utc};
 use regex::Regex;
+use stratum_logparse::{Calendar, Message, TimeZone};
+use stratum_model::Nanos;
 
 const FRACTIONS: usize = 8;
 const EVENTS: usize = 64;
@@ -21,6 +24,8 @@ const STOPWATCH_SECONDS: u64 = 60;
 const DAY_SECONDS: u64 = 86_400;
 /// In plain text, a time that begins further in is part of the message.
 const HEADER_BYTES_MAX: usize = 128;
+/// The parser is asked no more once it has found no time in so many lines, since it is slow.
+const UNDATED_LINES_MAX: usize = 4096;
 
 /// A time of day with any date before it, or a Unix time.
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
@@ -59,6 +64,8 @@ pub struct Times {
     first_time_of_day: Option<u64>,
     times_of_day: HashSet<String>,
     has_second_date: bool,
+    first_parsed_time: Option<Nanos>,
+    undated_lines: usize,
 }
 
 /// A line's own time.
@@ -88,10 +95,29 @@ impl Times {
         if self.is_unique() || self.event_times.len() == EVENTS {
             return;
         }
-        match time_of(String::from_utf8_lossy(line).trim_start_matches('\0')) {
-            Some(time) if time.has_date => self.add_date(&time),
+        let line = String::from_utf8_lossy(line);
+        let line = line.trim_start_matches('\0');
+        match time_of(line) {
+            Some(time) if time.has_date => return self.add_date(&time),
             Some(time) => self.add_time_of_day(&time),
             None => {}
+        }
+        if !self.is_timed() && self.undated_lines < UNDATED_LINES_MAX {
+            self.add_parsed_time(line);
+        }
+    }
+
+    fn add_parsed_time(&mut self, line: &str) {
+        let calendar = Calendar {
+            zone: TimeZone::Offset(Utc.fix()),
+            date_order: None,
+            written: None,
+        };
+        match Message::read(line, calendar).time {
+            Some(time) => {
+                self.has_second_date |= *self.first_parsed_time.get_or_insert(time) != time
+            }
+            None => self.undated_lines += 1,
         }
     }
 

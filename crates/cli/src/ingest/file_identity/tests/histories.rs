@@ -5,13 +5,16 @@
 //! | `add FILE KIND 0..5` | appends those lines |
 //! | `new`, `over` | as `add`, from the start: after a truncation, or into the old blocks |
 //! | `move` | as `new`. The history ends unless the file system shows other blocks |
-//! | `mv`, `rm`, `link`, `touch`, `cp`, `cp-p` | as in a shell. What is named `.gz` gets packed |
+//! | `mv`, `rm`, `link`, `touch`, `chmod`, `cp`, `cp-p` | as in a shell. What is named `.gz` gets packed |
 //! | `gzip`, `pack`, `fetch` | moves the text to a new inode: with its time, without, and with it to any name |
 //! | `second FILE`, `date FILE -60` | sets the last write to one whole second, or relative to now |
 //! | `same-tick FILE OTHER` | gives the other the first one's last write |
+//! | `stamp FILE OTHER` | sets the first one's last read and last write to the other's last write |
 //! | `forget` | deletes the load state |
 //! | `load FILE... = 5` | then so many lines are stored in all. A name may end in `*` |
 //! | `told` | the user was told that a file is stored again |
+
+use std::os::unix::fs::PermissionsExt;
 
 use super::*;
 
@@ -22,6 +25,13 @@ fn line_of(kind: &str, n: u64) -> String {
         "dated" => timed(n),
         "uneven" => timed(n * n % 3001),
         "idle" => format!("2027-01-01 04:{clock} idle"),
+        "vhost" => format!("a.example:80 ::1 - - [01/Jan/2027:04:{clock} +0000] \"GET /\" 200 5"),
+        "audit" => format!(
+            "type=USER_END msg=audit({}.123:7): pid=1",
+            1_798_776_000 + n
+        ),
+        "json" => format!(r#"{{"time_iso8601":"2027-01-01T04:{clock}+00:00"}}"#),
+        "quoting" => format!("bill {n} is due 2027-01-01 04:{clock}"),
         "unique" => unique(n),
         "clock" => format!("08:{clock}.123 [main] INFO paid"),
         "stopwatch" => format!("00:{clock}.{:02}5 lap", n % 100),
@@ -108,6 +118,15 @@ impl Disk {
                     let now = &nix::sys::time::TimeSpec::UTIME_NOW;
                     let file = fs::File::open(self.path(name)).unwrap();
                     nix::sys::stat::futimens(file, now, now).unwrap();
+                }
+                ["chmod", name] => {
+                    fs::set_permissions(self.path(name), PermissionsExt::from_mode(0o640)).unwrap()
+                }
+                ["stamp", name, other] => {
+                    let written = self.written(other);
+                    let times = fs::FileTimes::new().set_accessed(written);
+                    let file = fs::File::open(self.path(name)).unwrap();
+                    file.set_times(times.set_modified(written)).unwrap();
                 }
                 [verb @ ("cp" | "cp-p"), old, new] => self.copy(old, new, verb == "cp-p"),
                 [verb @ ("gzip" | "pack"), old, new] => self.pack(old, new, verb == "gzip"),
