@@ -36,7 +36,7 @@ const WITNESS_BYTES: u64 = 4096;
 /// gzip ends with the length of its text, which has no more zeros unless that is empty.
 const TRAILER_ZEROS: u64 = 3;
 /// Longer than a tick of the clock that dates files.
-const TICK: Duration = Duration::from_millis(20);
+pub const TICK: Duration = Duration::from_millis(20);
 
 /// A regular file, as it was when it was opened.
 #[derive(Clone)]

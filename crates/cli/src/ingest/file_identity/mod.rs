@@ -39,7 +39,7 @@ pub use self::{
     fingerprint::FingerprintBuilder,
     known_file::KnownFile,
     matcher::Context,
-    observation::{FileObservation, is_touched, machine_name, now, written_at},
+    observation::{FileObservation, is_touched_since, machine_name, now, written_at},
     owner::Owner,
     state::{LoadState, Transaction, default_folder},
     uid::{Uid, Uids},

@@ -13,10 +13,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use stratum_model::Nanos;
+
 use super::reader::{Batch, Reader};
 use crate::ingest::{
     file_identity::{
-        FileObservation, Identified, KnownFile, Transaction, is_touched, now, written_at,
+        FileObservation, Identified, KnownFile, Transaction, is_touched_since, now, written_at,
     },
     request::Encoder,
     source::Source,
@@ -45,6 +47,7 @@ pub struct Tail {
     is_finished: bool,
     /// When it last grew or left.
     active_at: Instant,
+    looked_at: Nanos,
     new_time_since: Option<Instant>,
     is_deleted: bool,
     /// When it was emptied.
@@ -67,6 +70,7 @@ impl Tail {
             acknowledged: Rc::new(Cell::new(acknowledged)),
             saved_position: position,
             active_at: Instant::now(),
+            looked_at: now(),
             new_time_since: None,
             is_deleted: false,
             had_unread_lines: false,
@@ -77,6 +81,7 @@ impl Tail {
     /// Notes where the file is `listed`, if it is, and whether it has grown or was emptied. Returns
     /// whether it has just left, or been emptied.
     pub fn look(&mut self, listed: Option<&Path>) -> io::Result<bool> {
+        let last_look = std::mem::replace(&mut self.looked_at, now());
         let metadata = self.source.file.metadata()?;
         let was_deleted = std::mem::replace(&mut self.is_deleted, metadata.nlink() == 0);
         let has_moved = listed != self.given.as_deref();
@@ -84,7 +89,7 @@ impl Tail {
             self.move_to(listed);
         }
         let has_left = listed.is_none() && (has_moved || self.is_deleted != was_deleted);
-        let is_emptied = match self.look_at_text(&metadata) {
+        let is_emptied = match self.look_at_text(&metadata, last_look) {
             Err(error) if Source::is_change(&error) => true,
             outcome => outcome?,
         };
@@ -110,7 +115,7 @@ impl Tail {
     }
 
     /// Returns whether it was emptied, or fails with a change if so.
-    fn look_at_text(&mut self, metadata: &Metadata) -> io::Result<bool> {
+    fn look_at_text(&mut self, metadata: &Metadata, last_look: Nanos) -> io::Result<bool> {
         let old = &self.source;
         let has_new_time = written_at(metadata) != written_at(&old.metadata);
         let has_new_length = metadata.len() != old.metadata.len();
@@ -125,7 +130,8 @@ impl Tail {
         if seen.has_moved_from(&self.known.seen) {
             return Ok(true);
         }
-        let is_touched = is_touched(&new.metadata) && self.known.text.timed_lines.is_some();
+        let is_touched =
+            is_touched_since(&new.metadata, last_look) && self.known.text.timed_lines.is_some();
         let is_harmless = has_room || new.has_room() || is_touched;
         if new.length > old.length {
             (self.active_at, self.is_finished) = (Instant::now(), false);

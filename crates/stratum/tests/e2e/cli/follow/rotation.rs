@@ -88,6 +88,10 @@ async fn a_touched_file_with_times_is_not_stored_again() {
     let mut rig = Rig::following(&(lines.join("\n") + "\n")).await;
     finish(rig.shell.command("touch", &["app.log"])).await;
     rig.settle().await;
+    // As a program's start script does, with a tick of the clock in between.
+    let script = "touch app.log; sleep 0.02; chmod 640 app.log";
+    finish(rig.shell.command("sh", &["-c", script])).await;
+    rig.settle().await;
     rig.terminate().await;
     rig.start();
     rig.expect(&lines).await;
