@@ -57,7 +57,7 @@ pub async fn run(paths: &[PathBuf], setup: Setup) -> Result<()> {
         totals: Totals::default(),
     };
     // Each file is open until it is loaded.
-    let files_at_once = raise_open_files_limit().saturating_sub(64).max(1);
+    let files_at_once = raise_open_files_limit();
     let mut unread = 0;
     for paths in paths.chunks(files_at_once) {
         let are_pipes = paths.iter().map(|path| is_pipe(path)).collect_vec();

@@ -58,10 +58,10 @@ pub fn state_failure(error: io::Error) -> Failure {
     ))
 }
 
-/// Returns the new limit.
+/// Returns how many files may then be open, and leave room for connections and the load state.
 pub fn raise_open_files_limit() -> usize {
     let limits = || getrlimit(Resource::RLIMIT_NOFILE).unwrap_or((256, 256));
     let (_, most) = limits();
     setrlimit(Resource::RLIMIT_NOFILE, most, most).ok();
-    limits().0 as usize
+    (limits().0 as usize).saturating_sub(64).max(1)
 }

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     ingest::{
         file_identity::{self, Context, KnownFile, LoadState, Verdict},
+        setup::raise_open_files_limit,
         source::Source,
     },
     output::counted,
@@ -37,6 +38,8 @@ pub struct Files {
     /// In the order of their turns.
     pub tails: VecDeque<Tail>,
     newcomers: HashMap<Inode, Newcomer>,
+    /// Of both. With more, no line could be sent, and so no file be closed.
+    open_files_max: usize,
     saved_at: Instant,
     has_told_missing_files: bool,
     pub complaints: Complaints,
@@ -118,6 +121,7 @@ impl Files {
             destination,
             tails: VecDeque::new(),
             newcomers: HashMap::new(),
+            open_files_max: raise_open_files_limit(),
             saved_at: Instant::now(),
             has_told_missing_files: false,
             complaints: Complaints::default(),
@@ -174,6 +178,10 @@ impl Files {
                 (newcomer.path, newcomer.given) = (given.canonicalize()?, given.to_owned());
             }
         } else if !is_open {
+            if self.tails.len() + self.newcomers.len() >= self.open_files_max {
+                let why = "not followed until another file has gone. Raise the limit of open files";
+                return Err(io::Error::other(why));
+            }
             let path = given.canonicalize()?;
             let file = File::open(&path)?;
             // If not, rotation has put another there, which the next poll lists.

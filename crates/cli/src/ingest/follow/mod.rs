@@ -45,7 +45,7 @@ use self::{
 use super::{
     file_identity::machine_name,
     request::Encoder,
-    setup::{Setup, raise_open_files_limit, state_failure},
+    setup::{Setup, state_failure},
     upload::compress,
 };
 use crate::{
@@ -79,7 +79,6 @@ struct Follower {
 
 pub async fn run(patterns: &[PathBuf], setup: Setup) -> Result<()> {
     let patterns = Patterns::new(patterns)?;
-    raise_open_files_limit();
     let listen =
         |kind| signal(kind).map_err(|it| Failure::Other(format!("cannot take signals: {it}")));
     let (mut interrupt, mut terminate) = (

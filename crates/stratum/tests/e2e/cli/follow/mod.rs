@@ -231,6 +231,18 @@ async fn a_backlog_of_many_requests_and_hundreds_of_files_with_one_banner_are_st
 }
 
 #[tokio::test]
+async fn files_beyond_the_limit_of_open_ones_are_told_and_stop_no_other() {
+    let mut rig = Rig::of(&[]).await;
+    (0..150).for_each(|it| rig.append(&format!("{it}.log"), &format!("{it}\n")));
+    let script = r#"ulimit -n 128; exec "$0" ingest --follow '*.log' 2>said"#;
+    let follower = rig.shell.command("sh", &["-c", script, BINARY]).spawn();
+    rig.follower = Some(follower.unwrap());
+    let stored = async || rig.shell.bed.count("logs").await;
+    eventually("those within it are stored", stored, |it| *it == 64).await;
+    assert_eq!(rig.said().matches("Raise the limit").count(), 150 - 64);
+}
+
+#[tokio::test]
 async fn a_file_that_is_no_text_is_told_once_and_stops_no_other() {
     let mut rig = Rig::following("1\n").await;
     rig.write("app.log.1.xz", b"\xfd7zXZ\0\0\x04\xe6\xd6");
