@@ -12,7 +12,7 @@ A line over 16 KiB was stored as several logs, so its JSON had no fields, and a 
 | The first part's | A load that ended after the first part has stored that uid. The rest of the line is then lost for good |
 | **The last part's** | **Chosen.** It covers all text up to the line's end. An old load has it, so nothing is stored again. After a load that ended within the line, the start is stored twice |
 
-One case is left: an old load was killed with a line's last part stored, and its first part in another request that was not. The new loader then takes the line for stored. So finish interrupted loads before upgrading.
+That left one loss: an old load was killed with a line's last part stored, and its first part in another request that was not. The new loader then took the line for stored. So the lines that a file has when its load state is imported are not joined.
 
 The parser carries uids as opaque tags, so it cannot affect them. stdout and stderr are joined apart, since their parts alternate.
 My first rule for Docker was its own: a `log` without a line break is a part. But Fluentd and people strip that break, and all their lines would have become one. Docker cuts only a full buffer, so a part must have 16 KiB too.

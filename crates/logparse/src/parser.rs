@@ -31,6 +31,8 @@ pub struct Parser<T> {
     calendar: Calendar,
     /// The clock by which the node judges the age of a log, as near as this machine has it.
     pub now: fn() -> DateTime<Utc>,
+    /// Without it, each part of a line that a container's runtime cut makes a record.
+    pub joins_cut_lines: bool,
     joiner: Joiner<T>,
     reader: LineReader,
     layouts: Layouts,
@@ -50,6 +52,7 @@ impl<T> Parser<T> {
         Self {
             calendar,
             now: Utc::now,
+            joins_cut_lines: true,
             joiner: Joiner::default(),
             reader: LineReader::default(),
             layouts: Layouts::new(age_max, calendar.written),
@@ -99,8 +102,8 @@ impl<T> Parser<T> {
         let line = piece.strip_suffix(b"\n").unwrap_or(piece);
         let goes_on = mem::replace(&mut self.is_within_line, line.len() == piece.len());
         let line = line.strip_suffix(b"\r").unwrap_or(line);
-        if goes_on {
-            return self.read(line, tag, true);
+        if goes_on || !self.joins_cut_lines {
+            return self.read(line, tag, goes_on);
         }
         for (line, tag) in self.joiner.push(line, tag).into_iter().flatten() {
             self.read(&line, tag, false);

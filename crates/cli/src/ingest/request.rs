@@ -82,6 +82,10 @@ impl Encoder {
     /// Adds a line, or a piece of a long one, to the open request. A blank line makes no record.
     /// The bytes before `start` are left out, though its uid and all later ones cover them.
     pub fn push_from(&mut self, piece: &[u8], start: usize) {
+        // The release before stored each part of a cut line under its own uid. If it was interrupted, the node may have
+        // the last part alone, and would take the joined line for stored.
+        self.parser.joins_cut_lines =
+            !(self.uids.as_ref()).is_some_and(Uids::may_have_been_sent_earlier);
         let uid = self.uids.as_mut().map(|uids| uids.next(piece));
         self.parser.push(&piece[start..], uid);
     }

@@ -125,6 +125,7 @@ impl Note {
                 (false, true) => None,
                 (false, false) => Some(opening.prefix.lines),
             },
+            earlier_lines: None,
             mark: label.mark,
         };
         Some(KnownFile {

@@ -190,6 +190,7 @@ impl<'a, 's> Matcher<'a, 's> {
         (known.sent_lines.values_mut()).for_each(|it| *it = shared.min(*it));
         if let Some(imported) = &mut known.label.imported {
             imported.lines.get_or_insert(file.text.whole.lines);
+            imported.earlier_lines.get_or_insert(file.text.whole.lines);
         }
         let known = KnownFile {
             seen: file.seen.clone(),

@@ -51,6 +51,8 @@ pub struct ImportedScopes {
     pub named_lines: u64,
     /// How many lines these scopes hold for. `None` until the file is next seen: then for all that it has.
     pub lines: Option<u64>,
+    /// How many lines an earlier release may have sent. `None` likewise.
+    pub earlier_lines: Option<u64>,
 }
 
 type Scope = [u8; 32];
@@ -65,6 +67,7 @@ pub struct Uids {
     fixed_scopes: Vec<(u64, Scope)>,
     mark: Scope,
     program: Scope,
+    earlier_lines: u64,
 }
 
 /// The identity of one line.
@@ -106,7 +109,14 @@ impl Uids {
             fixed_scopes,
             mark,
             program,
+            earlier_lines: (label.imported.as_ref())
+                .map_or(0, |it| it.earlier_lines.unwrap_or(u64::MAX)),
         }
+    }
+
+    /// Whether an earlier release may have sent the next piece.
+    pub fn may_have_been_sent_earlier(&self) -> bool {
+        self.fingerprint.lines() < self.earlier_lines
     }
 
     /// This or [`Self::skip`] must be given every piece of the file in turn, blank ones too.

@@ -1,8 +1,10 @@
 //! Lines keep the uids that they got under the first format of the load state.
 
 use serde_json::{Value, json};
+use stratum_logparse::Sequel;
 
 use super::*;
+use crate::ingest::{parsing, request::Encoder};
 
 fn digest_of(text: &str) -> String {
     blake3::hash(text.as_bytes()).to_hex()[..32].into()
@@ -74,4 +76,27 @@ fn two_machines_that_shared_uids_keep_their_later_lines() {
     }
     here.stored.extend(there.stored);
     assert_eq!(here.stored.len(), 2300 + 2 * 20);
+}
+
+/// An interrupted load may have stored a line's last part alone, whose uid the joined line would have.
+#[test]
+fn only_the_cut_lines_that_come_after_the_upgrade_are_joined() {
+    let disk = Disk::new();
+    let cut = "2027-01-01T04:00:00Z stdout P card \n2027-01-01T04:00:00Z stdout F declined\n";
+    disk.append("0.log", cut);
+    disk.write_shard(&[disk.note_of("0.log", cut, "mark")], json!({}));
+    for expected in [2, 3] {
+        let Some(Verdict::Identified(file)) = disk.identify(&["0.log"], Duration::ZERO).pop()
+        else {
+            panic!("the file is known");
+        };
+        let uids = Uids::new(&file.known.label, &disk.owner());
+        let calendar = parsing::Options::default().calendar(None);
+        let mut encoder = Encoder::new("shop".into(), None, calendar, Duration::MAX, Some(uids));
+        for piece in file.source.pieces().unwrap() {
+            encoder.push_from(&piece.unwrap(), 0);
+        }
+        assert_eq!(encoder.take_request(Sequel::End).1, expected);
+        disk.append("0.log", cut);
+    }
 }
