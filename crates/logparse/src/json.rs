@@ -136,9 +136,15 @@ impl Content {
     }
 
     /// Adds what it lacks from a line within its own text. That line's message is in the text already.
-    pub(crate) fn add(&mut self, inner: Content) {
-        self.service = self.service.take().or(inner.service);
-        self.host = self.host.take().or(inner.host);
+    ///
+    /// Its service and its host are attributes. Whoever wrapped it knows better where it came from: the program may
+    /// mean its callee, or a request's `Host`.
+    pub(crate) fn add(&mut self, mut inner: Content) {
+        for (key, name) in [("service", inner.service), ("host", inner.host)] {
+            if !inner.attributes.iter().any(|it| it.0 == key) {
+                (inner.attributes).extend(name.map(|it| (key.into(), it.into())));
+            }
+        }
         self.trace_id = self.trace_id.or(inner.trace_id);
         self.span_id = self.span_id.or(inner.span_id);
         let own: HashSet<_> = self.attributes.iter().map(|it| &it.0).collect();

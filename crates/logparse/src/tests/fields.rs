@@ -91,16 +91,21 @@ fn a_pair_may_name_the_trace() {
 fn a_containers_line_has_the_runtimes_time_and_the_programs_fields() {
     let object =
         r#"{"time":"2019-05-05T10:00:00Z","level":"error","pid":7,"service":"pay","msg":"no"}"#;
-    for (inner, service, fields) in [
-        (object, Some("pay"), "pid=7"),
-        ("ERROR no shard=3", None, "shard=3"),
+    for (inner, fields) in [
+        (object, "pid=7 service=pay"),
+        (
+            r#"{"level":"error","host":"shop.example"}"#,
+            "host=shop.example",
+        ),
+        ("ERROR no shard=3", "shard=3"),
     ] {
         let time = "2027-01-01T04:00:00Z";
         let docker = serde_json::json!({ "log": inner, "stream": "stderr", "time": time });
         for line in [format!("{time} stderr F {inner}"), docker.to_string()] {
             let log = load(&[line]).0.remove(0);
             assert_eq!((&*self::time(&log), level(&log)), ("04:00:00", "ERROR"));
-            assert!(log.body.ends_with(inner) && log.content.service.as_deref() == service);
+            assert!(log.body.ends_with(inner));
+            assert_eq!((&log.content.service, &log.content.host), (&None, &None));
             let all = attributes(&log);
             assert!(
                 all.starts_with("stream=stderr") && all.ends_with(fields),
