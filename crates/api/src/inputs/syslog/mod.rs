@@ -8,7 +8,7 @@
 
 mod frames;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -68,20 +68,27 @@ impl Syslog {
             (memory_bytes / MEMORY_BYTES_PER_CONNECTION) as usize,
         ));
         let connections = TaskTracker::new();
-        let accept = async {
-            while let Ok(place) = places.clone().acquire_owned().await {
-                let Ok((stream, _)) = listener.accept().await else {
-                    sleep(RETRY_PAUSE).await;
-                    continue;
-                };
-                let (this, stop) = (self.clone(), stop.clone());
-                connections.spawn(async move {
-                    this.receive(stream, stop).await;
-                    drop(place);
-                });
-            }
-        };
-        stop.run_until_cancelled(accept).await;
+        let mut closing = pin!(async {
+            stop.cancelled().await;
+            sleep(PAUSE).await;
+        });
+        while let Ok(place) = places.clone().acquire_owned().await {
+            // Connections that wait are taken even after `stop`: the kernel has accepted their messages.
+            let accepted = select! {
+                biased;
+                accepted = listener.accept() => accepted,
+                () = &mut closing => break,
+            };
+            let Ok((stream, _)) = accepted else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            let (this, stop) = (self.clone(), stop.clone());
+            connections.spawn(async move {
+                this.receive(stream, stop).await;
+                drop(place);
+            });
+        }
         drop(listener);
         connections.close();
         connections.wait().await;
@@ -89,7 +96,7 @@ impl Syslog {
 
     async fn receive(self, mut stream: TcpStream, stop: CancellationToken) {
         let (mut frames, mut has_ended) = (Frames::default(), false);
-        while !has_ended {
+        loop {
             select! {
                 _ = stream.readable() => {}
                 () = stop.cancelled() => {}
@@ -109,14 +116,21 @@ impl Syslog {
                     Err(_) => break,
                 }
             }
-            let messages: Arc<[Bytes]> = std::iter::from_fn(|| frames.next(has_ended)).collect();
-            if !messages.is_empty() {
-                self.store(messages).await;
+            if has_ended {
+                break;
             }
+            self.store(&mut frames, false).await;
         }
+        // Before the last write, during which the kernel would accept what nobody reads.
+        drop(stream);
+        self.store(&mut frames, true).await;
     }
 
-    async fn store(&self, messages: Arc<[Bytes]>) {
+    async fn store(&self, frames: &mut Frames, has_ended: bool) {
+        let messages: Arc<[Bytes]> = std::iter::from_fn(|| frames.next(has_ended)).collect();
+        if messages.is_empty() {
+            return;
+        }
         let key = format!("{:032x}", rand::random::<u128>());
         let mut has_warned = false;
         while let Err(failure) = self.try_to_store(messages.clone(), &key).await {
@@ -195,4 +209,65 @@ fn decode(
             .ok();
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{ready_node, rows};
+
+    /// A sender's connection, on which it has written a message.
+    async fn sender_to(listener: &TcpListener) -> TcpStream {
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        sender.write_all(b"<14>up\n").await.unwrap();
+        sender
+    }
+
+    fn stopped() -> CancellationToken {
+        let stop = CancellationToken::new();
+        stop.cancel();
+        stop
+    }
+
+    #[tokio::test]
+    async fn connections_that_wait_for_a_place_are_read_after_a_stop() {
+        let (node, listener) = (
+            ready_node().await,
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        );
+        for _ in 0..3 {
+            sender_to(&listener).await;
+        }
+        let syslog = Syslog::new(node.clone(), None).unwrap();
+        syslog
+            .serve(listener, MEMORY_BYTES_PER_CONNECTION, stopped())
+            .await;
+        assert_eq!(rows(&node, "SELECT count(*) FROM logs").await[0][0], 3);
+    }
+
+    #[tokio::test]
+    async fn a_sender_is_cut_off_once_nothing_more_is_read() {
+        let (node, listener) = (
+            ready_node().await,
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        );
+        // So the last write never ends.
+        node.ingester().unwrap().drain().await;
+        let mut sender = sender_to(&listener).await;
+        let (stream, _) = listener.accept().await.unwrap();
+        let receiving = Syslog::new(node, None).unwrap().receive(stream, stopped());
+        let sending = async {
+            sleep(20 * PAUSE).await;
+            while sender.write_all(b"<14>up\n").await.is_ok() {
+                sleep(20 * PAUSE).await;
+            }
+        };
+        select! {
+            biased;
+            () = receiving => panic!("the node cannot store"),
+            outcome = timeout(Duration::from_secs(60), sending) => outcome.expect("a write fails"),
+        }
+    }
 }
