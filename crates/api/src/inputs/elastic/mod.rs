@@ -2,10 +2,11 @@
 
 mod bulk;
 
-use std::fmt::Write;
+use std::{convert::Infallible, fmt::Write, ops::Range};
 
 use axum::{
     Json,
+    body::Body,
     extract::{Path, Request, State, rejection::PathRejection},
     response::{IntoResponse, Response},
 };
@@ -33,6 +34,8 @@ use crate::{
 const PRODUCT: [(&str, &str); 1] = [("x-elastic-product", "Elasticsearch")];
 /// Whose bulk API this is. Shippers choose their dialect by it.
 const VERSION: &str = "8.17.0";
+/// So many items of a reply are written at once, which takes under a megabyte.
+const ITEMS_PER_CHUNK: usize = 5000;
 
 pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
     let write = Policy {
@@ -109,17 +112,33 @@ async fn handle(
             let warning = (ack.rejections().count(Rejection::EqualIsStored) > 0)
                 .then(|| [("warning", format!("299 Stratum \"{}\"", ack.rejections()))]);
             let json = [(CONTENT_TYPE, "application/json")];
-            (ACK, PRODUCT, json, warning, reply(&items)).into_response()
+            (ACK, PRODUCT, json, warning, reply(items)).into_response()
         }
         Err(failure) => refuse(failure, &head.headers),
     }
 }
 
-/// Written as text, since a tree of a million items would take a gigabyte.
-fn reply(items: &[Item]) -> String {
-    let has_errors = items.iter().any(|it| it.fault.is_some());
-    let mut reply = format!(r#"{{"took":0,"errors":{has_errors},"items":["#);
-    for (number, item) in items.iter().enumerate() {
+/// A long one is written as it is sent. It may take 60 MB, and the request's memory has been given back by now.
+fn reply(items: Vec<Item>) -> Body {
+    if items.len() <= ITEMS_PER_CHUNK {
+        return chunk(&items, 0..items.len()).into();
+    }
+    let chunks = (0..items.len()).step_by(ITEMS_PER_CHUNK).map(move |start| {
+        let end = items.len().min(start + ITEMS_PER_CHUNK);
+        Ok::<_, Infallible>(chunk(&items, start..end))
+    });
+    Body::from_stream(futures::stream::iter(chunks))
+}
+
+/// The part of the reply's text that has those items.
+fn chunk(items: &[Item], numbers: Range<usize>) -> String {
+    let mut reply = String::new();
+    if numbers.start == 0 {
+        let has_errors = items.iter().any(|it| it.fault.is_some());
+        reply = format!(r#"{{"took":0,"errors":{has_errors},"items":["#);
+    }
+    let is_last = numbers.end == items.len();
+    for (number, item) in numbers.clone().zip(&items[numbers]) {
         let (comma, action) = (if number > 0 { "," } else { "" }, item.action.name());
         let written = match item.fault {
             None => write!(
@@ -137,7 +156,7 @@ fn reply(items: &[Item]) -> String {
         };
         written.expect("a string takes any text");
     }
-    reply + "]}"
+    reply + if is_last { "]}" } else { "" }
 }
 
 /// Whatever a retry could cure is a 429, since the Collector's exporter drops a batch on a 503. It is plain text,
@@ -154,4 +173,30 @@ fn refuse(mut failure: Failure, _: &HeaderMap) -> Response {
     let error = json!({ "type": kind, "reason": failure.message });
     let body = json!({ "error": error, "status": failure.status.as_u16() });
     failure.respond_with((PRODUCT, Json(body)))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+
+    use super::{
+        bulk::{Action, Fault},
+        *,
+    };
+
+    #[tokio::test]
+    async fn a_long_reply_is_never_held_whole() {
+        for count in [0, ITEMS_PER_CHUNK, ITEMS_PER_CHUNK + 1, 4 * ITEMS_PER_CHUNK] {
+            let items = (0..count).map(|number| Item {
+                action: Action::Delete,
+                fault: (number > 0).then_some(Fault::ChangesALog),
+            });
+            let chunks = reply(items.collect()).into_data_stream();
+            let chunks: Vec<_> = chunks.try_collect().await.unwrap();
+            assert!(chunks.iter().all(|it| it.len() < 1 << 20));
+            let reply: Value = serde_json::from_slice(&chunks.concat()).unwrap();
+            assert_eq!(reply["errors"], count > 0);
+            assert_eq!(reply["items"].as_array().unwrap().len(), count);
+        }
+    }
 }
