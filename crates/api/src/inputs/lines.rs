@@ -141,6 +141,10 @@ fn decode(
         let message = "it is compressed, so give Content-Encoding: gzip or zstd";
         return Err(WriteError::Malformed(message.into()));
     }
+    if matches!(text, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) {
+        let message = "it is UTF-16, so convert it to UTF-8";
+        return Err(WriteError::Malformed(message.into()));
+    }
     let (mut writer, mut count) = (Writer::new(intake), 0);
     let mut parser = Parser::new(parameters.calendar, age_max);
     let mut store = |parser: &mut Parser<usize>, sequel| {

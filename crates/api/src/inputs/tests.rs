@@ -349,6 +349,25 @@ async fn loki_is_told_of_an_entry_that_is_not_stored() {
     }
 }
 
+#[tokio::test]
+async fn a_uid_in_one_of_lokis_streams_hides_no_entry_of_another() {
+    let node = ready_node().await;
+    let values = json!([[now(&node), "started", { "log.record.uid": "1" }]]);
+    for app in ["cart", "shop"] {
+        let push = json!({ "streams": [{ "stream": { "app": app }, "values": values }] });
+        let reply = send(&node, LOKI, &[JSON], push.to_string()).await;
+        assert_eq!(reply.status, 204);
+    }
+    assert_eq!(count(&node).await, 2);
+}
+
+#[tokio::test]
+async fn lines_in_utf_16_are_refused() {
+    let node = ready_node().await;
+    let reply = send(&node, "POST /api/v1/lines", &[], &b"\xff\xfeu\0p\0\n\0"[..]).await;
+    assert_eq!((reply.status, count(&node).await), (400, json!(0)));
+}
+
 /// A damaged request may be stored or refused, but must not meet a bug.
 #[test]
 fn fuzz_inputs() {

@@ -131,7 +131,9 @@ impl<'i> Streams<'i> {
         let sent = Log {
             time,
             body: Value::Text(line),
-            attributes: metadata,
+            // A `log.record.uid` among them must not name it: that would hold across all streams, since labels
+            // state no `service.name`.
+            attributes: vec![("metadata".into(), Value::Map(metadata))],
             ..Log::default()
         };
         // The ack counts the rejections.
