@@ -1,0 +1,17 @@
+# Four edges of the new inputs
+
+- **State:** open
+- **Test:** none
+
+## One `_id` makes a whole bulk request a retry
+Send one document with an `_id` and two without, twice, in equal requests with no key. Three logs are stored, not five, and every item is a 201.
+A block with a record that names itself has an identity. It takes a sender that mixes both kinds, and repeats all of a request while meaning its unnamed documents anew.
+
+## Labels in Loki's protobuf are read as logfmt
+`{app = "shop"}` and `{"a.b"="c"}` lose that label, with a 204. None of the clients in inputs.md is known to write either. They need a grammar of their own, which would also keep identities apart from logfmt's rules.
+
+## The parser's scratch memory is not charged
+Six pushes at once, whose entries each have 500,000 empty pairs of metadata, took a node of 256 MiB to 313 MiB. It answered them all.
+
+## Idle syslog connections keep their places
+256 silent connections to a node of 256 MiB hold up every further sender. There is no keepalive, so a peer that has vanished keeps its place until the node restarts.
