@@ -30,6 +30,8 @@ pub struct Cursor {
     /// Rows of the first of those times.
     pub skip: u32,
     pub last: Option<LastRow>,
+    /// See [`crate::Search::language_version`].
+    pub language_version: u32,
 }
 
 /// The last of the rows that a cursor skips.
@@ -91,6 +93,9 @@ impl fmt::Display for Cursor {
             self.times.max,
             self.skip
         )?;
+        if self.language_version > 0 {
+            write!(formatter, "v{}", self.language_version)?;
+        }
         let last = |it: LastRow| write!(formatter, "~{:x}~{}", it.digest, it.copies);
         self.last.map_or(Ok(()), last)
     }
@@ -108,6 +113,7 @@ impl FromStr for Cursor {
             }
             None => (text, None),
         };
+        let (text, language_version) = text.split_once('v').unwrap_or((text, "0"));
         let [snapshot, from, to, min, max, skip] =
             text.split('_').collect_array().ok_or(NotACursor)?;
         let times = TimeRange {
@@ -123,6 +129,7 @@ impl FromStr for Cursor {
             times,
             skip: part(skip)?,
             last,
+            language_version: part(language_version)?,
         })
     }
 }
@@ -165,7 +172,7 @@ mod tests {
             let order = if newest { Order::Newest } else { Order::Oldest };
             let rows = times.into_iter().sorted_by_key(|&time| if newest { -time } else { time }).enumerate();
             let (rows, mut seen) = (rows.collect_vec(), Vec::<(usize, Nanos)>::new());
-            let mut cursor = Cursor { snapshot: SnapshotNumber(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None };
+            let mut cursor = Cursor { snapshot: SnapshotNumber(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None, language_version: 1 };
             for _ in 0..=rows.len() {
                 let left = rows.iter().filter(|(_, time)| cursor.times.contains(*time));
                 let page = left.skip(cursor.skip as usize).take(limit).collect_vec();

@@ -122,6 +122,19 @@ impl Search {
         !self.answers.is_empty() || self.unresolved().is_some()
     }
 
+    /// The version of the language that last changed which rows a search such as this finds, or their
+    /// order. A cursor counts rows, so under another version it would repeat or skip some.
+    ///
+    /// Version 1 reaches members, events, subnets and the minor columns, and has parsed keys hide
+    /// columns. Only plain tests of the main columns are as they were.
+    pub fn language_version(&self) -> u32 {
+        let mut statements = [&self.statement].into_iter().chain(&self.added);
+        let is_plain = statements.all(|it| it.steps.is_empty())
+            && !self.has_relations()
+            && is_plain_test(self.predicate(), field::columns(self.signal));
+        u32::from(!is_plain)
+    }
+
     /// Whether a row can match because no span does. Spans that were not read would then add rows.
     pub fn negates_a_relation(&self) -> bool {
         self.pipeline.negates_a_relation
@@ -548,6 +561,18 @@ impl Search {
             .map(Column::Fixed);
         let maps = [AttributeMap::Attributes, AttributeMap::Resource].map(Column::Whole);
         main.chain(maps).map(Scalar::Column).collect()
+    }
+}
+
+/// Whether it reads only these columns, and looks for no member or subnet in them.
+fn is_plain_test(test: &Predicate, columns: &[Fixed]) -> bool {
+    match test {
+        Predicate::And(parts) | Predicate::Or(parts) => {
+            parts.iter().all(|it| is_plain_test(it, columns))
+        }
+        Predicate::Not(part) | Predicate::NotTrue(part) => is_plain_test(part, columns),
+        Predicate::HasMember(..) | Predicate::Matches(_, Pattern::Subnet(_)) => false,
+        _ => (test.columns()).all(|it| matches!(it, Column::Fixed(it) if columns.contains(&it))),
     }
 }
 

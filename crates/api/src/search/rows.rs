@@ -213,7 +213,12 @@ pub(super) async fn read_page(
         )));
     }
     let asked = cursor.map_or(context.times, |cursor| cursor.asked);
+    let language_version = context.search.language_version();
     if let Some(cursor) = cursor {
+        if cursor.language_version != language_version {
+            let message = "this cursor is of another search, or of a release that reads this one differently: start again without it";
+            return Err(QueryError::SnapshotGone(message.into()).into());
+        }
         (context.snapshot, context.times) = (Some(cursor.snapshot), cursor.times);
     }
     let (times, skip) = (context.times, cursor.map_or(0, |cursor| cursor.skip));
@@ -258,6 +263,7 @@ pub(super) async fn read_page(
                 times,
                 skip: 0,
                 last: None,
+                language_version,
             };
             let (start, given) = (cursor.unwrap_or(first), included + rows.num_rows());
             let place = match is_by_time {

@@ -25,6 +25,30 @@ async fn refusal(bed: &Bed, route: &str, request: Value) -> String {
     answer.to_string()
 }
 
+/// Release 0.1 does not look into lists, so its cursors count other rows. They name no version.
+#[tokio::test]
+async fn pages_do_not_go_on_from_a_release_that_finds_other_rows() {
+    let bed = bed_with(&[("a b", "role", "x"), ("a c", "role", r#"["x"]"#)]).await;
+    for (query, is_changed) in [
+        ("", false),
+        ("a -level:fatal -host:db*", false),
+        ("role:x", true),
+        ("-event_name:x", true),
+        ("-host:10.0.0.0/8", true),
+        ("| parse json | where -level:fatal", true),
+    ] {
+        let request =
+            |cursor: Option<&str>| json!({ "query": query, "limit": 1, "cursor": cursor });
+        let first = ask(&bed, "", request(None)).await;
+        let next = first["next"].as_str().unwrap();
+        let second = ask(&bed, "", request(Some(next))).await;
+        assert_ne!(cells(&first, "/body"), cells(&second, "/body"), "{query}");
+
+        let (status, _) = post(&bed, 0, "", request(Some(&next.replace("v1", "")))).await;
+        assert_eq!(status, if is_changed { 410 } else { 200 }, "{query}");
+    }
+}
+
 #[tokio::test]
 async fn dots_lead_into_maps_and_a_list_matches_if_a_member_does() {
     let json_body = r#"{"order":{"items":[{"sku":"x"},{"sku":"y"}]}}"#;
