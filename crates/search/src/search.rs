@@ -350,9 +350,12 @@ impl Search {
             Signal::Logs => &[Fixed::Time, Fixed::Arrival, Fixed::Place],
             Signal::Spans => &[Fixed::Time],
         };
+        // Equal times run the way that times do, which a `sort` may have said.
+        let by_time = keys.iter().find(|key| key.column == 0);
+        let descending = by_time.map_or(order == Order::Newest, |key| key.descending);
         keys.extend(as_written.iter().map(|&column| SortKey {
             column: place_of(column.into()),
-            descending: order == Order::Newest,
+            descending,
         }));
         keys.extend((1..columns.len()).map(SortKey::ascending));
         let keys = keys.into_iter().unique_by(|key| key.column);

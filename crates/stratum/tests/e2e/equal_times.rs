@@ -6,10 +6,10 @@ use crate::bed::{Bed, eventually, node};
 use crate::records::*;
 use crate::search::{ask, cells, line};
 
-async fn pages(bed: &Bed, order: &str, limit: usize) -> Vec<String> {
+async fn pages(bed: &Bed, query: &str, order: &str, limit: usize) -> Vec<String> {
     let (mut bodies, mut cursor) = (Vec::new(), Value::Null);
     loop {
-        let request = json!({ "query": "", "order": order, "limit": limit, "cursor": cursor });
+        let request = json!({ "query": query, "order": order, "limit": limit, "cursor": cursor });
         let mut page = ask(bed, "", request).await;
         bodies.extend(cells(&page, "/body"));
         cursor = page["next"].take();
@@ -21,8 +21,12 @@ async fn pages(bed: &Bed, order: &str, limit: usize) -> Vec<String> {
 
 async fn check_order(bed: &Bed, sent: &[String]) {
     for limit in [7, 100] {
-        assert_eq!(pages(bed, "oldest", limit).await, sent);
-        assert!(pages(bed, "newest", limit).await.iter().rev().eq(sent));
+        for (query, order) in [("", "oldest"), ("| sort time", "newest")] {
+            assert_eq!(pages(bed, query, order, limit).await, sent);
+        }
+        for (query, order) in [("", "newest"), ("| sort -time", "oldest")] {
+            assert!(pages(bed, query, order, limit).await.iter().rev().eq(sent));
+        }
     }
 }
 
