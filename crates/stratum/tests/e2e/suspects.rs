@@ -102,3 +102,23 @@ async fn a_service_that_logs_a_fatal_line_and_falls_silent_comes_before_its_call
         [""; 0]
     );
 }
+
+#[tokio::test]
+async fn a_service_in_a_crash_loop_comes_before_its_callers() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - 2 * HOUR);
+    let at = |second: u64| start + second * SECOND;
+    let is_down = |second: u64| (1800..2400).contains(&second);
+    let ledger = (0..3600).filter_map(|second| match (is_down(second), second % 60) {
+        (true, 0) => Some(line(at(second), "fatal", "out of memory", &[])),
+        (true, 1..59) => None,
+        _ => Some(line(at(second), "info", "posted", &[])),
+    });
+    let cart = (0..3600).map(|second| match is_down(second) {
+        true => line(at(second), "error", "connection refused", &[]),
+        false => line(at(second), "info", "saved", &[]),
+    });
+    bed.store(&logs_of("ledger", ledger)).await;
+    bed.store(&logs_of("cart", cart)).await;
+    let found = suspects(&bed, "", at(0), at(3600)).await;
+    assert_eq!(names(&found), ["ledger", "cart"], "{found:?}");
+}

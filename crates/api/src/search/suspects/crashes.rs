@@ -14,7 +14,7 @@ use stratum_suspects::{CRASH_DELAY_MAX, Crash};
 use super::rows::{self, count, count_in, counts_in, of_services, text};
 use crate::{failure::Failure, search::context::SearchContext};
 
-/// Each takes five small scans. Those with the fewest fatal lines come first.
+/// Each takes up to ten small scans. Those with the fewest fatal lines come first.
 const SERVICES_MAX: usize = 10;
 /// A service that has so many times more fatal lines around the selection always logs them.
 const HABIT: i64 = 10;
@@ -37,19 +37,31 @@ impl Crashes {
             max: selected.max.min(settled),
         };
         let services = with_rare_fatal_lines(context, times, around.hull(times)).await?;
-        let last_lines = services.iter().map(|service| {
-            let fatal = Predicate::all([of_service(service), is_fatal()]);
-            let line = Output::Rows(rows::columns(Signal::Logs, None));
-            let request = ScanRequest::new(Signal::Logs, times, fatal, line);
-            request.ordered_by([SortKey::descending(0)]).limited_to(1)
-        });
+        // Of a crash loop, only the first line follows a time of health.
+        let ends = [SortKey::descending(0), SortKey::ascending(0)];
+        let lines = ends
+            .iter()
+            .cartesian_product(&services)
+            .map(|(end, service)| {
+                let fatal = Predicate::all([of_service(service), is_fatal()]);
+                let line = Output::Rows(rows::columns(Signal::Logs, None));
+                let request = ScanRequest::new(Signal::Logs, times, fatal, line);
+                request.ordered_by([*end]).limited_to(1)
+            });
         let mut found = Self::default();
-        for table in context.scan_all(last_lines.collect()).await? {
+        for table in context.scan_all(lines.collect()).await? {
             let Some(line) = rows::lines(&table).next() else {
                 continue;
             };
+            let service = line.origin.service;
+            if found
+                .latest_first()
+                .any(|it| it.line.origin.service == service)
+            {
+                continue;
+            }
             let own = |signal, times, output| {
-                ScanRequest::new(signal, times, of_service(line.origin.service), output)
+                ScanRequest::new(signal, times, of_service(service), output)
             };
             let next = Signal::ALL.map(|signal| {
                 let time = Output::Rows(vec![Fixed::Time.into()]);
