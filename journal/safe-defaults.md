@@ -19,9 +19,12 @@ every reader. Routes now declare a `Policy`, and there is no default.
 
 Two things showed only while writing the test. A peer that has not yet seen a *revocation* would have turned the right 401 into a 503, so a node remembers every key that it
 has listed, and does not ask about those. And the commonest case has no peer at all: a script runs `stratum key new` and sends at once, in the
-second before the file is reloaded. So the poll reads the node's own file too.
+second before the file is reloaded. So the node reads its own file too.
 
-What is left: above 32 nodes the poll is a sample, and within a second of another unknown key its answer can be that old.
+That read was first a part of the shared poll, and a node that could not ask took the answer for no. [An independent test](testing-web.md) lost batches to both. The file is now read for each unknown key, a peer
+answers from its file too, and not knowing the peers is a 503.
+
+What is left: above 32 nodes the poll is a sample, a peer that does not answer in a second counts as not having the key, and a key that no node lets in yet may be missed for a second on a node whose file lacks it.
 
 ## An unusable file of keys
 

@@ -28,12 +28,7 @@ pub fn gate(flags: &Flags) -> anyhow::Result<Gate> {
     };
     let file = path.clone();
     // A pipe is read only once.
-    let read_now = move || {
-        fs::read_to_string(file.is_file().then_some(&file)?)
-            .ok()?
-            .parse()
-            .ok()
-    };
+    let read_now = move || fs::read_to_string(file.is_file().then_some(&file)?).ok();
     let (gate, set_keys) = Gate::for_keys(read_now);
     let on_failure = set_keys.clone();
     reload::follow(

@@ -70,7 +70,7 @@ impl Gate {
     /// The gate, which lets nobody in so far, and the function that sets its keys, or with `None` says
     /// that their file is unusable. `read_file` gives what that file holds at the moment.
     pub fn for_keys(
-        read_file: impl Fn() -> Option<Keys> + Send + Sync + 'static,
+        read_file: impl Fn() -> Option<String> + Send + Sync + 'static,
     ) -> (Self, impl Fn(Option<Keys>) + Clone + Send + Sync + 'static) {
         let keyed = Arc::<Mutex<Keyed>>::default();
         let gate = Self(Mode::Keys(
@@ -88,14 +88,16 @@ impl Gate {
         }
     }
 
-    pub(super) fn writers(&self) -> Vec<KeyHash> {
-        match &self.0 {
-            Mode::Keys(keyed, _) => keyed.lock().keys.writers().collect(),
-            _ => Vec::new(),
-        }
+    pub(super) async fn writers(&self) -> Vec<KeyHash> {
+        let Mode::Keys(keyed, pending) = &self.0 else {
+            return Vec::new();
+        };
+        let mut writers = HashSet::clone(&*pending.in_file().await);
+        writers.extend(keyed.lock().keys.writers());
+        Vec::from_iter(writers)
     }
 
-    /// Whether this request has a key for writing that has yet to reach this node.
+    /// Whether this request may have a key for writing that has yet to reach this node.
     pub(super) async fn awaits_key(&self, headers: &HeaderMap, catalog: Option<&Catalog>) -> bool {
         let (Mode::Keys(keyed, pending), Ok(secret)) =
             (&self.0, secret_for(headers, &[Scope::Write]))
@@ -107,7 +109,7 @@ impl Gate {
             let keyed = keyed.lock();
             keyed.ever_listed.contains(&key) && keyed.keys.find(&secret).is_none()
         };
-        !is_revoked && pending.has(&key, catalog).await
+        !is_revoked && pending.may_have(&key, catalog).await
     }
 
     /// Whether this value of the header `Authorization` has a key, with whatever scopes.
@@ -290,5 +292,12 @@ mod tests {
         assert!(gate.check_usable().is_err());
         set_keys(key.to_toml().parse().ok());
         assert_eq!(refusal(), None);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_cannot_ask_its_peers_calls_no_key_unknown() {
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, "Bearer new".parse().unwrap())]);
+        let (gate, _) = Gate::for_keys(|| None);
+        assert!(gate.awaits_key(&headers, None).await);
     }
 }

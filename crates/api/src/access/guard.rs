@@ -53,7 +53,7 @@ pub async fn check(
                     .await
             {
                 failure = Failure::unavailable(
-                    "this key is new, and has yet to reach this node's --keys",
+                    "this key is not in this node's --keys, but may be new and on its way",
                 );
             }
             let mut response = (policy.refuse)(failure, request.headers());

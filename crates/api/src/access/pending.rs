@@ -1,10 +1,11 @@
 //! Keys that are on their way to this node.
 //!
 //! A new key reaches the nodes one by one, and OTLP's clients drop a batch on a 401. So an export with
-//! an unknown key gets a 503 if that key may write according to a peer, or to this node's own file,
-//! which has not been reloaded yet.
+//! an unknown key gets a 503 if that key may write according to this node's own file, which has not been
+//! reloaded yet, or to a peer. So it does while the node cannot learn who its peers are.
 //!
-//! Anyone can send an unknown key, so all such requests share one poll a second.
+//! Anyone can send an unknown key, so all such requests share one poll a second. A peer tells of a key
+//! once it is in its file, which is a second before it lets that key in.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -23,59 +24,72 @@ use crate::Node;
 
 const PATH: &str = "/peer/keys/v1";
 const POLL_PERIOD: Duration = Duration::from_secs(1);
-/// A refusal waits no longer for the leader, and then for a peer.
+/// A refusal waits no longer for the file, and then for a peer.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// Enough for a busy leader to list the peers.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Drawn at random, so that a large cluster's polls do not grow with its square.
 const PEERS_ASKED_MAX: usize = 32;
 
-type Poll = Shared<BoxFuture<'static, Arc<HashSet<KeyHash>>>>;
+type Writers = Arc<HashSet<KeyHash>>;
+/// Gives `None` if the peers are not known.
+type Poll = Shared<BoxFuture<'static, Option<Writers>>>;
 
 pub struct PendingKeys {
-    read_file: Arc<dyn Fn() -> Option<Keys> + Send + Sync>,
+    read_file: Arc<dyn Fn() -> Option<String> + Send + Sync>,
+    /// The file as it was last read, so that it is parsed once. The lock allows one read at a time.
+    last_read: Arc<tokio::sync::Mutex<(String, Writers)>>,
     /// And when it began.
     last_poll: Mutex<Option<(Instant, Poll)>>,
 }
 
 impl PendingKeys {
-    pub fn new(read_file: impl Fn() -> Option<Keys> + Send + Sync + 'static) -> Self {
+    pub fn new(read_file: impl Fn() -> Option<String> + Send + Sync + 'static) -> Self {
         Self {
             read_file: Arc::new(read_file),
+            last_read: Arc::default(),
             last_poll: Mutex::default(),
         }
     }
 
     /// `catalog` is `None` until the node has joined its cluster.
-    pub async fn has(&self, key: &KeyHash, catalog: Option<&Catalog>) -> bool {
+    pub async fn may_have(&self, key: &KeyHash, catalog: Option<&Catalog>) -> bool {
+        if self.in_file().await.contains(key) {
+            return true;
+        }
+        let Some(catalog) = catalog else {
+            return true;
+        };
         let poll = {
             let mut last = self.last_poll.lock();
             last.take_if(|(began, _)| began.elapsed() >= POLL_PERIOD);
-            let (_, poll) = last.get_or_insert_with(|| (Instant::now(), self.poll(catalog)));
-            poll.clone()
+            let begin = || (Instant::now(), of_peers(catalog.clone()).boxed().shared());
+            last.get_or_insert_with(begin).1.clone()
         };
-        poll.await.contains(key)
+        poll.await.is_none_or(|writers| writers.contains(key))
     }
 
-    fn poll(&self, catalog: Option<&Catalog>) -> Poll {
-        let (read_file, catalog) = (self.read_file.clone(), catalog.cloned());
-        let poll = async move {
-            let own = tokio::task::spawn_blocking(move || read_file());
-            let mut keys = match catalog {
-                Some(catalog) => of_peers(&catalog).await,
-                None => HashSet::new(),
+    /// The keys that may write according to the file as it is now.
+    pub async fn in_file(&self) -> Writers {
+        let read = async {
+            let mut last = self.last_read.clone().lock_owned().await;
+            let read_file = self.read_file.clone();
+            let read = move || {
+                let text = read_file().unwrap_or_default();
+                if text != last.0 {
+                    let keys: Keys = text.parse().unwrap_or_default();
+                    *last = (text, Arc::new(keys.writers().collect()));
+                }
+                last.1.clone()
             };
-            if let Ok(Ok(Some(own))) = timeout(TIMEOUT, own).await {
-                keys.extend(own.writers());
-            }
-            Arc::new(keys)
+            tokio::task::spawn_blocking(read).await.unwrap_or_default()
         };
-        poll.boxed().shared()
+        timeout(TIMEOUT, read).await.unwrap_or_default()
     }
 }
 
-async fn of_peers(catalog: &Catalog) -> HashSet<KeyHash> {
-    let Ok(Ok(nodes)) = timeout(TIMEOUT, catalog.nodes()).await else {
-        return HashSet::new();
-    };
+async fn of_peers(catalog: Catalog) -> Option<Writers> {
+    let nodes = timeout(LEADER_TIMEOUT, catalog.nodes()).await.ok()?.ok()?;
     let asked = nodes.choose_multiple(&mut rand::rng(), PEERS_ASKED_MAX);
     let replies = asked.map(async |node| {
         let call = catalog.peers().post(&node.address, PATH).timeout(TIMEOUT);
@@ -83,10 +97,11 @@ async fn of_peers(catalog: &Catalog) -> HashSet<KeyHash> {
     });
     let replies = join_all(replies).await;
     let hashes = replies.iter().flatten().flat_map(|it| it.as_chunks().0);
-    hashes.copied().collect()
+    Some(Arc::new(hashes.copied().collect()))
 }
 
-/// Tells peers the hashes of the keys that may write here.
+/// Tells peers the hashes of the keys that may write here, or soon will.
 pub fn key_routes(node: Node) -> Router {
-    Router::new().route(PATH, post(async move || node.gate().writers().concat()))
+    let writers = async move || node.gate().writers().await.concat();
+    Router::new().route(PATH, post(writers))
 }

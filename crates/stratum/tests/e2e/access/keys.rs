@@ -217,9 +217,11 @@ async fn an_export_is_told_to_retry_until_its_key_has_reached_the_node() {
     let ask = async || export(&bed, 1, &old).await;
     assert_eq!(eventually("it is revoked", ask, |it| *it != 200).await, 401);
 
-    // A key can be used as soon as it is made.
-    let newest = ahead.add("acme", "write");
-    assert_ne!(export(&bed, 0, &newest).await, 401);
+    // A key can be used as soon as it is made, however soon after another unknown one.
+    for _ in 0..3 {
+        let newest = ahead.add("acme", "write");
+        assert_ne!(export(&bed, 0, &newest).await, 401);
+    }
 }
 
 #[tokio::test]
