@@ -8,12 +8,10 @@ use std::{
     time::Duration,
 };
 
-use datafusion::sql::sqlparser::{
-    dialect::GenericDialect,
-    tokenizer::{Token, Tokenizer, Whitespace},
-};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
 use stratum_model::Tenant;
 use stratum_scan::{Execution, QueryError};
+use stratum_sql::Grammar;
 use tokio::time::Instant;
 
 const TEXT_BYTES_MAX: usize = 2000;
@@ -104,7 +102,7 @@ fn shortened(text: &str) -> &str {
 /// text cannot be read, as in a string that is not closed.
 fn without_literals(sql: &str) -> String {
     let mut tokens = Vec::new();
-    (Tokenizer::new(&GenericDialect, sql).tokenize_with_location_into_buf(&mut tokens)).ok();
+    (Tokenizer::new(&Grammar, sql).tokenize_with_location_into_buf(&mut tokens)).ok();
     let is_operator = |letter: char| letter.is_ascii_punctuation() && !"'\"`$".contains(letter);
     let masked = tokens.into_iter().map(|it| {
         let text = it.token.to_string();
@@ -137,6 +135,7 @@ mod tests {
                 "f(?, ?, ?, ?, ?, ?, ?)",
             ),
             ("a /* it's /* b */ c */ d -- e", "a ? d ?"),
+            ("a = 4111_1111 /*! card */", "a = ? ?"),
             ("body LIKE '%4111 cut", "body LIKE "),
         ] {
             assert_eq!(without_literals(sql), logged);

@@ -42,6 +42,7 @@ use datafusion::{
 };
 use futures::{StreamExt, TryStreamExt};
 use stratum_dialect as dialect;
+pub use stratum_dialect::Grammar;
 use stratum_model::Signal;
 use stratum_scan::{
     Batches, QueryError, Result, average_function, count_function, max_function, min_function,
