@@ -7,7 +7,11 @@
 //! Anyone can send an unknown key, so all such requests share one poll a second. A peer tells of a key
 //! once it is in its file, which is a second before it lets that key in.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Router, routing::post};
 use futures::{
@@ -28,6 +32,8 @@ const POLL_PERIOD: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// Enough for a busy leader to list the peers.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A new leader lists only the nodes that have found it so far. So a peer's word lasts through a takeover.
+const REPORT_LIFETIME: Duration = Duration::from_secs(30);
 /// Drawn at random, so that a large cluster's polls do not grow with its square.
 const PEERS_ASKED_MAX: usize = 32;
 
@@ -41,6 +47,8 @@ pub struct PendingKeys {
     last_read: Arc<tokio::sync::Mutex<(String, Writers)>>,
     /// And when it began.
     last_poll: Mutex<Option<(Instant, Poll)>>,
+    /// When a peer last had each of the keys that were asked about.
+    reported: Mutex<HashMap<KeyHash, Instant>>,
 }
 
 impl PendingKeys {
@@ -49,6 +57,7 @@ impl PendingKeys {
             read_file: Arc::new(read_file),
             last_read: Arc::default(),
             last_poll: Mutex::default(),
+            reported: Mutex::default(),
         }
     }
 
@@ -66,7 +75,15 @@ impl PendingKeys {
             let begin = || (Instant::now(), of_peers(catalog.clone()).boxed().shared());
             last.get_or_insert_with(begin).1.clone()
         };
-        poll.await.is_none_or(|writers| writers.contains(key))
+        (poll.await).is_none_or(|writers| self.is_reported_lately(key, &writers))
+    }
+
+    fn is_reported_lately(&self, key: &KeyHash, writers: &HashSet<KeyHash>) -> bool {
+        let mut reported = self.reported.lock();
+        if writers.contains(key) {
+            reported.insert(*key, Instant::now());
+        }
+        (reported.get(key)).is_some_and(|when| when.elapsed() < REPORT_LIFETIME)
     }
 
     /// The keys that may write according to the file as it is now.
@@ -104,4 +121,19 @@ async fn of_peers(catalog: Catalog) -> Option<Writers> {
 pub fn key_routes(node: Node) -> Router {
     let writers = async move || node.gate().writers().await.concat();
     Router::new().route(PATH, post(writers))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peers_key_outlasts_a_poll_that_misses_the_peer() {
+        let (pending, key, none) = (PendingKeys::new(|| None), [7; 32], HashSet::new());
+        assert!(!pending.is_reported_lately(&key, &none));
+        assert!(pending.is_reported_lately(&key, &[key].into()));
+        assert!(pending.is_reported_lately(&key, &none));
+        tokio::time::advance(REPORT_LIFETIME).await;
+        assert!(!pending.is_reported_lately(&key, &none));
+    }
 }
