@@ -22,7 +22,7 @@ has listed, and does not ask about those. And the commonest case has no peer at 
 second before the file is reloaded. So the node reads its own file too.
 
 That read was first a part of the shared poll, and a node that could not ask took the answer for no. [An independent test](testing-web.md) lost batches to both. The file is now read for each unknown key, a peer
-answers from its file too, and not knowing the peers is a 503.
+answers from its file too, not knowing the peers is a 503, and a peer's word lasts through a takeover.
 
 What is left: above 32 nodes the poll is a sample, a peer that does not answer in a second counts as not having the key, and a key that no node lets in yet may be missed for a second on a node whose file lacks it.
 
