@@ -19,6 +19,16 @@ const DEPENDENCY_LOOKBACK_DEFAULT: Nanos = DAY;
 const TRACE_IDS_MAX: usize = 32;
 /// Each makes the filter one level deeper.
 const TAGS_MAX: usize = 64;
+/// The spans that Jaeger's search page highlights, and the state of its graph of the results.
+const OF_SEARCH_PAGE: [&str; 7] = [
+    "spanLinks",
+    "view",
+    "decoration",
+    "density",
+    "hash",
+    "showOp",
+    "visEncoding",
+];
 
 /// Those that have not been taken yet.
 pub struct Parameters(Vec<(String, String)>);
@@ -280,11 +290,12 @@ fn is_name(key: &str, name: &str) -> bool {
     key == name || name.contains('_') && key.eq_ignore_ascii_case(&name.replace('_', ""))
 }
 
-/// Whether it says only how to show an answer. Jaeger's UI passes its own on, such as `uiEmbed`, and `_`
+/// Whether it says only how to show an answer. Jaeger's UI passes its page's own on, such as `uiEmbed`, and `_`
 /// defeats a cache.
 fn is_of_display(name: &str) -> bool {
     let of_ui = name.strip_prefix("ui");
     matches!(name, "prettyPrint" | "raw" | "_")
+        || OF_SEARCH_PAGE.contains(&name)
         || of_ui.is_some_and(|it| it.starts_with(char::is_uppercase))
 }
 
@@ -370,6 +381,19 @@ mod tests {
         let query =
             "service=shop&minDuration&maxDuration=&start=1&lookback=1h&uiEmbed=v0&prettyPrint=true";
         assert_eq!(search(query).unwrap().service.unwrap(), "shop");
+    }
+
+    #[test]
+    fn the_state_of_jaegers_search_page_is_no_condition() {
+        let graph = "service=shop&view=ddg&density=ppe&showOp=1&hash=a1&visEncoding=3&decoration=x";
+        assert_eq!(search(graph).unwrap().service.unwrap(), "shop");
+        let linked = "spanLinks=%5Bobject%20Object%5D&traceID=1";
+        assert_eq!(
+            Parameters::read(Some(linked), Parameters::trace_ids)
+                .unwrap()
+                .len(),
+            1
+        );
     }
 
     #[test]
