@@ -5,7 +5,7 @@ use std::{collections::HashSet, io::Write};
 use console::Term;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
-use stratum_model::{Nanos, UNKNOWN_SERVICE};
+use stratum_model::{Nanos, UNKNOWN_SERVICE, kubernetes_service};
 
 use crate::{
     client::{Client, Connection},
@@ -138,11 +138,23 @@ pub async fn draw(client: &Client, id: &str) -> Result<()> {
 }
 
 fn service_of(resource: &Resource) -> String {
-    let mut attributes = resource.attributes.iter();
-    let name = attributes.find(|it| it.key == "service.name");
-    let name = name.and_then(|it| serde_json::from_str(it.value.as_ref()?.get()).ok());
-    match plain(&name.unwrap_or_default()) {
-        Value::Null => UNKNOWN_SERVICE.to_owned(),
+    let value_of = |it: &Attribute| serde_json::from_str::<Value>(it.value.as_ref()?.get()).ok();
+    let attributes = resource.attributes.iter();
+    let name = attributes.clone().find(|it| it.key == "service.name");
+    match plain(&name.and_then(value_of).unwrap_or_default()) {
+        Value::Null => {
+            let texts = attributes.filter_map(|it| {
+                let text = value_of(it)?["stringValue"].as_str()?.to_owned();
+                Some((
+                    it.key.as_str().into(),
+                    stratum_model::Value::Text(text.into()),
+                ))
+            });
+            let texts = texts.collect();
+            kubernetes_service(&texts)
+                .unwrap_or(UNKNOWN_SERVICE)
+                .to_owned()
+        }
         Value::String(name) => name,
         other => other.to_string(),
     }
@@ -201,5 +213,12 @@ mod tests {
             let group: ResourceSpans = serde_json::from_str(&group).unwrap();
             assert_eq!(service_of(&group.resource), shown);
         }
+    }
+
+    #[test]
+    fn kubernetes_names_a_service_that_states_none() {
+        let resource = r#"{"attributes":[{"key":"k8s.pod.name","value":{"stringValue":"cart-x7"}},
+                                         {"key":"k8s.deployment.name","value":{"stringValue":"cart"}}]}"#;
+        assert_eq!(service_of(&serde_json::from_str(resource).unwrap()), "cart");
     }
 }

@@ -39,6 +39,5 @@ pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, merge_rollups};
 pub use rows::{
     Additions, Likeness, Named, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
-    kubernetes_service,
 };
 pub use severity::{Severities, Severity};

@@ -12,6 +12,7 @@ mod object;
 mod rate;
 mod record;
 mod rejection;
+mod service;
 mod time;
 pub mod token;
 mod value;
@@ -29,5 +30,6 @@ pub use record::{
     UNKNOWN_SERVICE,
 };
 pub use rejection::{Rejection, Rejections};
+pub use service::kubernetes_service;
 pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges, nanos};
 pub use value::{Attributes, Value, attribute};

@@ -75,6 +75,15 @@ test("a service has the name that searches know it by", () => {
   expect(services).toEqual(["unknown_service", "", "7"]);
 });
 
+test("Kubernetes names a service that states none", () => {
+  const attributes = [
+    { key: "k8s.pod.name", value: { stringValue: "cart-x7" } },
+    { key: "k8s.deployment.name", value: { stringValue: "cart" } },
+  ];
+  const { spans } = buildTrace([{ resource: { attributes }, scopeSpans: [{ spans: [{ spanId: "a" }] }] }]);
+  expect(spans[0]!.service).toBe("cart");
+});
+
 test("a server span with its client's id lies between that and its own calls, and is found by itself", () => {
   const group = (service: string, ...spans: [string, string | undefined, number, number][]) => ({
     resource: { attributes: [{ key: "service.name", value: { stringValue: service } }] },

@@ -2,6 +2,7 @@
 // the data: parents may be missing, ids repeated and clocks skewed, and every span is still shown once.
 
 import { attributeTexts, type OtlpSpan, type ResourceSpans } from "../api/trace";
+import { serviceOf } from "./service";
 
 const STATUS_ERROR = 2;
 const KIND_SERVER = 2;
@@ -40,9 +41,7 @@ export interface Trace {
 export function buildTrace(resources: ResourceSpans[]): Trace {
   const stored = resources.flatMap((group) => {
     const resource = attributeTexts(group.resource?.attributes);
-    // As in the column, a name without a value is no name.
-    const name = group.resource?.attributes?.find(({ key }) => key === "service.name")?.value ?? {};
-    const service = Object.keys(name).length > 0 ? resource["service.name"]! : "unknown_service";
+    const service = serviceOf(group.resource?.attributes);
     return group.scopeSpans.flatMap(({ spans }) =>
       spans.map((raw) => ({ raw, resource, service, nanos: BigInt(raw.startTimeUnixNano ?? 0) })),
     );

@@ -17,7 +17,7 @@
 
 use std::borrow::Cow;
 
-use stratum_model::{Attributes, Delivery, Level, SpanId, TraceId, Value, attribute};
+use stratum_model::{Attributes, Delivery, Level, SpanId, TraceId, Value};
 
 /// What a log's text says, and the log did not. Whatever the log does state stays.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -35,33 +35,6 @@ pub(super) const ADDED: u8 = b'-';
 pub(super) const TRACE_ID_ADDED: char = 't';
 pub(super) const SPAN_ID_ADDED: char = 'p';
 const BYTES_AS_TEXT: u8 = b'u';
-
-/// OpenTelemetry's rule for a pod's `service.name`: the first of these. The Collector has spelt
-/// annotations and labels in both ways.
-const KUBERNETES_SERVICE_KEYS: [&str; 14] = [
-    "k8s.pod.annotation.resource.opentelemetry.io/service.name",
-    "k8s.pod.annotations.resource.opentelemetry.io/service.name",
-    "k8s.pod.label.app.kubernetes.io/instance",
-    "k8s.pod.labels.app.kubernetes.io/instance",
-    "k8s.pod.label.app.kubernetes.io/name",
-    "k8s.pod.labels.app.kubernetes.io/name",
-    "k8s.deployment.name",
-    "k8s.replicaset.name",
-    "k8s.statefulset.name",
-    "k8s.daemonset.name",
-    "k8s.cronjob.name",
-    "k8s.job.name",
-    "k8s.pod.name",
-    "k8s.container.name",
-];
-
-/// The service of a resource that states none.
-pub fn kubernetes_service<'r>(resource: &'r Attributes) -> Option<&'r str> {
-    (KUBERNETES_SERVICE_KEYS.iter()).find_map(|key| match attribute(resource, key)? {
-        Value::Text(name) if !name.is_empty() => Some(&**name),
-        _ => None,
-    })
-}
 
 /// If they are UTF-8, with no control character but those of white space and colours. Ids and hashes
 /// seldom are.

@@ -5,6 +5,7 @@ use std::{borrow::Cow, ops::Range};
 use ahash::{AHashMap, RandomState};
 use stratum_model::{
     Attributes, Level, Log, Origin, Signal, Span, UNKNOWN_SERVICE, Value, attribute,
+    kubernetes_service,
 };
 
 use super::{
@@ -111,7 +112,7 @@ impl RowsBuilder {
         let stated = attribute(&origin.resource, SERVICE_KEY).filter(|it| **it != Value::Empty);
         let inferred = match stated {
             _ if self.verbatim_suffix.is_some() => None,
-            None => as_sent::kubernetes_service(&origin.resource),
+            None => kubernetes_service(&origin.resource),
             Some(Value::Bytes(name)) => as_sent::bytes_as_text(name),
             Some(_) => None,
         };

@@ -14,7 +14,7 @@ mod source;
 mod table;
 
 pub(crate) use arrival::{ArrivalKey, arrival_keys};
-pub use as_sent::{Additions, bytes_as_text, kubernetes_service};
+pub use as_sent::{Additions, bytes_as_text};
 pub use builder::{RowsBuilder, SERVICE_BYTES_MAX};
 pub use likeness::Likeness;
 pub(crate) use order::{RowRef, SortKey, sorted};

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use arrow::array::AsArray;
-use stratum_format::{bytes_as_text, kubernetes_service};
-use stratum_model::{Origin, Signal, SpanKind, TimeRange, UNKNOWN_SERVICE, Value, attribute};
+use stratum_format::bytes_as_text;
+use stratum_model::{
+    Origin, Signal, SpanKind, TimeRange, UNKNOWN_SERVICE, Value, attribute, kubernetes_service,
+};
 use stratum_plan::{
     AttributeMap, Fixed, Output, Predicate, SERVICE_BYTES_MAX, Scalar, ScanRequest, SortKey,
 };
