@@ -18,7 +18,10 @@ use datafusion::{
     },
 };
 
-use super::{STORED_TABLES, cast_names::NAMED_CAST, planned_types::is_implied};
+use super::{
+    STORED_TABLES, cast_names::NAMED_CAST, planned_types::is_implied,
+    set_operations::as_set_operation,
+};
 
 /// The width that stands for a whole `NUMERIC`.
 const NUMERIC: i64 = 128;
@@ -35,6 +38,11 @@ pub(super) fn width(expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
 
 /// Whether an integer that is being planned is known to be a `NUMERIC` in PostgreSQL.
 pub(super) fn is_numeric(integer: &Expr, schema: &DFSchema) -> bool {
+    planned_width(integer, schema) == Some(NUMERIC)
+}
+
+/// That of an expression that is being planned.
+pub(super) fn planned_width(integer: &Expr, schema: &DFSchema) -> Option<i64> {
     let rows = LogicalPlan::EmptyRelation(EmptyRelation {
         produce_one_row: false,
         schema: schema.clone().into(),
@@ -44,7 +52,7 @@ pub(super) fn is_numeric(integer: &Expr, schema: &DFSchema) -> bool {
         fetch: None,
         input: rows.into(),
     });
-    Search::default().width(integer, &over_rows) == Some(NUMERIC)
+    Search::default().width(integer, &over_rows)
 }
 
 /// The same table, with the width of each `BIGINT` column that may be of another type in PostgreSQL.
@@ -194,7 +202,10 @@ impl Search {
             LogicalPlan::Window(it) if at >= it.input.schema().fields().len() => {
                 self.width(&it.window_expr[at - it.input.schema().fields().len()], rows)
             }
-            // The key of `USING`, `EXCEPT` or `INTERSECT` is as wide as its wider side, and that of `ON` is not.
+            LogicalPlan::Join(_) if as_set_operation(rows).is_some() => {
+                widest(rows.inputs().iter().map(|it| self.width_of_output(it, at)))
+            }
+            // The key of `USING` is as wide as its wider side, and that of `ON` is not.
             LogicalPlan::Join(join) => {
                 let column = Column::from(rows.schema().qualified_field(at)).into();
                 let own = self.width(&column, rows)?;

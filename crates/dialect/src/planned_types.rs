@@ -34,6 +34,7 @@ const SHIFTED: &str = "is shifted";
 const NEGATED: &str = "is negated";
 const MIXED: &str = "is mixed";
 pub(super) const MADE_A_FLOAT: &str = "is made a float";
+pub(super) const MADE_A_BIGINT: &str = "is made a bigint";
 /// The name of the target field of a cast that [`implied`] makes.
 const IMPLIED: &str = "implied";
 
@@ -102,6 +103,9 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Result<O
         )),
         BinaryOperator::Custom(it) if it == MADE_A_FLOAT => {
             Ok(Some(implied(std::mem::take(left), DataType::Float64)))
+        }
+        BinaryOperator::Custom(it) if it == MADE_A_BIGINT => {
+            Ok(Some(implied(std::mem::take(left), DataType::Int64)))
         }
         BinaryOperator::Custom(it) if it == NEGATED => match left.get_type(schema)? {
             own if is_interval(&own) => Ok(Some(-cast(std::mem::take(left), INTERVAL))),

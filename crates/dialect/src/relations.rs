@@ -2,9 +2,9 @@
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{DFSchema, Result, TableReference},
+    common::{Column, DFSchema, Result, TableReference},
     logical_expr::{
-        ExprSchemable, LogicalPlan, LogicalPlanBuilder,
+        ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast,
         planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
     },
     sql::sqlparser::ast::{self, FunctionArg, Ident, TableAlias, TableFactor, TimezoneInfo},
@@ -53,10 +53,12 @@ impl RelationPlanner for Relations {
             } => Some(format!("{name}({})", it.args.iter().format(", "))),
             _ => None,
         };
+        let mut is_of_bigints = false;
         if let TableFactor::Table {
             args: Some(call), ..
         } = &mut table
         {
+            is_of_bigints = (syntax::plain(&mut call.args).iter()).any(|it| is_bigint(it, context));
             dates_as_instants(&mut call.args, context);
         }
         let mut plan = context.plan(table)?;
@@ -64,6 +66,9 @@ impl RelationPlanner for Relations {
         if let (Some(call), LogicalPlan::TableScan(scan)) = (call, &plan) {
             let name = TableReference::bare(call);
             plan = LogicalPlanBuilder::scan(name, scan.source.clone(), None)?.build()?;
+        }
+        if is_of_bigints {
+            plan = as_bigints(plan)?;
         }
         let is_with_query = is_named && matches!(plan, LogicalPlan::SubqueryAlias(_));
         if !(self.keeps_true_dependencies && dependencies::hold_in(&plan)?) {
@@ -97,6 +102,27 @@ fn type_of(argument: &ast::Expr, context: &mut dyn RelationPlannerContext) -> Op
     let nothing = DFSchema::empty();
     let planned = context.sql_to_expr(argument.clone(), &nothing);
     planned.and_then(|it| it.get_type(&nothing)).ok()
+}
+
+/// Whether the argument of a series, within its mark, is a `BIGINT` in PostgreSQL.
+fn is_bigint(argument: &ast::Expr, context: &mut dyn RelationPlannerContext) -> bool {
+    let ast::Expr::BinaryOp { left, .. } = argument else {
+        return false;
+    };
+    let nothing = DFSchema::empty();
+    let planned = context.sql_to_expr((**left).clone(), &nothing);
+    planned.is_ok_and(|it| integer_types::planned_width(&it, &nothing) == Some(64))
+}
+
+/// The cast changes no value. It tells `integer_types` what the scan cannot.
+fn as_bigints(series: LogicalPlan) -> Result<LogicalPlan> {
+    let (table, field) = series.schema().qualified_field(0);
+    if *field.data_type() != DataType::Int64 {
+        return Ok(series);
+    }
+    let value = cast(Column::from((table, field)).into(), DataType::Int64);
+    let value = value.alias_qualified(table.cloned(), field.name());
+    LogicalPlanBuilder::from(series).project([value])?.build()
 }
 
 /// A series of dates by an interval is one of instants, unless its other bound is a wall clock.

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     casts::{comes_of_float_cast, has_float_column},
     decimals::is_computed_float,
-    planned_types::{MADE_A_FLOAT, marked},
+    planned_types::{MADE_A_BIGINT, MADE_A_FLOAT, marked},
     set_operations::{as_set_operation, common_types, types_of},
     syntax::{call, cast, take},
 };
@@ -166,6 +166,12 @@ fn cast_outputs(
             }
             // Arrow's own cast may miss the nearest float.
             DataType::Float64 if field.data_type().is_decimal() => marked(column, MADE_A_FLOAT),
+            // A cast that is written would hide the type that it has in PostgreSQL.
+            DataType::Int64
+                if field.data_type().is_signed_integer() || field.data_type().is_null() =>
+            {
+                marked(column, MADE_A_BIGINT)
+            }
             // Only a cast that is written reads PostgreSQL's forms of dates and times.
             DataType::Date32 => cast(column, ast::DataType::Date),
             DataType::Timestamp(_, zone) if field.data_type().is_string() => {
