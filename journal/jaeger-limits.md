@@ -31,6 +31,7 @@ Jaeger's own `raw_traces` settles that. The default fits the schema, and `raw_tr
 
 ## Estimates and stale answers
 Only our own headers marked them, which Jaeger's clients never show. A stale trace now has a warning on its first span, since both UIs show only those of spans.
+Version 3 had it too, as the attribute `@jaeger@warnings`. That changed an ordinary span whenever the leader was away, though it is promised as sent, so there only the header is left.
 A dependency has no place for one. So the counts are exact unless the client says `sample=true`, and a range of over 50 million spans is refused at once. That number is a guess at what could never be joined in 30 s.
 The cost: Jaeger's UI cannot add a parameter, so on a busy store its graph needs a shorter `dependencies` lookback or a proxy that adds it.
 

@@ -107,8 +107,8 @@ fn respond_with_traces(
         if !is_raw {
             trace.spans.iter_mut().for_each(adjust);
         }
-        // A raw trace that is only stale stays as it was sent.
-        let warnings = warnings::of_trace(trace, answer.stale && !is_raw);
+        // Here a warning is an attribute, so a trace that is only stale gets none: it stays as it was sent.
+        let warnings = warnings::of_trace(trace, false);
         warned.push(with_warnings(&trace.spans[0], warnings));
     }
     let traces = warned.iter().zip(&answer.value);

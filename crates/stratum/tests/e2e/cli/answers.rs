@@ -66,9 +66,11 @@ async fn every_command_and_route_says_that_it_is_stale() {
     for (path, count) in [
         ("/api/traces/1", 2),
         ("/api/traces?traceID=1", 2),
-        ("/api/v3/traces/1", 1),
+        // There it would be an attribute that nobody sent.
+        ("/api/v3/traces/1", 0),
     ] {
         let trace = shell.bed.client(0).get(path).send().await.unwrap();
+        assert_eq!(trace.headers()["stratum-stale"], "true");
         let trace = trace.text().await.unwrap();
         assert_eq!(
             trace.matches("the newest spans may be missing").count(),
