@@ -25,11 +25,11 @@ So the first is `""` and the second is counted as dropped, unless `raw_traces=tr
 - Stale answers on a node cut off from its leader.
 
 ## Exact dependencies are slow
-They were exact over 4 million spans, with an edge of 10 calls among them. These times are of a build with little optimisation, on a machine loaded at over twice its cores:
+They were exact over 4 million spans, with an edge of 10 calls among them. These are single runs of a release build, on a machine loaded beyond its cores:
 
 | spans | `--memory 2GiB` | `512MiB` | `sample=true` |
 |---|---|---|---|
-| 1 million | 8 s | 8 s | 2 to 4 s |
-| 4 million | 14 to 21 s | 504 after 30 s | 1 to 4 s |
+| 1 million | 3 s | 13 s | 3 to 5 s |
+| 4 million | 14 s | a 400 for memory, after 17 s | 1 to 3 s |
 
-So the limit of 50 million spans is far beyond what 30 s allowed here. Jaeger's UI asks for a week and cannot add `sample=true`, so on a busy store its graph is now an error, where it was an estimate.
+So the limit of 50 million spans is far beyond what 30 s allowed here. Jaeger's UI asks for a week and cannot add `sample=true`, so on a busy store its graph is now an error, where it was an estimate. [That is open](bugs/N-exact-dependencies-fail-on-a-busy-store.md).
