@@ -1,6 +1,6 @@
 # Four edges of the new inputs
 
-- **State:** open
+- **State:** partly fixed
 - **Test:** none
 
 ## One `_id` makes a whole bulk request a retry
@@ -8,7 +8,7 @@ Send one document with an `_id` and two without, twice, in equal requests with n
 A block with a record that names itself has an identity. It takes a sender that mixes both kinds, and repeats all of a request while meaning its unnamed documents anew.
 
 ## Labels in Loki's protobuf are read as logfmt
-`{app = "shop"}` and `{"a.b"="c"}` lose that label, with a 204. None of the clients in inputs.md is known to write either. They need a grammar of their own, which would also keep identities apart from logfmt's rules.
+`{app = "shop"}` and `{"a.b"="c"}` lose that label, with a 204. None of the clients in inputs.md is known to write either. **Fixed:** they have a grammar of their own, and labels that do not fit it get a 400, as in Loki (`every_label_is_read_or_the_request_fails`).
 
 ## The parser's scratch memory is not charged
 Six pushes at once, whose entries each have 500,000 empty pairs of metadata, took a node of 256 MiB to 313 MiB. It answered them all.

@@ -43,17 +43,44 @@ fn last(message: &[u8], wanted: u32) -> Result<Option<Field<'_>>, Malformed> {
     fields(message, wanted).try_fold(None, |_, field| field.map(Some))
 }
 
+/// As in Loki, labels that cannot be read fail the request, so that none is dropped unsaid.
 fn read_labels(text: &str) -> Result<Attributes<'static>, WriteError> {
-    if !(text.is_empty() || (text.starts_with('{') && text.ends_with('}'))) {
-        return Err(malformed(Malformed("a stream's labels are not in braces")));
+    let unreadable = Malformed(r#"a stream's labels are not like {a="b", c="d"}"#);
+    labels(text.trim()).ok_or_else(|| malformed(unreadable))
+}
+
+fn labels(text: &str) -> Option<Attributes<'static>> {
+    let mut rest = match text {
+        "" => text,
+        _ => text.strip_prefix('{')?.strip_suffix('}')?.trim(),
+    };
+    let mut labels = Vec::new();
+    while !rest.is_empty() {
+        let (name, after) = quoted(rest).or_else(|| {
+            let (name, after) = rest.split_at(rest.find('=')?);
+            Some((name.trim().to_owned(), after))
+        })?;
+        let (value, after) = quoted(after.trim_start().strip_prefix('=')?.trim_start())?;
+        labels.push((name.into(), Value::Text(value.into())));
+        rest = match after.trim_start() {
+            "" => "",
+            after => after.strip_prefix(',')?.trim_start(),
+        };
     }
-    let pairs = stratum_extract::logfmt_fields(text);
-    Ok(Vec::from_iter(pairs.map(|(name, value)| {
-        (
-            name.to_owned().into(),
-            Value::Text(value.into_owned().into()),
-        )
-    })))
+    Some(labels)
+}
+
+/// The string at the start, and what follows it. One with an escape that JSON lacks stays as written.
+fn quoted(text: &str) -> Option<(String, &str)> {
+    let mut is_escaped = false;
+    let length = text.strip_prefix('"')?.find(|it| {
+        let is_end = it == '"' && !is_escaped;
+        is_escaped = it == '\\' && !is_escaped;
+        is_end
+    })?;
+    let (string, after) = text.split_at(length + 2);
+    let unescaped = serde_json::from_str(string).unwrap_or_else(|_| string[1..=length].to_owned());
+    Some((unescaped, after))
 }
 
 fn read_entry(entry: &[u8]) -> Result<Entry<'_>, Malformed> {
@@ -74,4 +101,32 @@ fn read_entry(entry: &[u8]) -> Result<Entry<'_>, Malformed> {
         line: text(entry, 2)?,
         metadata: metadata.collect::<Result<_, Malformed>>()?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_label_is_read_or_the_request_fails() {
+        let check = |text, expected: Option<&[(&'static str, &'static str)]>| {
+            let pair = |&(name, value): &(&'static str, &'static str)| (name.into(), value.into());
+            let expected = expected.map(|pairs| Vec::from_iter(pairs.iter().map(pair)));
+            assert_eq!(read_labels(text).ok(), expected, "{text}");
+        };
+        check("", Some(&[]));
+        check("{}", Some(&[]));
+        check(r#"{a="b",c="",}"#, Some(&[("a", "b"), ("c", "")]));
+        check(
+            r#"{ app = "shop", "a.b"="c" }"#,
+            Some(&[("app", "shop"), ("a.b", "c")]),
+        );
+        check(
+            r#"{a="é\"=,\\", b="\x01"}"#,
+            Some(&[("a", r#"é"=,\"#), ("b", r"\x01")]),
+        );
+        for text in ["a=\"b\"", "{a=b}", r#"{a="b" c="d"}"#, r#"{a="b}"#, "{a}"] {
+            check(text, None);
+        }
+    }
 }
