@@ -22,7 +22,7 @@ With the fix, the ten backups doubled nothing, and nor did [the 200 histories](.
 
 ## Cost
 Such a recovery hashes every row from the oldest affected time on, and stores an id for each log without a uid. Until those rows expire, a request with their times is hashed once more, and asks for about twice as many ids. Other requests cost nothing.
-For those times, a block also counts as a retry if its logs equal stored ones that never came together.
+For those times, a block or a run of neighbours also counts as a retry if its logs equal stored ones that never came together. Scattered matches did too, [until a test of recoveries](../testing-recovery.md#scattered-lines).
 
 ## Still open
 A log that states no time and has no observed time is stamped anew at each try, so its row cannot be found. It is stored twice unless it has a uid and came without a key.

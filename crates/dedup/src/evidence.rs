@@ -119,7 +119,7 @@ pub(crate) fn has_certain_times(rows: &[Row]) -> bool {
         || has_different_times(fine_rows, TIMES_NEEDED, is_fine)
 }
 
-/// Whether the `equal` rows of a block of so many `rows`, each of which equals a stored one, are a retry.
+/// Whether a run of `equal` rows in a block of so many `rows`, each of which equals a stored one, are a retry.
 /// One log out of a larger block never is, since threads that log one line do get the same nanosecond.
 pub(crate) fn are_a_retry(equal: &[Row], rows: usize) -> bool {
     equal.len() == rows || equal.len() > 1 && has_identity(equal)

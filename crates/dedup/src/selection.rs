@@ -10,6 +10,7 @@
 use std::{ops::Range, sync::Arc};
 
 use ahash::{AHashMap, AHashSet};
+use itertools::{Either, Itertools};
 use stratum_wire::message;
 
 use crate::{
@@ -198,11 +199,19 @@ fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate
     }
 }
 
-/// Judges the rows that equal live ones, whose other ids a recovery has lost (`row_ids`). In a block they
-/// count together with those that are left out already. One that came under the same key needs no others.
+/// Judges the rows that equal live ones, whose other ids a recovery has lost (`row_ids`). As with those ids,
+/// only a whole block or a run of neighbours can be a retry. A row that is left out already is part of such a
+/// run, unless it was stored after the recovery: its neighbours then are known. One that came under the same key
+/// needs no others.
 fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) {
-    let found = request.row_ids.iter().filter(|it| stored.contains(it.1));
-    let found = Vec::from_iter(found.map(|it| it.0 as usize));
+    let (found, absent): (Vec<_>, Vec<_>) =
+        request
+            .row_ids
+            .iter()
+            .partition_map(|&(at, id)| match stored.contains(id) {
+                true => Either::Left(at as usize),
+                false => Either::Right(at as usize),
+            });
     // A live row that has cancelled one of several equal logs by another id cancels no second.
     let mut surplus = AHashSet::new();
     for of_line in request.twins.chunk_by(|a, b| a.0 == b.0) {
@@ -210,8 +219,9 @@ fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) 
         let live = rows.clone().filter(|it| found.binary_search(it).is_ok());
         let (kept, left_out): (Vec<_>, Vec<_>) =
             rows.clone().partition(|&at| fates[at] == Fate::Kept);
-        let spare = live.count().saturating_sub(left_out.len());
-        surplus.extend(kept.into_iter().skip(spare));
+        if let live @ 1.. = live.count() {
+            surplus.extend(kept.into_iter().skip(live.saturating_sub(left_out.len())));
+        }
     }
     let mut found = found
         .into_iter()
@@ -236,24 +246,33 @@ fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) 
         if new.is_empty() {
             continue;
         }
-        let is_equal = |at: &usize| fates[*at] != Fate::Kept || new.binary_search(at).is_ok();
+        let is_equal = |at: &usize| {
+            new.binary_search(at).is_ok()
+                || fates[*at] != Fate::Kept && absent.binary_search(at).is_err()
+        };
         let places = Vec::from_iter(block.clone().filter(is_equal));
-        let mut evidence = Vec::from_iter(places.iter().map(|&at| rows[at]));
-        if evidence.len() < block.len() {
-            // A stored record with a name says nothing of a line that merely travels with it now.
-            evidence.retain(|row| !row.names_itself);
-        }
-        if !are_a_retry(&evidence, block.len()) {
-            continue;
-        }
         let pieces = places.chunk_by(|a, b| a + 1 == *b).count();
         let has_twins = block.clone().any(|at| with_twins.contains(&at));
-        if evidence.len() < block.len() && may_match_by_chance(pieces, has_twins) {
-            evidence.clear();
+        // Only a row that is known to differ from every live one ends a run.
+        let may_be_live =
+            |at: usize| surplus.contains(&at) || rows[at].is_stamped && !rows[at].names_itself;
+        for run in places.chunk_by(|a, b| (a + 1..*b).all(may_be_live)) {
+            let mut evidence = Vec::from_iter(run.iter().map(|&at| rows[at]));
+            if evidence.len() < block.len() {
+                // A stored record with a name says nothing of a line that merely travels with it now.
+                evidence.retain(|row| !row.names_itself);
+            }
+            if !are_a_retry(&evidence, block.len()) {
+                continue;
+            }
+            if evidence.len() < block.len() && may_match_by_chance(pieces, has_twins) {
+                evidence.clear();
+            }
+            let fate = request.fate_of_match(&evidence);
+            for &at in run.iter().filter(|it| new.binary_search(it).is_ok()) {
+                fates[at] = fates[at].max(fate);
+            }
         }
-        let fate = request.fate_of_match(&evidence);
-        new.into_iter()
-            .for_each(|at| fates[at] = fates[at].max(fate));
     }
 }
 

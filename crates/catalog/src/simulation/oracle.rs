@@ -421,6 +421,12 @@ impl Oracle {
         self.stored.contains_key(&event)
     }
 
+    /// Whether a file in the bucket has a row of that time and text.
+    pub fn has_line_like(&self, row: &Row) -> bool {
+        let mut rows = self.objects.values().flatten();
+        rows.any(|it| (it.time, it.text) == (row.time, row.text))
+    }
+
     pub fn acknowledged(&mut self, event: u64) {
         if self.rejected_events.contains(&event) && !self.has_stored(event) {
             return;

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use itertools::izip;
+use itertools::{Itertools, izip};
 use parking_lot::Mutex;
 use stratum_dedup::{FileIds, Identity, Ids, Known, Selection};
 use stratum_model::{
@@ -197,19 +197,26 @@ impl Worker {
         Ok((outcome, true))
     }
 
-    /// A block with two lines that equal live rows to the nanosecond passes for their retry, once those have
-    /// lost their ids. That is allowed only if the reply counts them.
+    /// Rows forget their neighbours. So once their ids are lost, a new line that equals one of them passes for
+    /// a retry if it is a whole block, or the line beside it does too. That is allowed only if the reply counts it.
     fn note_rejections(&self, requests: &[Request], selection: &Selection) {
+        let Some(times) = self.catalog.times_of_row_ids() else {
+            return;
+        };
         let mut oracle = self.universe.oracle.lock();
         for ((_, rows), kept, &equal_rows) in
             izip!(requests, &selection.kept_rows, &selection.equal_rows)
         {
-            let left_out = rows.iter().zip(kept.iter().flatten()).filter(|it| !it.1);
-            let new = left_out
-                .map(|it| it.0.event)
-                .filter(|it| !oracle.has_stored(*it));
-            let new = Vec::from_iter(new);
-            if self.catalog.times_of_row_ids().is_some() && new.len() <= equal_rows as usize {
+            let fates = rows.iter().zip(kept.iter().flatten()).collect_vec();
+            let runs = (fates.chunk_by(|a, b| a.0.delivery == b.0.delivery)).flat_map(|block| {
+                let runs = block.chunk_by(|a, b| a.1 == b.1);
+                runs.filter(|run| !run[0].1 && (run.len() > 1 || block.len() == 1))
+            });
+            let new = (runs.flatten().map(|it| it.0))
+                .filter(|it| times.contains(it.time) && !oracle.has_stored(it.event))
+                .filter(|it| oracle.has_line_like(it));
+            let new = new.map(|it| it.event).unique().collect_vec();
+            if new.len() <= equal_rows as usize {
                 oracle.rejected_events.extend(new);
             }
         }

@@ -69,7 +69,9 @@ fn rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule() {
     // Chance could explain these, so the sender is told.
     check(live, "a@1001", "-1");
     check(live, "a@1001 b@1002 x@1003", "--+2");
-    check(live, "a@1001 x@1002 c@1003 x@1004 e@1005", "-+-+-3");
+    check(live, "a@1001 b@1002 x@1003 d@1004 e@1005", "--+--4");
+    // A log without a time has no equal row, so it does not part its neighbours.
+    check(live, "a@1001 x@0 b@1002", "-+-2");
     // And these are no retries.
     check(live, "a@1001 x@1002", "++");
     check("a@1000 b@2000", "a@1000 b@2000", "++");
@@ -77,6 +79,23 @@ fn rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule() {
     check(live, "a@1001 a@1001 b@1002", "-+-2");
     let retry = format!("c@1003 {live}");
     assert_eq!(after_a_recovery(live, live, &retry), "+-----5");
+}
+
+#[test]
+fn scattered_lines_that_equal_live_rows_are_kept_as_they_are_by_ids() {
+    let live = "a@1001 b@1002 c@1003 d@1004 e@1005";
+    for (new, expected) in [
+        ("a@1001 x@1002 c@1003", "+++"),
+        ("a@1001 x@1002 c@1003 x@1004 e@1005", "+++++"),
+        ("a@1001 x@1002 x@1002 c@1003", "++++"),
+        ("a@1001 b@1002 x@1003 d@1004", "--++2"),
+    ] {
+        check(&[live, new], &["+++++", expected]);
+        assert_eq!(after_a_recovery(live, "", new), expected);
+    }
+    let (later, new) = ("x@1002 y@1003", "x@1002 y@1003 d@1004");
+    check(&[live, later, new], &["+++++", "++", "--+2"]);
+    assert_eq!(after_a_recovery(live, later, new), "--+2");
 }
 
 #[test]
