@@ -120,10 +120,11 @@ async fn data_and_markers(bed: &Bed) -> Objects {
 async fn data_and_commits(bed: &Bed) -> Objects {
     let mut store = data_and_markers(bed).await;
     store.extend(copy_of(bed, "commits/").await);
+    store.extend(copy_of(bed, "data/commits/").await);
     store
 }
 
-/// How many logs and spans are recovered from `data/`, its markers and `commits/` alone.
+/// How many logs and spans are recovered from the data files, their markers and the copies of commits alone.
 async fn kept_of_the_data_files(bed: &Bed) -> [u64; 2] {
     let mut bed = holding(&data_and_commits(bed).await).await;
     let (code, said) = run(&bed, "recover", &["--keep-all"]).await;
