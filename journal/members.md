@@ -54,6 +54,11 @@ So field searches over old files are dearer until those expire, and more so with
 **Left open.** A job could fill the set in for old files, by reading their attributes once. The walk over entries is linear, and was not timed on a month of them: the file index could keep a union for each day.
 The set is for a whole file, so one service's list makes that key dearer for all services. The time that a flush spends on finding nested values was not measured.
 
+## After `parse json`
+
+A key that hides a column was not looked into, and a list of one stayed a list. Both now take the members of the *value that was parsed*. Taking those of the line, as `body.host` does,
+would have turned a repeated key, which loggers do write, into a list of its values. `level` and `body` keep their own rules: a list of several levels spells none, and a body is searched for words.
+
 ## `*:`
 
 It is a test of members too, with the path `*`. I included the resource, the scope and events, though "any attribute" could be read as the row's own:

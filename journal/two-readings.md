@@ -24,6 +24,9 @@ A range such as `-code:500-599` is judged likewise, and after `stats` the groups
 The first scan also counts each measured field's values, numbers and durations. If durations are at least half, a second scan measures them in nanoseconds, as a span's are.
 Always preferring one kind lets one stray `0` or `5s` among a million decide the answer. Whichever loses is reported in `skipped`.
 
+At first the counts were those of the groups that the scan returned, so `| sort -count | limit 1` could turn a sum from one kind to the other. Keeping every group would have ended that,
+and with it the top ten of over 100,000 groups. Instead, a scan that fills its limit is followed by one without groups, for the counts alone. A key that names a unit needs none.
+
 The three counts made `| parse json | stats avg(x)` parse each line four times. A row group now keeps what it has parsed until its rows next change, so it is parsed once, where a `sum` used to take three.
 Whether `where p99>1s` is a mistake is now known only after the scan, and it is still a 400.
 

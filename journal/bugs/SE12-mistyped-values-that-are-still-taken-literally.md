@@ -16,16 +16,8 @@ Store logs with `code` = 500 and 503, and `ip` = `10.0.0.1`. Each of these is re
 
 No list of spellings will be complete. What would end the kind is to report, beside the answer, each negated value that no row in the range has.
 
-## After `parse json`
-
-With the line `{"host":["a","b"],"one":["q"]}`:
-
-- `| parse json | where host:a` finds nothing, and its negation keeps the row. A key that hides a column is not looked into. `body.host:a` works.
-- `| parse json | stats count() by one` has the group `["q"]`, where `by body.one` has `q`.
-
 ## Measures
 
-- Whether `sum(took)` takes numbers or durations is decided over the groups that the scan returns. With `| sort -count | limit 1` those are fewer, so a field with both kinds can be measured in the other one. `units` and `skipped` are true of what is shown. This one is from reading the code.
 - `types` calls a column of arithmetic `decimal`, or `integer` if all of it is null. Its values are floats.
 - The SQL that is shown differs for `| stats 1`, where it has a row for each match, and where a part of a formula overflows, as in `1/(1e308*10*count())`: 0 and not null.
 

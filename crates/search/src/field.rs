@@ -32,7 +32,7 @@ pub(crate) enum Field<'a> {
     Masked(Fixed),
     /// One that a `parse` step has named.
     Parsed(&'a str, &'a Scalar),
-    /// After `stats`, a key that may be a list. This value stands for it.
+    /// A value that may be a list: a key after `stats`, or a parsed one that hides a column.
     Grouped(&'a str, &'a Scalar),
     /// After `parse json` or `parse logfmt`, a key may also be in the text, in these formats.
     Anywhere(Prefix, &'a str, Formats<'a>),
@@ -60,9 +60,24 @@ impl Formats<'_> {
         first_of(self.places(key))
     }
 
-    fn members(self, key: &str) -> Option<Members> {
-        let has_json = self.all.iter().any(|it| matches!(it, Extraction::Json(_)));
-        has_json.then(|| Members::new(text_column(self.signal).into(), key))
+    pub fn has_json(self) -> bool {
+        self.all.iter().any(|it| matches!(it, Extraction::Json(_)))
+    }
+
+    /// All that a path leads to, through any lists on its way.
+    fn members(self, path: &str) -> Option<Members> {
+        (self.has_json()).then(|| Members::new(text_column(self.signal).into(), path))
+    }
+
+    /// Those of the key's [value](Self::value), where that is a list.
+    fn items(self, key: &str) -> Option<Members> {
+        (self.has_json()).then(|| Members::new(self.value(key), ""))
+    }
+
+    /// As [`Self::places`], but a list of one is its member.
+    fn choices(self, key: &str) -> Vec<Scalar> {
+        let items = self.items(key).map(Scalar::Member);
+        items.into_iter().chain(self.places(key)).collect()
     }
 }
 
@@ -311,17 +326,15 @@ impl<'a> Field<'a> {
             Self::Grouped(_, value) => vec![Members::new(value.clone(), "")],
             Self::Anywhere(prefix, key, formats) => {
                 let (path, stored) = prefix.readings(formats.signal, key);
-                formats
-                    .members(&path)
+                let parsed = [formats.members(&path), formats.items(&path)];
+                parsed
                     .into_iter()
+                    .flatten()
                     .chain(stored.members())
                     .collect()
             }
-            Self::Column(_)
-            | Self::Pattern(_)
-            | Self::Masked(_)
-            | Self::Parsed(..)
-            | Self::Shadowed(..) => Vec::new(),
+            Self::Shadowed(_, key, formats) => Vec::from_iter(formats.items(key)),
+            Self::Column(_) | Self::Pattern(_) | Self::Masked(_) | Self::Parsed(..) => Vec::new(),
         }
     }
 
@@ -349,11 +362,11 @@ impl<'a> Field<'a> {
             Self::Anywhere(prefix, key, formats) => {
                 let (path, stored) = prefix.readings(formats.signal, key);
                 let in_lists = members(Vec::from_iter(formats.members(&path)));
-                [formats.places(&path), in_lists, stored.choices()].concat()
+                [formats.choices(&path), in_lists, stored.choices()].concat()
             }
             // A text that spells no level, such as pino's `50`, may have been understood as it was stored.
             Self::Shadowed(Fixed::Level, key, formats) => {
-                let parsed = formats.value(key);
+                let parsed = first_of(formats.choices(key));
                 vec![
                     parsed.clone().extract(Extraction::Level),
                     Fixed::Level.into(),
@@ -361,7 +374,7 @@ impl<'a> Field<'a> {
                 ]
             }
             Self::Shadowed(column, key, formats) => {
-                [formats.places(key), vec![column.into()]].concat()
+                [formats.choices(key), vec![column.into()]].concat()
             }
             _ => {
                 let own = self.places().into_iter().flat_map(|it| self.stored_in(it));

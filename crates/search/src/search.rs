@@ -299,7 +299,12 @@ impl Search {
         stats.bounded(self.request(times, stats.output(steps)))
     }
 
-    /// How many rows of each of those groups pass one of its [conditions](Stats::conditions).
+    /// What the step [may need](Stats::needs_totals) to know of all the matches.
+    pub fn totals(&self, stats: &Stats, times: TimeRange) -> ScanRequest {
+        self.request(times, stats.totals_output())
+    }
+
+    /// How many rows of each of its groups pass one of its [conditions](Stats::conditions).
     pub fn groups_passing(
         &self,
         stats: &Stats,

@@ -189,22 +189,28 @@ impl Stats {
         if let Output::Groups { measures, .. } = &mut request.output {
             measures.extend(self.hidden_counts().chain(self.hidden_measures()));
         }
+        match self.cut() {
+            Some((order, limit)) => {
+                let keys = (0..self.keys.len()).map(SortKey::ascending);
+                let order = order.into_iter().chain(self.default_order()).chain(keys);
+                request
+                    .ordered_by(order.unique_by(|it| it.column))
+                    .limited_to(limit)
+            }
+            None => request.limited_to(GROUPS_MAX + 1),
+        }
+    }
+
+    /// The order and the limit of its first steps, if those can be left to the scan.
+    fn cut(&self) -> Option<(Vec<SortKey>, usize)> {
         let (order, limit) = match &self.steps[..] {
             [GroupStep::Limit(limit), ..] => (self.default_order(), *limit),
             [GroupStep::Sort(order), GroupStep::Limit(limit), ..] => (order.clone(), *limit),
-            _ => (Vec::new(), usize::MAX),
+            _ => return None,
         };
         // The scans for conditions cannot tell which groups this one kept.
         let may_cut = limit <= GROUPS_MAX && self.conditions.is_empty();
-        if may_cut && order.iter().all(|it| self.is_count(it.column)) {
-            let keys = (0..self.keys.len()).map(SortKey::ascending);
-            let order = order.into_iter().chain(self.default_order()).chain(keys);
-            request
-                .ordered_by(order.unique_by(|it| it.column))
-                .limited_to(limit)
-        } else {
-            request.limited_to(GROUPS_MAX + 1)
-        }
+        (may_cut && order.iter().all(|it| self.is_count(it.column))).then_some((order, limit))
     }
 
     /// The groups that are left after the steps, in their order. `columns` are the scan's answer,

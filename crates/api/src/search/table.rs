@@ -113,7 +113,7 @@ async fn groups(
 ) -> Result<(RecordBatch, Vec<Option<i64>>), Failure> {
     let (mut table, mut columns) = scan_groups(context, &stats).await?;
     let is_final = !context.is_preview();
-    if is_final && let Some(again) = stats.with_durations(&all_cells(&columns))? {
+    if is_final && let Some(again) = with_durations(context, &stats, &columns).await? {
         (table, columns) = scan_groups(context, &again).await?;
         stats = again;
     }
@@ -147,6 +147,22 @@ async fn groups(
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
     let table = take_record_batch(&table, &rows).map_err(unreadable)?;
     Ok((shown(&table, stats.columns())?, skipped))
+}
+
+/// The step for a second scan, if a measure is to take durations. `columns` are those of the first.
+async fn with_durations(
+    context: &mut SearchContext,
+    stats: &Stats,
+    columns: &[ArrayRef],
+) -> Result<Option<Stats>, Failure> {
+    let mut totals = None;
+    if stats.needs_totals(columns[0].len()) {
+        let (times, asked) = (context.times, stats.clone());
+        let request = move |it: &Search| it.totals(&asked, times);
+        totals = Some(context.scan_matches(request).await?);
+    }
+    let totals = totals.as_ref().map(|it| all_cells(it.columns()));
+    Ok(stats.with_durations(&all_cells(columns), totals.as_deref())?)
 }
 
 /// Puts other values in some columns of what [`scan_groups`] gave.

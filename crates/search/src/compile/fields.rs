@@ -185,7 +185,11 @@ fn shadowed(column: Fixed, key: &str, formats: Formats, term: &Term) -> Result<P
         }
         _ => {}
     }
-    let of_parsed = condition(formats.signal, Field::Parsed(key, &parsed), term);
+    let field = match formats.has_json() {
+        true => Field::Grouped(key, &parsed),
+        false => Field::Parsed(key, &parsed),
+    };
+    let of_parsed = condition(formats.signal, field, term);
     let of_column = condition(formats.signal, Field::Column(column), term).map(|test| {
         let is_parsed = Predicate::Exists(parsed.clone());
         Predicate::all([Predicate::NotTrue(is_parsed.into()), test])

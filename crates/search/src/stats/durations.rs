@@ -7,9 +7,11 @@
 //! - Under a key that names a unit, as `took_ms` does, they join the numbers, in that unit.
 //! - Under any other, a bare number has no unit to be added in. Whichever kind has more values is
 //!   measured, durations in nanoseconds, and the other is reported as skipped.
+//!
+//! All the matches decide that. So if the scan dropped groups for a `limit`, they are counted anew.
 
 use stratum_model::Nanos;
-use stratum_plan::{Extraction, Measure, Scalar};
+use stratum_plan::{Extraction, Measure, Output, Scalar};
 
 use super::{Cell, Computed, Stats};
 use crate::{
@@ -104,11 +106,31 @@ impl Stats {
         Ok(())
     }
 
-    /// The same step for a second scan, if the first one's `columns` show that a field has durations.
-    pub fn with_durations(&self, columns: &[Vec<Cell>]) -> Result<Option<Self>> {
+    /// Whether a scan that gave so many groups may have dropped some that decide what a measure takes.
+    pub fn needs_totals(&self, groups: usize) -> bool {
+        let is_cut = !self.keys.is_empty() && self.cut().is_some_and(|(_, limit)| groups >= limit);
+        is_cut && self.measured.iter().any(|it| it.unit.is_none())
+    }
+
+    /// Of the scan for those: the hidden counts of all the matches.
+    pub(crate) fn totals_output(&self) -> Output {
+        Output::Groups {
+            keys: Vec::new(),
+            measures: self.hidden_counts().collect(),
+        }
+    }
+
+    /// The same step for a second scan, if a field has durations. The first one's `columns` show
+    /// that, unless it [needs](Self::needs_totals) `totals`.
+    pub fn with_durations(
+        &self,
+        columns: &[Vec<Cell>],
+        totals: Option<&[Vec<Cell>]>,
+    ) -> Result<Option<Self>> {
+        let hidden = totals.unwrap_or(&columns[self.names.len()..]);
         let mut again = self.clone();
         for (at, field) in again.measured.iter_mut().enumerate() {
-            let [_, numbers, durations] = self.counts(at, columns, 0..columns[0].len());
+            let [_, numbers, durations] = counts(at, hidden, 0..hidden[0].len());
             field.as_durations = durations > 0 && (field.unit.is_some() || durations >= numbers);
             if field.as_durations {
                 for column in &field.columns {
@@ -129,8 +151,9 @@ impl Stats {
     /// For each column that is shown, how many values of the groups in `rows` its measure left out.
     /// `None` unless it reads texts as numbers.
     pub fn skipped(&self, columns: &[Vec<Cell>], rows: &[usize]) -> Vec<Option<i64>> {
+        let hidden = &columns[self.names.len()..];
         let of_field = |(at, field): (usize, &Measured)| {
-            let [values, numbers, durations] = self.counts(at, columns, rows.iter().copied());
+            let [values, numbers, durations] = counts(at, hidden, rows.iter().copied());
             match (field.as_durations, field.unit) {
                 (false, _) => values - numbers,
                 (true, None) => values - durations,
@@ -157,17 +180,16 @@ impl Stats {
             .filter(|it| it.as_durations && it.unit.is_none());
         in_nanoseconds.any(|it| it.columns.contains(&column))
     }
+}
 
-    /// Of the field with this number, in some groups.
-    fn counts(
-        &self,
-        field: usize,
-        columns: &[Vec<Cell>],
-        rows: impl Iterator<Item = usize> + Clone,
-    ) -> [i64; COUNTS_EACH] {
-        std::array::from_fn(|count| {
-            let column = &columns[self.names.len() + COUNTS_EACH * field + count];
-            rows.clone().map(|row| column[row].as_stored().1).sum()
-        })
-    }
+/// Of the field with this number, in some groups. `hidden` starts with the hidden counts.
+fn counts(
+    field: usize,
+    hidden: &[Vec<Cell>],
+    rows: impl Iterator<Item = usize> + Clone,
+) -> [i64; COUNTS_EACH] {
+    std::array::from_fn(|count| {
+        let column = &hidden[COUNTS_EACH * field + count];
+        rows.clone().map(|row| column[row].as_stored().1).sum()
+    })
 }

@@ -163,6 +163,34 @@ async fn a_step_sees_the_key_that_was_parsed_in_place_of_a_column() {
 }
 
 #[tokio::test]
+async fn a_parsed_list_is_looked_into_whatever_its_key() {
+    let lists = r#"{"host":["a","b"],"one":["q"]}"#;
+    let single = r#"{"host":["b"],"one":"[\"q\"]"}"#;
+    // Of a key that is repeated, the last value counts.
+    let repeated = r#"{"host":"c","host":"b","one":"p","one":"q"}"#;
+    let bed = bed_with(&[lists, single, repeated, "plain"].map(|it| (it, "", ""))).await;
+    for (filter, expected) in [
+        ("host:a", &[lists][..]),
+        ("-host:a", &[single, repeated, "plain"]),
+        ("host:/^b$/", &[lists, single, repeated]),
+        (r#"host:"[\"a\",\"b\"]""#, &[lists]),
+        ("one:q", &[lists, single, repeated]),
+    ] {
+        check_bodies(&bed, &format!("| parse json | where {filter}"), expected).await;
+    }
+    for (groups, expected) in [
+        ("one", json!([["q", 3], [null, 1]])),
+        (
+            "host | where host:b",
+            json!([["b", 2], [r#"["a","b"]"#, 1]]),
+        ),
+    ] {
+        let query = format!("| parse json | stats count() by {groups}");
+        assert_eq!(table(&bed, "logs", &query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_subnet_is_understood_and_a_list_without_or_is_refused() {
     let bed = bed_with(&[
         ("inside", "peer", "10.1.2.3:443"),
@@ -386,6 +414,20 @@ async fn a_measure_takes_durations_and_says_how_many_values_it_skipped() {
     assert_eq!(status, 400);
     assert!(mistake.to_string().contains("no known unit"), "{mistake}");
     assert_eq!(mistake["at"], json!({ "start": 30, "end": 32 }));
+}
+
+#[tokio::test]
+async fn a_limit_does_not_change_whether_a_measure_takes_durations() {
+    for (common, rare, sum) in [("1s", "7", 1e9), ("7", "1s", 7.0)] {
+        let rows = [("a", rare), ("a", rare), ("a", common)];
+        let rows = rows.into_iter().chain([("b", common), ("c", common)]);
+        let bed = bed_with(&Vec::from_iter(rows.map(|(body, it)| (body, "took", it)))).await;
+        for steps in ["", "| limit 1", "| sort -count | limit 1"] {
+            let query = format!("| stats count(), sum(took) by body {steps}");
+            let rows = table(&bed, "logs", &query).await;
+            assert_eq!(rows[0], json!(["a", 3, sum]), "{query}");
+        }
+    }
 }
 
 #[tokio::test]
