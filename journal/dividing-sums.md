@@ -14,11 +14,11 @@ The search for a source existed for shifts (`integer_types`). It needs a plan, a
 
 **What failed.** The first version did not annotate `FROM unnest(…)`, so `sum(u) / 4` over `ARRAY[1]` kept a fraction. The comparison with PostgreSQL found it at once.
 
-**Where the source is not known,** the sum divides as an integer, as before. That is right for `generate_series(1, 5)`, whose values are `INT`s in PostgreSQL. A series with a `BIGINT` argument is wrapped in a cast, which makes its source known. The manual lists what still differs.
+**Where the source is not known,** the sum divides as an integer, as before. That is right for `generate_series(1, 5)`, whose values are `INT`s in PostgreSQL, and wrong for `generate_series(1, 5::bigint)`. The manual says so.
 
-**A field of `extract`** has the width `NUMERIC` too. Release 0.1's manual said that it divides as an integer once it has passed through a subquery, so a program that buckets by such an `hour / 6` needs `hour::int / 6` now.
-
-**Left as it is:** `extract(epoch …)` is a float, so `% 1` of it shows a float's noise. That was a lead. It is the documented type, and no fault beyond it.
+**Left as they are,** since programs may rest on the manual's words:
+- A field of `extract` that has passed through a subquery divides as an integer. Giving `date_part` the width `NUMERIC` would change that, and also each `hour / 6` that buckets by it.
+- `extract(epoch …)` is a float, so `% 1` of it shows a float's noise. That was a lead. It is the documented type, and no fault beyond it.
 
 **Errors of type.** `avg(attributes['x'])` was an "Internal error" with a plea for a report. Any call or arithmetic on the wrong types is now reworded from the list of signatures (`type_errors`).
 Its words are "cannot take", and not "is not supported", which the comparisons count as a deliberate refusal: a statement that only PostgreSQL answers still fails them.

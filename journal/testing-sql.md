@@ -9,7 +9,7 @@ Real nodes, a real PostgreSQL, ADBC for Flight SQL, and query strings taken from
 | Jaeger's UI up to 2.18 sends its page's address as the search, so `view=ddg` and `spanLinks` were a 400 | They are ignored again, with the graph's other state |
 | Our UI and `stratum trace` showed `unknown_service` for a service that Kubernetes names | They apply the column's rule |
 | A sum dropped its fraction beside a NULL or an `INT` in a `UNION`, on the right of `EXCEPT` or `INTERSECT`, and over a series of `BIGINT`s | It keeps it |
-| So did a field of `extract` after a subquery, a function, a minus sign or an aggregate | It keeps it. Release 0.1 documented the other answer |
+| So did a field of `extract` after a subquery, a function, a minus sign or an aggregate | Changed in 8d6dbedf, and then undone: release 0.1 documents the integer, and a program that buckets by such an `hour / 6` would have got other groups in silence |
 
 ## Version 3, by default, is not quite as sent
 Jaeger's UI 2.23 refuses a whole trace for an attribute without a value, or a link without both ids, and asks for it by the plain address. No spelling of those two passes its schema and keeps their value.

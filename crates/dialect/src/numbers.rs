@@ -71,7 +71,7 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
         && types.1.is_integer()
         && (is_numeric(left, schema) || is_numeric(right, schema))
     {
-        // So are a sum of `BIGINT`s, and a field that has come through a subquery or a function.
+        // So is a sum of `BIGINT`s.
         types.0 = DataType::Decimal128(19, 0);
     }
     divide_decimals(left, right, types)
