@@ -532,6 +532,13 @@ The table names one test for each, and its file has the rest. A test named `know
 | [NX16](NX16-slatedb-opens-though-fenced.md) | SlateDB 0.18.0 opens though it was fenced during its replay | fixed | `system::slate::tests::an_opening_that_is_fenced_during_its_replay_fails` |
 | [NX17](NX17-a-bucket-lists-in-no-order.md) | A bucket may list in no order, and only by whole folders | fixed | `id_segments::tests::a_listing_is_left_early_only_while_it_is_in_order` |
 | [NX9](NX9-a-json-line-with-nan-loses-its-fields.md) | A JSON line with `NaN` loses its service, trace and fields | fixed | `tests::objects::a_value_that_is_no_json_costs_a_line_none_of_its_fields` |
-| [N](N-edges-of-the-new-inputs.md) | # Four edges of the new inputs | open | see its file |
+| [N](N-edges-of-the-new-inputs.md) | Four edges of the new inputs | partly fixed | see its file |
 | [N](N-some-dated-layouts-count-as-untimed.md) | `stratum ingest` takes some dated layouts for untimed, and stores them again after rotation | open for layouts whose time one line does not make certain | `ingest::file_identity::tests::histories` |
 | [SE12](SE12-mistyped-values-that-are-still-taken-literally.md) | Some mistyped values are still taken literally, and other corners of searches | open | see its file |
+| [N](N-a-backup-of-a-partly-restored-store.md) | A backup of a store that was just partly restored lacks its last commit | open | see its file |
+| [N](N-a-fast-crash-loop-ranks-after-its-callers.md) | A fast crash loop ranks after its callers | open | see its file |
+| [N](N-an-old-recover-misreads-parsed-rows.md) | the last release's `recover` forgets the retries of rows that this one parsed | open | see its file |
+| [N](N-equal-times-of-lines-interleave.md) | Lines of one time interleave across requests | open | see its file |
+| [N](N-exact-dependencies-fail-on-a-busy-store.md) | `/api/dependencies` fails on a few million spans | open | see its file |
+| [N](N-pages-across-releases-repeat-rows.md) | pages that go through old and new nodes repeat and skip rows | fixed | `search_reach::pages_do_not_go_on_from_a_release_that_finds_other_rows` |
+| [N](N-some-sums-divide-as-integers.md) | Some sums still divide as integers | open | see its file |
