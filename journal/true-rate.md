@@ -31,6 +31,67 @@ swaps. So the change feed, arrivals and snapshots are real. A request's records 
 
 Records hold their times, so the benchmark always happens at 12:20 on one day. That also spares it midnight.
 
+## Is it like real ingest?
+
+A fifth of the services, by commit 9246220c on 18 quiet cores, once each. Figures are means over the 65 s after the lead-in.
+
+| | records/s | flushes/s, of MB | merged after | summarized after | files | derived objects | bytes a record | ack p50, p99 ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| at full speed | 314,104 | 10.8, 2.54 | 3.5 s | 19.9 s | 221 | 64 | 66.5 | 623, 1,021 |
+| 2.5 times slower | 313,891 | 10.8, 2.54 | 3.7 s | 20.0 s | 219 | 73 | 66.2 | 573, 991 |
+
+The largest difference is 14%, in derived objects. Playing changes little more. At full size:
+
+| | records/s | flushes/s, of MB | merged after | summarized after | files | derived objects | bytes a record | ack p50, p99 ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 9246220c, 2.5 times slower | 1,744,050 | 37.3, 4.13 | 8.3 s | 32.5 s | 2,249 | 430 | 63.4 | 1,018, 11,058 |
+| that, as played | 1,738,171 | 37.2, 4.13 | 8.4 s | 32.8 s | 2,252 | 429 | 63.5 | |
+| b3745c09, 3 times slower | 1,686,314 | 37.9, 4.03 | 6.0 s | 28.8 s | 1,977 | 432 | 64.2 | 890, 14,838 |
+| that, as played | 1,683,875 | 37.8, 4.03 | 6.1 s | 29.0 s | 1,982 | 431 | 64.3 | |
+
+**Neither recording held 1.9M a second.** Senders were refused and fell behind, so 8 to 11% fewer records arrive than should, and the newest seconds are thinner than in life. Nothing warns of that but the rate in the report.
+I blamed the host, which took a tenth of the CPU in the first. But the second had a third of the machine idle. The likely cause is the leader's uploads of ids, which the bucket's 90 MB/s a request bounds however fast
+the leader computes. That was not checked. If it is so, the rate will rise when ids leave the leader; until then the recording could lift that limit for the leader alone.
+
+## The first results
+
+One run each, on 32 cores with six query nodes of four, and 1.42M entries in the catalog. **The main number is endless for 9246220c and for b3745c09, with either bounds.** None of 2,767 checked answers was wrong.
+The two have the same design for queries, so their differences show how little one overloaded run says, and that their recordings differ.
+
+| p50 ms; failed | 9246220c, round | exact | b3745c09, round | exact | 9246220c, round, four people and no dashboards: p50, p99 |
+|---|--:|--:|--:|--:|--:|
+| one term | 15,208; 11 of 127 | 23,026; 15 of 96 | 2,093; 5 of 173 | 47,716; 24 of 83 | 286, 3,048 |
+| one service | 1,473; 0 of 40 | 845; 0 of 55 | 380; 0 of 78 | 4,998; 3 of 48 | 262, 749 |
+| rows | 19,465; 8 of 71 | 8,220; 5 of 75 | 16,050; 20 of 106 | 19,108; 16 of 79 | 908, 3,032 |
+| a trace or an id | 8,984; 5 of 37 | 1,980; 3 of 54 | 694; 6 of 57 | 928; 4 of 48 | 399, 2,868 |
+| last minute, exact | 19,127; 7 of 43 | 5,995; 5 of 52 | 4,683; 3 of 55 | 24,166; 5 of 46 | 378, 2,095 |
+| a panel | 15,121; 337 of 4,000 | 10,498; 379 of 3,600 | 9,033; 202 of 4,000 | 13,279; 812 of 3,600 | |
+| query cores busy; GETs/s; MB/s | 21.1; 6,585; 1,018 | 23.7; 13,770; 1,716 | 23.0; 8,977; 1,555 | 23.9; 12,450; 1,394 | 6.1; 3,190; 805 |
+
+**Where the time goes.** These runs logged every query (`--flag slow-query=1ms`), and `perf` sampled 12 s of each. In the crowd about 90% of a query's time is the queue for a core. Four people, at about
+four queries a second, already keep six cores busy, so a query costs about 1.5 CPU-seconds. The crowd would ask 100 a second. With those four people:
+
+| kind | p50 ms | slowest ms | GETs | MB |
+|---|--:|--:|--:|--:|
+| `overview` | 236 | 397 | 281 | 117 |
+| `term-histogram` | 306 | 2,922 | 592 | 163 |
+| `term-by-service` | 298 | 3,048 | 818 | 157 |
+| `term-newest` | 942 | 3,032 | 1,366 | 328 |
+| `trace-search` | 1,134 | 1,203 | 1,895 | 126 |
+| `services-p95` | 1,326 | 1,485 | 281 | 162 |
+| `id-search` | 1,356 | 2,868 | 822 | 592 |
+| `absent-word` (one query) | 1,521 | 1,521 | 845 | 809 |
+| `trace-old` | 381 | 388 | 174 | 7 |
+
+- Even a rounded count of everything reads 117 MB, and a count in one service opens about 200 files. Presumably those are the newest and the late rows, which have no summary yet.
+- The profile is flat but for three things. As shares of the whole machine, with round bounds: zstd's decompression of sequences 8 to 9%; testing catalog entries' times (`TimeRanges::overlaps`, `Located::may_be_in`) 3 to 6%; and allocating 4 to 5%.
+  A count with no service has 34,000 files in its range, on average, and opens under 200.
+- By thread, queries took 54 to 55% of the machine, and transfers from the bucket 12 to 16%.
+- Dependent rounds of GETs were not counted: no answer reports them.
+
+**The storm**, on 9246220c, for five minutes in front of a month of a fiftieth of the density, is in [docs/benchmarks.md](../docs/benchmarks.md#the-storm). Three cores of query nodes are overloaded by this crowd before
+the storm begins, so its first row says little yet. Real compactors reached a backlog of 0 beside the month's 847,000 files in 24 s.
+
 ## The month: every counted row exists
 
 | option | |
@@ -56,7 +117,7 @@ and finds nothing. Each is padded to a full file, and each index and summary is 
 | too cheap | |
 |---|---|
 | a filter or a scan over a service's hours or day | **By far**, but for the median service. Its segments hold few templates, and ballast has no rows to read. Use `dense` |
-| indexes, summaries and rollups of the month | Their number is true, but not their size. An older day's part has about a tenth of a true one's postings, and a rare term has few counts |
+| indexes, summaries and rollups of the month | Their number is true, but not their size. An older day's part has about a tenth of a true one's postings (computed), and a rare term has few counts |
 | an old edge | All ranges of one length share ten seconds of rows, which a cache can hold. In life they move on. A week back, summaries count by the minute, so a true edge is up to six times longer |
 | ballast's footers | They are of one service |
 | the leader | It is sent no ids, and shares no cores with writers. Acks are not measured here |
