@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
-    Node,
+    AppState,
     access::{
         Caller, Grant,
         Scope::{Admin, Metrics, Read},
@@ -39,11 +39,11 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
         .route(Method::GET, "/metrics", scrape, metrics, about_metrics)
 }
 
-async fn ready(State(node): State<Node>) -> Result<&'static str, Failure> {
+async fn ready(State(node): State<AppState>) -> Result<&'static str, Failure> {
     node.answer_check().map(|()| "ready\n")
 }
 
-async fn metrics(State(node): State<Node>) -> impl IntoResponse {
+async fn metrics(State(node): State<AppState>) -> impl IntoResponse {
     (
         [(CONTENT_TYPE, "text/plain; version=0.0.4")],
         node.metrics(),
@@ -90,7 +90,7 @@ struct Member {
     roles: Vec<String>,
 }
 
-async fn status(State(node): State<Node>, grant: Grant) -> Result<Json<Status>, Failure> {
+async fn status(State(node): State<AppState>, grant: Grant) -> Result<Json<Status>, Failure> {
     let catalog = node.catalog()?;
     if !catalog.is_ready() {
         // Zeros would read as an empty store.
@@ -142,7 +142,7 @@ pub struct Retention {
     retention: String,
 }
 
-async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Retention>, Failure> {
+async fn retention(State(node): State<AppState>, _: Caller) -> Result<Json<Retention>, Failure> {
     node.check_ready()?;
     let retention = node.catalog()?.confirmed_retention().await?;
     Ok(Json(Retention {
@@ -151,7 +151,7 @@ async fn retention(State(node): State<Node>, _: Caller) -> Result<Json<Retention
 }
 
 async fn set_retention(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     caller: Caller,
     uri: http::Uri,
     body: Body,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use stratum_query::Owner;
 
 use crate::{
-    Node,
+    AppState,
     access::{
         Grant,
         person::PERSON,
@@ -33,7 +33,7 @@ tokio::task_local! {
 
 /// It stands behind the guard, which has said whose the request is.
 pub async fn charge(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Extension(policy): Extension<Policy>,
     request: Request,
     next: Next,

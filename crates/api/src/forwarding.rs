@@ -34,9 +34,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
 
 use crate::{
-    Node,
+    AppState,
     access::{
-        Allowance, Grant,
+        Grant, Quota,
         person::PERSON,
         policy::{Delivery, Kind, Policy},
     },
@@ -75,7 +75,7 @@ struct Timing {
 }
 
 /// The time that a query with this body has in all.
-fn time_allowed(node: &Node, body: &[u8], is_tail: bool) -> Duration {
+fn time_allowed(node: &AppState, body: &[u8], is_tail: bool) -> Duration {
     let timing: Timing = serde_json::from_slice(body).unwrap_or_default();
     let wait = match is_tail {
         true => tail_wait(timing.wait_ms),
@@ -104,7 +104,7 @@ message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 6 is_admin, 7 
 pub struct Forwarded(pub Grant);
 
 pub async fn pass_on_if_outdone(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Extension(policy): Extension<Policy>,
     request: Request,
     next: Next,
@@ -267,7 +267,7 @@ fn open(envelope: Envelope) -> Option<Request> {
         is_admin: envelope.is_admin,
         has_key: envelope.has_key,
         // The node that let it in is counting it.
-        allowance: Allowance::default(),
+        quota: Quota::default(),
     };
     let mut request = Request::builder()
         .method(&*envelope.method)

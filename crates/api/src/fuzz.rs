@@ -13,7 +13,7 @@ use serde_json::{Value as Json, json};
 use stratum_fuzz::{IndexedRandom, Rng, SmallRng, edge, mutate};
 
 use crate::{
-    Node,
+    AppState,
     tests::{JSON, PROTOBUF, Reply, framed, ready_node, send, two_spans},
 };
 
@@ -45,7 +45,7 @@ const PATHS: &[&str] = &[
     "services/cart/operations?", "dependencies?",
 ];
 
-fn fuzz(case: impl AsyncFn(&Node, &mut SmallRng) -> Reply) {
+fn fuzz(case: impl AsyncFn(&AppState, &mut SmallRng) -> Reply) {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()

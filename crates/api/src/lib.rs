@@ -16,7 +16,6 @@ mod forwarding;
 mod inputs;
 mod jaeger;
 mod lazy;
-mod node;
 mod openapi;
 mod otlp;
 mod outcome;
@@ -26,16 +25,17 @@ mod reruns;
 mod routes;
 mod search;
 mod sql;
+mod state;
 mod tail;
 mod trace_sample;
 
 pub use access::{Gate, InvalidKeys, Key, Keys, Scope, key_routes};
 pub use forwarding::peer_routes;
 pub use inputs::syslog::Syslog;
-pub use node::{Node, Parts, Queries};
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};
 pub use outcome::start_counters;
 pub use routes::{routes, without_keyless_admin};
+pub use state::{AppState, Parts, Queries};
 
 #[cfg(test)]
 mod fuzz;

@@ -55,7 +55,7 @@ impl<S: Sync> FromRequest<S> for QueryBody {
     }
 }
 
-/// For [`crate::Node::query_within`].
+/// For [`crate::AppState::query_within`].
 pub fn start_again(watch: Option<Watch>) -> impl Fn() -> bool {
     move || watch.as_ref().is_none_or(Watch::start_again)
 }

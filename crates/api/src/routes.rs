@@ -20,7 +20,7 @@ use tower_http::catch_panic::CatchPanicLayer;
 use tracing::{Instrument, Span};
 
 use crate::{
-    Node,
+    AppState,
     access::{Grant, guard, policy},
     admin, body_budget,
     failure::Failure,
@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// `pages` need no key.
-pub fn routes(node: Node, pages: Router) -> Router {
+pub fn routes(node: AppState, pages: Router) -> Router {
     let Routes {
         http,
         grpc,
@@ -66,7 +66,7 @@ pub(crate) fn declared() -> Routes {
     router.finish()
 }
 
-fn http_layers(routes: Router<Node>, node: Node) -> Router {
+fn http_layers(routes: Router<AppState>, node: AppState) -> Router {
     routes
         .route_layer(middleware::from_fn(progressive::answer_in_lines))
         .route_layer(middleware::from_fn_with_state(
@@ -83,7 +83,7 @@ fn http_layers(routes: Router<Node>, node: Node) -> Router {
         .with_state(node)
 }
 
-fn grpc_layers(routes: Router<Node>, node: Node) -> Router {
+fn grpc_layers(routes: Router<AppState>, node: AppState) -> Router {
     routes
         .route_layer(middleware::from_fn_with_state(
             node.clone(),

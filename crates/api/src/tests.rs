@@ -33,15 +33,15 @@ const GRPC: (&str, &str) = ("content-type", "application/grpc");
 pub const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
 pub const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
 
-pub async fn ready_node() -> Node {
+pub async fn ready_node() -> AppState {
     ready_node_on(Store::in_memory()).await
 }
 
-async fn ready_node_on(store: Store) -> Node {
+async fn ready_node_on(store: Store) -> AppState {
     node_with(Catalog::for_tests(store.clone()).await, store)
 }
 
-fn node_with(catalog: Catalog, store: Store) -> Node {
+fn node_with(catalog: Catalog, store: Store) -> AppState {
     node_that_queries_on(tokio::runtime::Handle::current(), catalog, store)
 }
 
@@ -49,7 +49,7 @@ pub fn node_that_queries_on(
     runtime: tokio::runtime::Handle,
     catalog: Catalog,
     store: Store,
-) -> Node {
+) -> AppState {
     node_of([256 << 20; 2], runtime, catalog, store)
 }
 
@@ -58,7 +58,7 @@ fn node_of(
     runtime: tokio::runtime::Handle,
     catalog: Catalog,
     store: Store,
-) -> Node {
+) -> AppState {
     let governor = stratum_memory::Governor::unlimited();
     governed_node(
         [query_bytes, reply_bytes],
@@ -77,8 +77,11 @@ fn governed_node(
     store: Store,
     governor: std::sync::Arc<stratum_memory::Governor>,
     workers: Option<stratum_worker::Config>,
-) -> Node {
-    let (node, memory_bytes) = (Node::new(Gate::for_this_machine(), String::new), 256 << 20);
+) -> AppState {
+    let (node, memory_bytes) = (
+        AppState::new(Gate::for_this_machine(), String::new),
+        256 << 20,
+    );
     let ingest = stratum_ingest::Config {
         flush_interval: Duration::ZERO,
         memory_bytes,
@@ -121,7 +124,7 @@ impl Reply {
 }
 
 pub async fn send(
-    node: &Node,
+    node: &AppState,
     line: &str,
     headers: &[(&str, &str)],
     body: impl Into<Body>,
@@ -138,7 +141,7 @@ pub async fn send(
     exchange(node, request.body(body.into()).unwrap()).await
 }
 
-async fn exchange(node: &Node, request: Request<Body>) -> Reply {
+async fn exchange(node: &AppState, request: Request<Body>) -> Reply {
     let (mut head, body) = routes(node.clone(), Router::new())
         .oneshot(request)
         .await
@@ -154,7 +157,7 @@ async fn exchange(node: &Node, request: Request<Body>) -> Reply {
     }
 }
 
-pub async fn rows(node: &Node, sql: &str) -> Json {
+pub async fn rows(node: &AppState, sql: &str) -> Json {
     send(
         node,
         "POST /api/v1/sql",
@@ -167,7 +170,7 @@ pub async fn rows(node: &Node, sql: &str) -> Json {
 }
 
 /// One valid span, of the trace `1`, and one without ids.
-pub fn two_spans(node: &Node) -> Vec<u8> {
+pub fn two_spans(node: &AppState) -> Vec<u8> {
     let start_time_unix_nano = node.catalog().unwrap().clock().unwrap().now as u64;
     let valid = Span {
         trace_id: 1u128.to_be_bytes().into(),
@@ -340,14 +343,14 @@ async fn bad_requests_get_their_status_and_store_nothing() {
 
 #[tokio::test]
 async fn a_node_that_cannot_serve_asks_for_a_retry() {
-    let roleless = Node::new(Gate::for_this_machine(), String::new);
+    let roleless = AppState::new(Gate::for_this_machine(), String::new);
     roleless.open(Parts {
         catalog: Catalog::for_tests(Store::in_memory()).await,
         ingester: None,
         queries: None,
     });
     for (node, ready) in [
-        (Node::new(Gate::for_this_machine(), String::new), 503),
+        (AppState::new(Gate::for_this_machine(), String::new), 503),
         (roleless, 200),
     ] {
         assert_eq!(send(&node, "GET /ready", &[], "").await.status, ready);

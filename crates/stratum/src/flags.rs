@@ -15,7 +15,7 @@ use humantime::parse_duration;
 pub const STORE_DEFAULT: &str = "./stratum-data";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Role {
+pub enum NodeRole {
     /// Takes writes
     Ingest,
     /// Answers queries
@@ -27,7 +27,7 @@ pub enum Role {
     All,
 }
 
-impl Role {
+impl NodeRole {
     pub const EACH: [Self; 4] = [Self::Ingest, Self::Query, Self::Compact, Self::Catalog];
 
     pub fn name(self) -> String {
@@ -51,7 +51,7 @@ pub struct Flags {
         value_delimiter = ',',
         default_value = "all"
     )]
-    pub roles: Vec<Role>,
+    pub roles: Vec<NodeRole>,
     /// For OTLP/HTTP and every HTTP API
     #[arg(long, env = "STRATUM_HTTP", value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:4318")]
     pub http: SocketAddr,
@@ -183,7 +183,7 @@ pub struct Flags {
 }
 
 impl Flags {
-    pub fn has(&self, role: Role) -> bool {
+    pub fn has(&self, role: NodeRole) -> bool {
         role.is_among(&self.roles)
     }
 
@@ -198,7 +198,7 @@ impl Flags {
         );
         let is_local = |address: SocketAddr| address.ip().to_canonical().is_loopback();
         if let Some(address) = self.syslog {
-            ensure!(self.has(Role::Ingest), "--syslog needs the ingest role");
+            ensure!(self.has(NodeRole::Ingest), "--syslog needs the ingest role");
             ensure!(
                 self.keys.is_some() == self.syslog_key.is_some(),
                 "--syslog needs --syslog-key if there are --keys, and only then"

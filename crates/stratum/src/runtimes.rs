@@ -6,7 +6,7 @@ use std::{io, time::Duration};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{
-    flags::{Flags, Role},
+    flags::{Flags, NodeRole},
     machine,
     shares::affordable_cores,
 };
@@ -67,7 +67,7 @@ pub struct Background {
 
 impl Runtimes {
     pub fn start(flags: &Flags, cores: usize, memory_bytes: u64) -> io::Result<Self> {
-        let niceness = if flags.has(Role::Ingest) {
+        let niceness = if flags.has(NodeRole::Ingest) {
             NICENESS_BESIDE_WRITES
         } else {
             0
@@ -81,7 +81,7 @@ impl Runtimes {
             builder.on_thread_start(move || machine::lower_priority(niceness));
             builder
         };
-        let query_threads = if flags.has(Role::Query) { cores } else { 1 };
+        let query_threads = if flags.has(NodeRole::Query) { cores } else { 1 };
         let [mut queries, mut large_queries] = ["query", "large-query"].map(|name| {
             let mut builder = builder(name, query_threads, niceness);
             builder.thread_stack_size(QUERY_STACK_BYTES);

@@ -5,7 +5,7 @@ use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duratio
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use stratum_api::{Node, Parts, Queries, Syslog};
+use stratum_api::{AppState, Parts, Queries, Syslog};
 use stratum_catalog::{Catalog, CatalogError, Level};
 use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
@@ -21,7 +21,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     access, allocator,
-    flags::{Flags, Role},
+    flags::{Flags, NodeRole},
     machine,
     own_traces::OwnTraces,
     runtimes::{Background, Runtimes},
@@ -115,7 +115,7 @@ impl Server {
         let memory = ByteSize(self.memory_bytes);
         tracing::info!(http = %http.local_addr()?, grpc = %grpc.local_addr()?, %memory, "listening");
 
-        let node = Node::new(gate, render_metrics);
+        let node = AppState::new(gate, render_metrics);
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         let routes = stratum_api::routes(node.clone(), stratum_ui::routes());
         let for_senders = stratum_api::without_keyless_admin(routes.clone());
@@ -181,7 +181,7 @@ impl Server {
         Ok(())
     }
 
-    async fn take_up_roles(&self, node: &Node, peer: TcpListener) -> anyhow::Result<Running> {
+    async fn take_up_roles(&self, node: &AppState, peer: TcpListener) -> anyhow::Result<Running> {
         let flags = &self.flags;
         let shares = Shares::of(self.memory_bytes, &flags.roles);
         let store = Store::open(&flags.store)?;
@@ -212,7 +212,7 @@ impl Server {
             .peer_routes()
             .merge(stratum_api::key_routes(node.clone()));
         let mut queries = None;
-        if flags.has(Role::Query) {
+        if flags.has(NodeRole::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
             peer_routes = peer_routes.merge(engine.peer_routes(self.background.queries.clone()));
             let for_clients = stratum_api::routes(node.clone(), Default::default());
@@ -244,19 +244,19 @@ impl Server {
             peak_memory_bytes: shares.ingest_peak as usize,
             cores: self.cores,
         };
-        let ingester = flags.has(Role::Ingest).then(|| {
+        let ingester = flags.has(NodeRole::Ingest).then(|| {
             let _runtime = self.background.ingest.enter();
             Ingester::new(catalog.clone(), store, ingest)
         });
         let compaction = CancellationToken::new();
-        if flags.has(Role::Compact) {
+        if flags.has(NodeRole::Compact) {
             let compactor =
                 Compactor::new(catalog.clone(), background_store, self.compact_config())
                     .with_peak_memory(Shares::of(self.memory_bytes, &flags.roles).compact_peak);
             self.background
                 .transfers
                 .spawn(compactor.run(compaction.clone()));
-        } else if flags.has(Role::Query) {
+        } else if flags.has(NodeRole::Query) {
             // Out of the memory that no role has a budget for.
             let config = stratum_compact::Config {
                 memory_bytes: self.memory_bytes / 8,
@@ -308,21 +308,21 @@ impl Server {
             &self.flags,
             stratum_compact::ClusterBacklog::new(self.compact_config()),
         );
-        let roles = Role::EACH.into_iter().filter(|role| flags.has(*role));
+        let roles = NodeRole::EACH.into_iter().filter(|role| flags.has(*role));
         stratum_catalog::Config {
             advertise,
-            roles: roles.map(Role::name).collect(),
-            may_lead: flags.has(Role::Catalog),
+            roles: roles.map(NodeRole::name).collect(),
+            may_lead: flags.has(NodeRole::Catalog),
             is_visitor: false,
             may_create_store: true,
             may_raise_format: true,
             checks_uploads: true,
-            holds_files: flags.roles.iter().any(|role| *role != Role::Ingest),
+            holds_files: flags.roles.iter().any(|role| *role != NodeRole::Ingest),
             new_store: store_settings::for_new_store(flags),
             new_store_level: Level::NEWEST,
             id_memory_bytes: Shares::of(self.memory_bytes, &flags.roles).ids as usize,
             merge_memory_bytes: flags
-                .has(Role::Compact)
+                .has(NodeRole::Compact)
                 .then(|| self.compact_config().memory_bytes),
             backlog: Arc::new(move |snapshot, now, memory_bytes| {
                 backlog.count(snapshot, now, memory_bytes)
@@ -332,7 +332,7 @@ impl Server {
 
     /// A node without the role counts the backlog as if it had it, while no other node does.
     fn compact_config(&self) -> stratum_compact::Config {
-        let roles = [&self.flags.roles[..], &[Role::Compact]].concat();
+        let roles = [&self.flags.roles[..], &[NodeRole::Compact]].concat();
         stratum_compact::Config {
             memory_bytes: Shares::of(self.memory_bytes, &roles).compact,
             cores: self.cores.max(2),
@@ -390,7 +390,7 @@ impl Server {
 async fn check_store(store: &Store, flags: &Flags) -> Result<(), StoreError> {
     match store.check().await {
         Err(error)
-            if flags.has(Role::Query) && !error.is_unsafe() && Catalog::exists(store).await =>
+            if flags.has(NodeRole::Query) && !error.is_unsafe() && Catalog::exists(store).await =>
         {
             tracing::warn!(%error, "the store takes no writes; joining it to answer queries");
             Ok(())
@@ -407,7 +407,7 @@ async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
             let others = nodes.into_iter().filter(|node| {
                 node.address != own
                     && !node.is_unhealthy
-                    && node.roles.contains(&Role::Query.name())
+                    && node.roles.contains(&NodeRole::Query.name())
             });
             engine.set_peers(&own, &others.map(|node| node.address).collect::<Vec<_>>());
         }

@@ -1,6 +1,6 @@
 //! How `--memory` is divided among a node's roles.
 
-use crate::flags::Role;
+use crate::flags::NodeRole;
 
 /// The program's code, its threads' stacks and an idle catalog.
 const BASE_BYTES: u64 = 64 << 20;
@@ -50,13 +50,13 @@ pub struct Shares {
 }
 
 impl Shares {
-    pub fn of(memory_bytes: u64, roles: &[Role]) -> Self {
+    pub fn of(memory_bytes: u64, roles: &[NodeRole]) -> Self {
         let weights = [
-            (Role::Ingest, 6),
-            (Role::Query, 6),
-            (Role::Query, 1),
-            (Role::Query, 3),
-            (Role::Compact, 6),
+            (NodeRole::Ingest, 6),
+            (NodeRole::Query, 6),
+            (NodeRole::Query, 1),
+            (NodeRole::Query, 3),
+            (NodeRole::Compact, 6),
         ];
         let weights = weights.map(|(role, weight)| if role.is_among(roles) { weight } else { 0 });
         let budgeted = memory_bytes.saturating_sub(BASE_BYTES) / 100 * BUDGETED_PERCENT;
@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn roles_divide_what_is_budgeted() {
-        let check = |roles: &[Role], mebibytes| {
+        let check = |roles: &[NodeRole], mebibytes| {
             let Shares {
                 ingest,
                 query,
@@ -101,9 +101,9 @@ mod tests {
                 mebibytes
             );
         };
-        check(&[Role::All], [1440, 1440, 240, 720, 1440]);
-        check(&[Role::Ingest, Role::Catalog], [5283, 0, 0, 0, 0]);
-        check(&[Role::Query], [0, 3169, 528, 1584, 0]);
-        check(&[Role::Catalog], [0; 5]);
+        check(&[NodeRole::All], [1440, 1440, 240, 720, 1440]);
+        check(&[NodeRole::Ingest, NodeRole::Catalog], [5283, 0, 0, 0, 0]);
+        check(&[NodeRole::Query], [0, 3169, 528, 1584, 0]);
+        check(&[NodeRole::Catalog], [0; 5]);
     }
 }

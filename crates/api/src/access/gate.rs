@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::{
     browser,
     keys::{KeyHash, Keys, Scope, hash_of},
-    limits::{Allowance, Usage},
+    limits::{Quota, Usage},
     pending::PendingKeys,
 };
 use crate::failure::Failure;
@@ -54,7 +54,7 @@ pub struct Grant {
     pub tenant: Tenant,
     pub is_admin: bool,
     pub has_key: bool,
-    pub allowance: Allowance,
+    pub quota: Quota,
 }
 
 impl Gate {
@@ -142,7 +142,7 @@ impl Gate {
             tenant: Tenant::default(),
             is_admin: true,
             has_key: false,
-            allowance: Allowance::default(),
+            quota: Quota::default(),
         })
     }
 }
@@ -193,7 +193,7 @@ impl Keyed {
         }
         let (tenant, is_admin) = (key.tenant.clone(), key.scopes.contains(&Scope::Admin));
         let usage = self.usage.entry(tenant.clone()).or_default().clone();
-        let allowance = Allowance {
+        let quota = Quota {
             limits: self.keys.limits(&tenant),
             usage,
         };
@@ -201,7 +201,7 @@ impl Keyed {
             tenant,
             is_admin,
             has_key: true,
-            allowance,
+            quota,
         })
     }
 }

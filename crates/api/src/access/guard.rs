@@ -22,7 +22,7 @@ use super::{
     policy::{Kind, Policy},
 };
 use crate::{
-    Node,
+    AppState,
     body::{EXPORT_TIME_MAX, REQUEST_TIME_MAX},
     failure::Failure,
     forwarding::Forwarded,
@@ -33,7 +33,7 @@ use crate::{
 pub struct AdminNeedsKey;
 
 pub async fn check(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Extension(policy): Extension<Policy>,
     mut request: Request,
     next: Next,
@@ -97,9 +97,7 @@ fn admit(gate: &Gate, kind: Kind, request: &mut Request) -> Result<Option<Runnin
     }
     let tenant = grant.has_key.then(|| grant.tenant.to_string());
     authenticate(request.extensions(), tenant.as_deref());
-    let query = is_query
-        .then(|| grant.allowance.admit_query())
-        .transpose()?;
+    let query = is_query.then(|| grant.quota.admit_query()).transpose()?;
     // What a handler never sees, it cannot log or pass on.
     request.headers_mut().remove(AUTHORIZATION);
     request.extensions_mut().insert(grant);

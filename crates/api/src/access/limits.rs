@@ -49,12 +49,12 @@ pub struct Usage {
 
 /// The default is unlimited.
 #[derive(Clone, Default)]
-pub struct Allowance {
+pub struct Quota {
     pub(super) limits: Limits,
     pub(super) usage: Arc<Usage>,
 }
 
-impl Allowance {
+impl Quota {
     /// A request is let in on credit, because its size is not known yet. So one of any size gets in
     /// sooner or later.
     pub fn admit_write(&self, now: Instant) -> Result<(), Failure> {
@@ -123,17 +123,17 @@ mod tests {
     /// The kilobytes that get in during 100 s, when a request is offered every 10 ms.
     fn kilobytes_admitted(request_bytes: usize) -> usize {
         let limits = toml::from_str("write_bytes_per_second = '10kB'").unwrap();
-        let (allowance, start) = (
-            Allowance {
+        let (quota, start) = (
+            Quota {
                 limits,
-                ..Allowance::default()
+                ..Quota::default()
             },
             Instant::now(),
         );
         let offers = (0..10_000).map(|tick| start + Duration::from_millis(tick * 10));
-        let admitted = offers.filter(|&now| allowance.admit_write(now).is_ok());
+        let admitted = offers.filter(|&now| quota.admit_write(now).is_ok());
         admitted
-            .map(|now| allowance.charge_write(request_bytes, now))
+            .map(|now| quota.charge_write(request_bytes, now))
             .count()
             * request_bytes
             / 1000

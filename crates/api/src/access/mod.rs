@@ -19,7 +19,7 @@ use stratum_model::Tenant;
 pub use self::{
     gate::{Gate, Grant},
     keys::{InvalidKeys, Key, Keys, Scope},
-    limits::Allowance,
+    limits::Quota,
     pending::key_routes,
 };
 use crate::failure::Failure;

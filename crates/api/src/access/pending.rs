@@ -24,7 +24,7 @@ use stratum_catalog::Catalog;
 use tokio::time::{Instant, timeout};
 
 use super::keys::{KeyHash, Keys};
-use crate::Node;
+use crate::AppState;
 
 const PATH: &str = "/peer/keys/v1";
 const POLL_PERIOD: Duration = Duration::from_secs(1);
@@ -118,7 +118,7 @@ async fn of_peers(catalog: Catalog) -> Option<Writers> {
 }
 
 /// Tells peers the hashes of the keys that may write here, or soon will.
-pub fn key_routes(node: Node) -> Router {
+pub fn key_routes(node: AppState) -> Router {
     let writers = async move || node.gate().writers().await.concat();
     Router::new().route(PATH, post(writers))
 }

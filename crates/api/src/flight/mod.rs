@@ -18,7 +18,7 @@ use tower::ServiceExt;
 
 use self::session::Session;
 use crate::{
-    Node,
+    AppState,
     access::{
         Caller,
         policy::{Delivery, Kind},
@@ -41,7 +41,7 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
     )
 }
 
-async fn call(State(node): State<Node>, Caller(tenant): Caller, request: Request) -> Response {
+async fn call(State(node): State<AppState>, Caller(tenant): Caller, request: Request) -> Response {
     let service = FlightServiceServer::new(Session { node, tenant })
         .max_decoding_message_size(REQUEST_BYTES_MAX);
     let request = request.map(body::with_deadline);

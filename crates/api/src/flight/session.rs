@@ -25,13 +25,13 @@ use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{handle::Handle, metadata, statement};
-use crate::Node;
+use crate::AppState;
 
 type FlightResult<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 pub struct Session {
-    pub node: Node,
+    pub node: AppState,
     pub tenant: Tenant,
 }
 

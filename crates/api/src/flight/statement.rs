@@ -19,13 +19,17 @@ use stratum_query::{Batches, FairPool, Owner, QueryError};
 use tokio::sync::mpsc;
 
 use super::{handle::Handle, portable};
-use crate::{Node, access::person::PERSON, failure::Failure};
+use crate::{AppState, access::person::PERSON, failure::Failure};
 
 /// An answer up to this size cannot hold much, so any number may be under way.
 const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Plans the query, but reads no rows.
-pub async fn describe(node: &Node, tenant: Tenant, handle: &Handle) -> Result<SchemaRef, Failure> {
+pub async fn describe(
+    node: &AppState,
+    tenant: Tenant,
+    handle: &Handle,
+) -> Result<SchemaRef, Failure> {
     let (timeout, sql) = (time_left(node, handle)?, handle.sql.clone());
     node.query_within(
         timeout,
@@ -44,7 +48,7 @@ pub async fn describe(node: &Node, tenant: Tenant, handle: &Handle) -> Result<Sc
 
 /// Dropping the stream stops the query.
 pub fn run(
-    node: Node,
+    node: AppState,
     tenant: Tenant,
     handle: Handle,
 ) -> impl Stream<Item = Result<FlightData, Failure>> {
@@ -77,7 +81,7 @@ pub fn run(
     )
 }
 
-fn time_left(node: &Node, handle: &Handle) -> Result<Duration, Failure> {
+fn time_left(node: &AppState, handle: &Handle) -> Result<Duration, Failure> {
     let left = node.timeout_max()?.checked_sub(handle.spent);
     Ok(left.ok_or(QueryError::Deadline)?)
 }

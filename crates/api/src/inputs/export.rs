@@ -16,8 +16,8 @@ use super::{
     progress::Progress,
 };
 use crate::{
-    Node,
-    access::{Allowance, Grant},
+    AppState,
+    access::{Grant, Quota},
     body::EXPORT_TIME_MAX,
     failure::Failure,
     outcome,
@@ -98,10 +98,8 @@ pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression
 /// `input` is a failure if the request's head shows one. The body is read all the same, so that its sender
 /// gets the reply.
 pub async fn export<R: Send + 'static>(
-    node: &Node,
-    Grant {
-        tenant, allowance, ..
-    }: Grant,
+    node: &AppState,
+    Grant { tenant, quota, .. }: Grant,
     signal: Signal,
     input: Result<(Packing, impl Decoder<R>), Failure>,
     Parts {
@@ -124,13 +122,13 @@ pub async fn export<R: Send + 'static>(
         if claimed_bytes > BODY_BYTES_MAX as u64 {
             return Err(over_the_limit().into());
         }
-        allowance.admit_write(Instant::now())?;
+        quota.admit_write(Instant::now())?;
         let mut memory = ingester.admit(&envelope.tenant)?;
         let (growth, progress) = (packing.growth(), Progress::new(node.slow_export_bytes()));
         let chunks = (&mut body).inspect_ok(|chunk| progress.add(chunk.len()));
         let bytes = select! {
             biased;
-            bytes = read(chunks, claimed_bytes, growth, &allowance, &mut memory) => bytes?,
+            bytes = read(chunks, claimed_bytes, growth, &quota, &mut memory) => bytes?,
             () = progress.until_too_slow(|| bytes_received(extensions)) => {
                 return Err(WriteError::unavailable("the body did not arrive in time").into());
             }
@@ -147,7 +145,7 @@ pub async fn export<R: Send + 'static>(
     let (sender, report) = oneshot::channel();
     let ack = ingester
         .write(memory, envelope, move |intake| {
-            let request = unpack(packing, bytes, &allowance, intake)?;
+            let request = unpack(packing, bytes, &quota, intake)?;
             sender.send(decoder(request, intake)?).ok();
             Ok(())
         })
@@ -162,7 +160,7 @@ async fn read(
     mut body: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
     claimed_bytes: u64,
     mut growth: usize,
-    allowance: &Allowance,
+    quota: &Quota,
     memory: &mut Reservation,
 ) -> Result<Bytes, WriteError> {
     let mut bytes = Vec::new();
@@ -194,7 +192,7 @@ async fn read(
         if length > BODY_BYTES_MAX {
             return Err(over_the_limit());
         }
-        allowance.charge_write(chunk.len(), Instant::now());
+        quota.charge_write(chunk.len(), Instant::now());
         memory.expect(length * growth);
         memory.resize(length).await?;
         // Room is set aside only as far as it is charged: one byte written makes a whole huge page
@@ -209,7 +207,7 @@ async fn read(
 fn unpack(
     packing: Packing,
     body: Bytes,
-    allowance: &Allowance,
+    quota: &Quota,
     intake: &mut Intake,
 ) -> Result<Bytes, WriteError> {
     let body_bytes = body.len();
@@ -225,7 +223,7 @@ fn unpack(
         Err(WriteError::Overloaded(_)) => 0,
         Err(_) => held_bytes,
     };
-    allowance.charge_write(plain_bytes.saturating_sub(body_bytes), Instant::now());
+    quota.charge_write(plain_bytes.saturating_sub(body_bytes), Instant::now());
     let request = request?;
     intake.hold_buffers(request.len())?;
     Ok(request)

@@ -19,7 +19,7 @@ use super::{
     names::LineNames,
     parsing::{IN_UTC, Writer},
 };
-use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
+use crate::{AppState, access::Grant, failure::Failure, openapi::Operation};
 
 /// Of the records that the parser holds before they become rows.
 const PARSED_BYTES_MAX: usize = 256 << 10;
@@ -66,7 +66,7 @@ pub fn about(it: &mut Operation) {
         .gives::<LinesStored>();
 }
 
-pub async fn handle(State(node): State<Node>, grant: Grant, request: Request) -> Response {
+pub async fn handle(State(node): State<AppState>, grant: Grant, request: Request) -> Response {
     let (head, body) = request.into_parts();
     let query = head.uri.query().unwrap_or_default().to_owned();
     let has_key = export::idempotency_key(&head.headers).is_some();

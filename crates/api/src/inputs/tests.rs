@@ -7,14 +7,14 @@ use stratum_fuzz::{IndexedRandom, Rng, mutate};
 use stratum_model::{DAY, HOUR, Nanos, SECOND};
 
 use crate::{
-    Node,
+    AppState,
     tests::{JSON, PROTOBUF, Reply, ready_node, rows, send},
 };
 
 const LOKI: &str = "POST /loki/api/v1/push";
 const KEY: (&str, &str) = ("idempotency-key", "a");
 
-fn now(node: &Node) -> Nanos {
+fn now(node: &AppState) -> Nanos {
     node.catalog().unwrap().clock().unwrap().now / SECOND * SECOND
 }
 
@@ -22,11 +22,11 @@ fn stamp(time: Nanos) -> String {
     DateTime::from_timestamp_nanos(time).to_rfc3339_opts(SecondsFormat::Nanos, true)
 }
 
-async fn logs(node: &Node, columns: &str) -> Json {
+async fn logs(node: &AppState, columns: &str) -> Json {
     rows(node, &format!("SELECT {columns} FROM logs ORDER BY time")).await
 }
 
-async fn count(node: &Node) -> Json {
+async fn count(node: &AppState) -> Json {
     rows(node, "SELECT count(*) FROM logs").await[0][0].take()
 }
 

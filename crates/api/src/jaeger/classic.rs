@@ -15,10 +15,10 @@ use super::{
     reply::{Envelope, JaegerResult, not_found, respond, shortened_to_fit},
     trace_json, warnings,
 };
-use crate::{Node, Queries, access::Caller, failure::Failure, lazy::Seq};
+use crate::{AppState, Queries, access::Caller, failure::Failure, lazy::Seq};
 
 pub async fn services(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
@@ -35,7 +35,7 @@ pub async fn services(
 }
 
 pub async fn operation_names(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     Path(service): Path<String>,
     RawQuery(text): RawQuery,
@@ -50,7 +50,7 @@ pub async fn operation_names(
 }
 
 pub async fn operations(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
@@ -68,7 +68,7 @@ pub async fn operations(
 }
 
 pub async fn search(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
@@ -107,7 +107,7 @@ enum Wanted {
 }
 
 pub async fn trace(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     Path(id): Path<String>,
     RawQuery(text): RawQuery,

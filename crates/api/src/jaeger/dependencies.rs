@@ -16,7 +16,7 @@ use super::{
     parameters::Parameters,
     reply::{Envelope, JaegerResult, respond},
 };
-use crate::{Node, Queries, access::Caller};
+use crate::{AppState, Queries, access::Caller};
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -32,7 +32,7 @@ pub struct Dependency<'t> {
 }
 
 pub async fn dependencies(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {

@@ -18,7 +18,7 @@ use axum::handler::Handler;
 use http::Method;
 
 use crate::{
-    Node,
+    AppState,
     access::policy::{Delivery, Kind, Policy},
     openapi::{About, DescribedRouter},
 };
@@ -56,7 +56,7 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
 struct Queries(DescribedRouter);
 
 impl Queries {
-    fn get<T: 'static>(self, path: &str, handler: impl Handler<T, Node>, about: About) -> Self {
+    fn get<T: 'static>(self, path: &str, handler: impl Handler<T, AppState>, about: About) -> Self {
         let policy = Policy::json(Kind::Query(Delivery::Whole));
         Self(self.0.route(Method::GET, path, policy, handler, about))
     }

@@ -9,7 +9,7 @@ use super::{
     parameters::Parameters,
     reply::{JaegerResult, respond},
 };
-use crate::{Node, Queries, access::Caller};
+use crate::{AppState, Queries, access::Caller};
 
 #[derive(Serialize, JsonSchema)]
 pub struct Summaries {
@@ -49,7 +49,7 @@ struct Counts {
 }
 
 pub async fn summaries(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {

@@ -19,7 +19,7 @@ use super::{
     warnings,
 };
 use crate::{
-    Node, Queries, access::Caller, failure::Failure, lazy::Field, otlp::trace_json::traces_data,
+    AppState, Queries, access::Caller, failure::Failure, lazy::Field, otlp::trace_json::traces_data,
 };
 
 #[derive(Serialize, JsonSchema)]
@@ -33,7 +33,7 @@ pub struct Operations<'t> {
 }
 
 pub async fn services(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
@@ -47,7 +47,7 @@ pub async fn services(
 }
 
 pub async fn operations(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
@@ -61,7 +61,7 @@ pub async fn operations(
 }
 
 pub async fn trace(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     Path(id): Path<String>,
     RawQuery(text): RawQuery,
@@ -79,7 +79,7 @@ pub async fn trace(
 }
 
 pub async fn search(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 pub use self::operation::Operation;
 use self::operation::Schemas;
 use crate::{
-    Node,
+    AppState,
     access::{
         Scope,
         policy::{Delivery, Kind, Policies, Policy},
@@ -40,8 +40,8 @@ pub struct DescribedRouter {
 /// Handlers and their policies, without the layers that enforce those.
 #[derive(Default)]
 pub struct Routes {
-    pub http: Router<Node>,
-    pub grpc: Router<Node>,
+    pub http: Router<AppState>,
+    pub grpc: Router<AppState>,
     pub policies: Policies,
 }
 
@@ -52,7 +52,7 @@ impl DescribedRouter {
         method: Method,
         path: &str,
         policy: Policy,
-        handler: impl Handler<T, Node>,
+        handler: impl Handler<T, AppState>,
         about: About,
     ) -> Self {
         let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");
@@ -66,7 +66,7 @@ impl DescribedRouter {
         mut self,
         path: &str,
         policy: Policy,
-        handler: impl Handler<T, Node>,
+        handler: impl Handler<T, AppState>,
     ) -> Self {
         self.routes.grpc = self.routes.grpc.route(path, post(handler));
         self.routes.policies.declare(Method::POST, path, policy);

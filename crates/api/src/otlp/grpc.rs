@@ -23,7 +23,7 @@ use tonic_types::{ErrorDetails, StatusExt};
 
 use super::decode::{self, Encoding};
 use crate::{
-    Node,
+    AppState,
     access::{
         Grant,
         policy::{Kind, Policy},
@@ -45,7 +45,7 @@ pub fn policy(kind: Kind) -> Policy {
 }
 
 pub async fn call(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Extension(signal): Extension<Signal>,
     grant: Grant,
     request: Request,

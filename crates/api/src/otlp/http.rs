@@ -14,7 +14,7 @@ use stratum_model::Signal;
 
 use super::decode::{self, Encoding, Stored};
 use crate::{
-    Node,
+    AppState,
     access::Grant,
     failure::Failure,
     inputs::{
@@ -96,7 +96,7 @@ fn about(it: &mut Operation, example: Value) {
 }
 
 pub async fn handle(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Extension(signal): Extension<Signal>,
     grant: Grant,
     request: Request,

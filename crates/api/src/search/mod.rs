@@ -22,7 +22,7 @@ pub use self::run::{Principal, Request, run};
 #[cfg(test)]
 pub use self::{context::on_own_thread, table::TableRequest};
 use crate::{
-    Node,
+    AppState,
     access::{
         Caller,
         person::PERSON,
@@ -64,7 +64,7 @@ fn add<T: Route>(router: DescribedRouter) -> DescribedRouter {
 }
 
 async fn handle<T: Route>(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     QueryBody { body, watch }: QueryBody,
 ) -> Result<JsonReply, Failure> {

@@ -5,7 +5,7 @@
 //! 3. Where the text has two readings that only rows can tell apart, a scan for one row settles it.
 //! 4. The [`Route`] answers.
 //!
-//! All of it runs under [`Node::query_within`], which meters its memory and keeps its deadline.
+//! All of it runs under [`AppState::query_within`], which meters its memory and keeps its deadline.
 
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ use super::{
     range::{Now, ending_now_unless_told, read_range},
 };
 use crate::{
-    Node, access::person::PERSON, body_budget::OWNER, failure::Failure, forwarding::time_spent,
+    AppState, access::person::PERSON, body_budget::OWNER, failure::Failure, forwarding::time_spent,
     progressive::start_again, reply_budget::JsonReply,
 };
 
@@ -76,7 +76,7 @@ pub struct Request<T> {
 
 /// The answer, as the route `T` gives it over HTTP. Dropping the future stops the search.
 pub async fn run<T: Route>(
-    node: &Node,
+    node: &AppState,
     principal: Principal,
     request: Request<T>,
 ) -> Result<JsonReply, Failure> {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 pub use self::cells::{Cells, Rows, Unit, type_name};
 use crate::{
-    Node,
+    AppState,
     access::{
         Caller,
         policy::{Delivery, Kind, Policy},
@@ -99,7 +99,7 @@ fn about(it: &mut Operation) {
 }
 
 async fn run(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     Caller(tenant): Caller,
     QueryBody { body, watch }: QueryBody,
 ) -> Result<Response, Failure> {

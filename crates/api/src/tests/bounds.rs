@@ -9,11 +9,11 @@ use stratum_store::faulty::Fault;
 use super::*;
 
 /// Its pages have room for 1.5 MiB.
-async fn small_node() -> Node {
+async fn small_node() -> AppState {
     node_of_mebibytes(8).await
 }
 
-async fn node_of_mebibytes(for_queries: usize) -> Node {
+async fn node_of_mebibytes(for_queries: usize) -> AppState {
     let store = Store::in_memory();
     let catalog = Catalog::for_tests(store.clone()).await;
     node_of(
@@ -24,14 +24,14 @@ async fn node_of_mebibytes(for_queries: usize) -> Node {
     )
 }
 
-pub(super) async fn post(node: &Node, route: &str, request: Json) -> (u16, Json) {
+pub(super) async fn post(node: &AppState, route: &str, request: Json) -> (u16, Json) {
     let line = format!("POST /api/v1/{route}");
     let reply = send(node, &line, &[], request.to_string()).await;
     (reply.status, reply.json())
 }
 
 /// Stores them at one time, and returns the version from before.
-pub(super) async fn store(node: &Node, bodies: &[String]) -> u64 {
+pub(super) async fn store(node: &AppState, bodies: &[String]) -> u64 {
     let before = post(node, "search", json!({})).await.1["snapshot"].as_u64();
     let time = node.catalog().unwrap().clock().unwrap().now / 1_000_000_000 * 1_000_000_000;
     let log = |body| json!({ "timeUnixNano": time.to_string(), "body": { "stringValue": body } });

@@ -8,11 +8,11 @@ use stratum_model::Tenant;
 
 use super::{bounds::store, *};
 
-async fn node_under(governor: Arc<Governor>) -> Node {
+async fn node_under(governor: Arc<Governor>) -> AppState {
     node_with(governor, None).await
 }
 
-async fn node_with(governor: Arc<Governor>, workers: Option<stratum_worker::Config>) -> Node {
+async fn node_with(governor: Arc<Governor>, workers: Option<stratum_worker::Config>) -> AppState {
     let (store, runtime) = (Store::in_memory(), tokio::runtime::Handle::current());
     let catalog = Catalog::for_tests(store.clone()).await;
     governed_node([256 << 20; 2], runtime, catalog, store, governor, workers)
@@ -47,7 +47,7 @@ fn sql_worker() {
 }
 
 /// The status of a query that slowly comes to hold so much.
-async fn hoard(node: &Node, mebibytes: usize) -> u16 {
+async fn hoard(node: &AppState, mebibytes: usize) -> u16 {
     let query = node.query(async move |_| {
         let mut blocks = Vec::new();
         for _ in 0..mebibytes {

@@ -21,7 +21,7 @@ use super::{
     names::LineNames,
 };
 use crate::{
-    Node,
+    AppState,
     access::{
         Grant, Scope,
         policy::{Kind, Policy},
@@ -91,7 +91,7 @@ async fn describe_cluster() -> Response {
 }
 
 async fn handle(
-    State(node): State<Node>,
+    State(node): State<AppState>,
     index: Result<Option<Path<String>>, PathRejection>,
     grant: Grant,
     request: Request,

@@ -20,7 +20,7 @@ use super::{
     export::{self, ACK, Packing},
     lines::refuse,
 };
-use crate::{Node, access::Grant, failure::Failure, openapi::Operation};
+use crate::{AppState, access::Grant, failure::Failure, openapi::Operation};
 
 pub fn about(it: &mut Operation) {
     it.summary("Stores lines, and reads their levels and fields: Loki's push API")
@@ -33,7 +33,7 @@ pub fn about(it: &mut Operation) {
         .gives_nothing();
 }
 
-pub async fn handle(State(node): State<Node>, grant: Grant, request: Request) -> Response {
+pub async fn handle(State(node): State<AppState>, grant: Grant, request: Request) -> Response {
     let (head, body) = request.into_parts();
     let is_json = export::media_type(&head.headers) == "application/json";
     let decoder = move |body: Bytes, intake: &mut Intake| {

@@ -35,7 +35,7 @@ use super::{
     names::LineNames,
     parsing::{IN_UTC, Writer},
 };
-use crate::{Node, failure::Failure};
+use crate::{AppState, failure::Failure};
 
 /// A connection's share of the node's memory: four times what it reads for one write.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 4 * LINE_BYTES_MAX as u64;
@@ -48,13 +48,13 @@ const SERVICE: &str = "syslog";
 /// Takes syslog for a node.
 #[derive(Clone)]
 pub struct Syslog {
-    node: Node,
+    node: AppState,
     authorization: Option<HeaderValue>,
 }
 
 impl Syslog {
     /// Messages have no keys. They are written with this `key`, and so have its tenant and its limits.
-    pub fn new(node: Node, key: Option<&str>) -> Result<Self, InvalidHeaderValue> {
+    pub fn new(node: AppState, key: Option<&str>) -> Result<Self, InvalidHeaderValue> {
         let authorization = key.map(|it| format!("Bearer {it}").parse()).transpose()?;
         Ok(Self {
             node,

@@ -41,7 +41,7 @@ const DEADLINE_GRACE: Duration = Duration::from_secs(1);
 const WATCHED_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
-pub struct Node(Arc<Shared>);
+pub struct AppState(Arc<Shared>);
 
 struct Shared {
     gate: Gate,
@@ -87,7 +87,7 @@ impl Queries {
     }
 }
 
-impl Node {
+impl AppState {
     pub fn new(gate: Gate, render_metrics: impl Fn() -> String + Send + Sync + 'static) -> Self {
         let render_metrics = Box::new(render_metrics);
         Self(Arc::new(Shared {
