@@ -50,7 +50,7 @@ items:
             - { name: secrets, secret: { secretName: stratum } }
           containers:
             - name: stratum
-              image: YOUR-REGISTRY/stratum:0.1.0
+              image: YOUR-REGISTRY/stratum:0.2.0
               args: [serve]
               envFrom:
                 - configMapRef: { name: stratum }
