@@ -528,6 +528,14 @@ impl Search {
         .limited_to(limit)
     }
 
+    /// Whether a row has this key only because its table has that minor column: no step has named it.
+    pub fn is_minor(&self, key: &str) -> bool {
+        let Pipeline { fields, names, .. } = &self.pipeline;
+        fields.is_none()
+            && (self.qualifies_parsed || !names.is_parsed(key))
+            && field::minor_column(self.signal, key).is_some()
+    }
+
     /// The name and the value of each column that a row shows after its steps.
     fn shown(&self) -> Vec<(String, Scalar)> {
         self.pipeline.fields.clone().unwrap_or_else(|| {

@@ -54,6 +54,8 @@ export interface Row {
 
 export interface Page extends SearchAnswer {
   rows: Row[];
+  /** Those that a row may have. It lacks the minor ones that say nothing. */
+  keys: (keyof Row)[];
   next: string | null;
 }
 

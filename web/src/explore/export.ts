@@ -11,7 +11,7 @@ export const EXPORT_ROWS_MAX = 100_000;
 export async function* allRows(scope: api.Scope, stop: AbortSignal): AsyncGenerator<Piece> {
   const request = { ...scope, round: undefined, limit: PAGE_ROWS };
   let page = await orNewest(request, (it) => api.search(it, stop));
-  const columns = Object.keys(page.rows[0] ?? {}) as (keyof api.Row)[];
+  const columns = page.keys;
   const types = columns.map((name) =>
     ["duration", "duration_ns"].includes(name) && scope.signal === "spans" ? "integer" : "text",
   );

@@ -11,6 +11,7 @@ mod relations;
 mod rows;
 mod run;
 mod samples;
+mod shown_rows;
 mod steps;
 mod suspects;
 mod table;

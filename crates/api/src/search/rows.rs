@@ -18,6 +18,7 @@ use super::{
     context::{Route, SearchContext, unreadable},
     history,
     relations::RequestOf,
+    shown_rows::ShownRows,
 };
 use crate::{
     access::policy::Delivery, failure::Failure, reply_budget::JsonReply, sql::Cells,
@@ -60,10 +61,13 @@ pub(super) struct TailRequest {
 }
 
 #[derive(Serialize, JsonSchema)]
-pub(super) struct RowsReply<'t> {
-    /// Each has the columns of its table, with `attributes` and `resource` as objects.
+pub(super) struct RowsReply {
+    /// Each has the main columns of its table, with `attributes` and `resource` as objects, and each
+    /// other column that says something.
     #[schemars(with = "Vec<Map<String, Value>>")]
-    rows: Cells<'t>,
+    rows: ShownRows,
+    /// The keys that a row may have, in their order.
+    keys: Vec<String>,
     /// The cursor for what follows. Null after the last page.
     next: Option<String>,
     /// Only of a tail: more rows are already waiting.
@@ -72,7 +76,7 @@ pub(super) struct RowsReply<'t> {
 }
 
 impl Route for PageRequest {
-    type Reply = RowsReply<'static>;
+    type Reply = RowsReply;
     const PATH: &str = "/api/v1/search";
     const SUMMARY: &str = "A page of the matching rows";
     const EXAMPLE: &str = r#"{"query": "timeout", "limit": 20}"#;
@@ -91,8 +95,10 @@ impl Route for PageRequest {
             history.check(&context.catalog).await?;
         }
         let next = next.map(|next| history.cursor(next));
+        let rows = ShownRows::new(rows, &context.search);
         context.respond(RowsReply {
-            rows: Cells(&StructArray::from(rows)),
+            keys: rows.keys(),
+            rows,
             next,
             behind: None,
         })
@@ -102,7 +108,7 @@ impl Route for PageRequest {
 /// A long poll, not a stream: the node keeps nothing, so a tail goes on through any other node, and
 /// a slow reader holds no memory.
 impl Route for TailRequest {
-    type Reply = RowsReply<'static>;
+    type Reply = RowsReply;
     const PATH: &str = "/api/v1/search/tail";
     const DELIVERY: Delivery = Delivery::Tail;
     const SUMMARY: &str =
@@ -168,8 +174,10 @@ impl Route for TailRequest {
             if rows.num_rows() > 0 || !matches!(timeout_at(wait_until, news).await, Ok(Ok(()))) {
                 let (next, behind) = (Some(history.cursor(cursor)), Some(is_behind));
                 context.times = TimeRange::ALL;
+                let rows = ShownRows::new(rows, &context.search);
                 return context.respond(RowsReply {
-                    rows: Cells(&StructArray::from(rows)),
+                    keys: rows.keys(),
+                    rows,
                     next,
                     behind,
                 });

@@ -91,7 +91,8 @@ impl Serialize for Cells<'_> {
     }
 }
 
-struct Cell<'t>(&'t dyn Array, usize);
+/// The value in one row of a column.
+pub struct Cell<'t>(pub &'t dyn Array, pub usize);
 
 impl Serialize for Cell<'_> {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {

@@ -11,7 +11,7 @@ use stratum_model::SnapshotNumber;
 use stratum_query::{Answer, QueryOptions, Stats, Table};
 use tokio::time::Instant;
 
-pub use self::cells::{Cells, Rows, Unit, type_name};
+pub use self::cells::{Cell, Cells, Rows, Unit, type_name};
 use crate::{
     AppState,
     access::{

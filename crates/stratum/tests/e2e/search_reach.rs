@@ -304,7 +304,39 @@ async fn every_column_of_a_log_is_shown_and_searched() {
         (&row["event_name"], &row["severity_number"]),
         (&json!("login"), &json!(18))
     );
-    let query = "| stats max(severity_number), count(observed_time) by event_name | limit 1";
+    let plain = LogRecord {
+        severity_number: 17,
+        ..log(time, "plain")
+    };
+    bed.store(&logs_of("other", [plain])).await;
+    let answer = ask(&bed, "", json!({ "query": "plain" })).await;
+    let keys = answer["rows"][0]
+        .as_object()
+        .unwrap()
+        .keys()
+        .map(String::as_str);
+    assert_eq!(
+        Vec::from_iter(keys).join(" "),
+        "time service host level body trace_id span_id attributes resource"
+    );
+    assert!(
+        answer["keys"]
+            .as_array()
+            .unwrap()
+            .contains(&json!("event_name"))
+    );
+    let asked = ask(
+        &bed,
+        "",
+        json!({ "query": "plain | fields severity_number, event_name" }),
+    )
+    .await;
+    assert_eq!(
+        asked["rows"],
+        json!([{ "severity_number": 17, "event_name": null }])
+    );
+    let query =
+        "service:app | stats max(severity_number), count(observed_time) by event_name | limit 1";
     assert_eq!(
         table(&bed, "logs", query).await,
         json!([["login", 18.0, 1]])
