@@ -345,6 +345,27 @@ So the overload was reached, and its refusals were judged under R1 and B7, which
 | the 99 cases of the earlier bugs | 98 held. `half-written-files-stay-in-a-folder` again showed nothing |
 | the recorder, seed 70108 | 8,720,569 records acknowledged, through 52 faults and 16 changes of leader. Only G1 and G3 broke. Vacuous for "floods told 429", H4, H6 and H7 |
 
+## Runs on the way to 0.2
+
+All on a machine with a load of 40 to 110, so no time here means anything.
+
+**The bugs' own cases, on 7e62735f,** before the independent tests' fixes: 236 of 256 held, all 14 of the newest list among them. The other 20:
+
+| scripts | why |
+|---|---|
+| 11 of the Collector's | One runs it without our script, as before. Ten feed it through `file_log`, [which is gone](the-collector-without-files.md) |
+| 3 of the loader's | They expect copies to be known, which [is now a stated cost](file-identity.md). [A second reader](testing-loader.md) agreed |
+| 4 of upgrades | They need a binary of e3ae1b8, whose rolling upgrade [has ended](feature-level.md) |
+| L22 | Its control shows nothing, as before |
+| SE2 | The exact count of dependencies ran out of time. It held on the same binary under less load, but that is [a real regression](bugs/N-exact-dependencies-fail-on-a-busy-store.md) |
+
+**The recorder, seed 80117,** with most of those fixes: 26.5M records, 53 faults, 18 changes of leader. Nothing was lost, and the only doubles were the known G1 and G3.
+But D11, B4, R5 and A1 were broken, by 2,140 answers. In each, every field that was sent was right, and the row had nine more keys, all null but `severity_number`: to show
+whatever is stored, searches had begun to give every column. The judge compares a whole row with what it sent, and so may any client. So the system changed, not the judge.
+A row now has a minor column only where that says something. The wrong guess, from the four ids, was a fault in expiry and in damaged summaries; the judge adds those ids to any answer near such a fault.
+
+**`stratum-lab bench`** on `dense` and on `wide`, at a scale of 0.005 with 40 people, on 7e62735f: no answer was wrong, failed or stale.
+
 ## An upgrade from c796b1d under load
 The steps were those of [the guide](../docs/guide.md#6-upgrading), [the loader](../docs/cli.md#loading-again) and the Collector, in that order.
 Meanwhile four clients sent seven kinds of request and repeated them, whole and cut. A program sent logs and spans through the Collector, which also tailed three files.
