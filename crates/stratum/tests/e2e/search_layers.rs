@@ -459,10 +459,12 @@ async fn the_evidence_is_the_new_error_though_an_old_one_begins_alike() {
 }
 
 /// Each caller, its callee and their count, in the last week.
-async fn calls(bed: &Bed) -> Value {
+async fn calls(bed: &Bed, may_sample: bool) -> Value {
     let reply = bed
         .client(0)
-        .get("/api/dependencies?lookback=604800000")
+        .get(&format!(
+            "/api/dependencies?lookback=604800000&sample={may_sample}"
+        ))
         .send()
         .await;
     let answer: Value = reply.unwrap().json().await.unwrap();
@@ -491,7 +493,7 @@ async fn a_client_and_a_server_span_with_one_id_are_one_call() {
         bed.store(&spans_of(service, spans)).await;
     }
     let expected = json!([["api", "api", 10], ["api", "db", 10], ["web", "api", 10]]);
-    assert_eq!(calls(&bed).await, expected);
+    assert_eq!(calls(&bed, false).await, expected);
 }
 
 #[tokio::test]
@@ -511,7 +513,7 @@ async fn the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service() 
     let later = (1..=7).map(|trace| child(trace, 3, 1, "send", start + 600 * SECOND, MS));
     bed.store(&spans_of("mail", later)).await;
     assert_eq!(
-        calls(&bed).await,
+        calls(&bed, true).await,
         json!([["web", "db", 550_000], ["web", "mail", 7]])
     );
 }

@@ -333,7 +333,7 @@ async fn every_column_of_a_log_is_shown_and_searched() {
     .await;
     assert_eq!(
         asked["rows"],
-        json!([{ "severity_number": 17, "event_name": null }])
+        json!([{ "severity_number": "17", "event_name": null }])
     );
     let query =
         "service:app | stats max(severity_number), count(observed_time) by event_name | limit 1";
