@@ -45,4 +45,5 @@ It has only 6 MB of machine code. `-Ztime-passes` put more of its time in checki
 
 The proof walks every type that DataFusion's session can reach, and is evidently not kept between functions. `dyn … + Send + Sync` ends the walk.
 
-**The whole rebuild was not timed again on an idle machine.** A third off `api`'s 83 to 94 s would make it about 120 s, and the crate is growing. Next are `Resources` behind `dyn`, the 22 s in which `api` collects its generic instances, and a crate of their own for the inputs, which need no engine.
+**The aim is still missed.** A third off `api`'s 83 to 94 s promised about 120 s. But on a1cad437, on another idle machine of 32 cores, one rebuild was stopped at 170 s and the next took 166 s.
+The machines differ, and `api` had gained the new inputs, so that does not show what this step gained. Next are `Resources` behind `dyn`, the 22 s in which `api` collects its generic instances, and a crate of their own for the inputs, which need no engine.

@@ -364,6 +364,8 @@ But D11, B4, R5 and A1 were broken, by 2,140 answers. In each, every field that 
 whatever is stored, searches had begun to give every column. The judge compares a whole row with what it sent, and so may any client. So the system changed, not the judge.
 A row now has a minor column only where that says something. The wrong guess, from the four ids, was a fault in expiry and in damaged summaries; the judge adds those ids to any answer near such a fault.
 
+**The recorder again, seed 80243,** on a1cad437, with all the fixes: 20.6M records, 53 faults, 20 changes of leader. Only G1 and G3 were broken.
+
 **`stratum-lab bench`** on `dense` and on `wide`, at a scale of 0.005 with 40 people, on 7e62735f: no answer was wrong, failed or stale.
 
 ## An upgrade from c796b1d under load
