@@ -16,10 +16,15 @@
 //! them itself. So no row is lost or counted twice, and no error is a peer's word alone. Tested in
 //! `query/src/tests/fan_out.rs`.
 
+mod homes;
 mod peers;
 mod remote_tasks;
 mod scatter;
 mod schedule;
 pub mod wire;
 
-pub use self::{peers::QueryPeers, remote_tasks::RemoteTasks};
+pub use self::{
+    homes::{HERE, Homes},
+    peers::QueryPeers,
+    remote_tasks::RemoteTasks,
+};

@@ -7,7 +7,10 @@ use parking_lot::Mutex;
 use stratum_net::Peers;
 use tokio::{sync::Semaphore, time::Instant};
 
-use crate::wire::{PATH, Refusal, Task, TaskReply};
+use crate::{
+    HERE, Homes,
+    wire::{PATH, Refusal, Task, TaskReply},
+};
 
 /// Each is a connection.
 const CALLS_MAX: usize = 1024;
@@ -25,8 +28,7 @@ pub struct QueryPeers {
 
 #[derive(Default)]
 struct Members {
-    /// This node's first.
-    addresses: Arc<[Arc<str>]>,
+    homes: Homes,
     resting_until: HashMap<Arc<str>, Instant>,
 }
 
@@ -69,26 +71,24 @@ impl QueryPeers {
 
     /// Takes the advertised addresses of this node and of the others.
     pub fn set(&self, own: &str, others: &[String]) {
-        let addresses: Arc<[_]> = [own]
-            .into_iter()
-            .chain(others.iter().map(String::as_str))
-            .map(Arc::from)
-            .collect();
         let mut members = self.members.lock();
         members
             .resting_until
             .retain(|_, until| Instant::now() < *until);
-        members.addresses = addresses;
+        members.homes = Homes::new(own, others);
     }
 
-    /// This node first, then the others. `None` if none of them is worth asking now.
-    pub(crate) fn addresses(&self) -> Option<Arc<[Arc<str>]>> {
-        let addresses = self.members.lock().addresses.clone();
-        addresses
-            .iter()
-            .skip(1)
-            .any(|peer| !self.is_resting(peer))
-            .then_some(addresses)
+    /// The query nodes, as this one knows them now.
+    pub fn homes(&self) -> Homes {
+        self.members.lock().homes.clone()
+    }
+
+    /// `None` if no other node is worth asking now.
+    pub(crate) fn helpers(&self) -> Option<Homes> {
+        let homes = self.homes();
+        (HERE + 1..homes.count())
+            .any(|peer| !self.is_resting(homes.address(peer)))
+            .then_some(homes)
     }
 
     /// Spares every query on this node from finding out the same thing.

@@ -19,9 +19,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    QueryPeers,
+    HERE, Homes, QueryPeers,
     peers::TaskFailure,
-    schedule::{HERE, Schedule},
+    schedule::Schedule,
     wire::{Done, Refusal, RuntimeFilter, Task, Yield},
 };
 
@@ -57,7 +57,7 @@ struct ScatterGather {
 }
 
 struct Dispatch {
-    addresses: Arc<[Arc<str>]>,
+    homes: Homes,
     schedule: Schedule<Morsel>,
     /// By node: when it was last sent a task, and what its tasks share.
     peer_states: Vec<(Option<Instant>, Arc<PeerState>)>,
@@ -101,7 +101,7 @@ impl Cluster for QueryPeers {
     }
 
     fn shares_everything(&self) -> bool {
-        self.above_bytes == 0 && self.addresses().is_some()
+        self.above_bytes == 0 && self.helpers().is_some()
     }
 }
 
@@ -113,8 +113,8 @@ impl Scatter for ScatterGather {
         let Shared { scan, peers, .. } = &*self.shared;
         if self.dispatch.is_none() && self.weight > peers.above_bytes {
             self.dispatch = peers
-                .addresses()
-                .map(|addresses| Dispatch::new(addresses, scan.query.resources.cores));
+                .helpers()
+                .map(|homes| Dispatch::new(homes, scan.query.resources.cores));
             // It may never get the processor, and should then have fetched little in vain.
             if let Some(dispatch) = &mut self.dispatch
                 && scan.query.account.is_large()
@@ -168,7 +168,8 @@ impl ScatterGather {
         let (account, now) = (&scan.query.account, Instant::now());
         let is_open = |node: usize| {
             node == HERE
-                || dispatch.busy_until[node] <= now && !peers.is_resting(&dispatch.addresses[node])
+                || dispatch.busy_until[node] <= now
+                    && !peers.is_resting(dispatch.homes.address(node))
         };
         while let Some((node, morsels)) = dispatch.schedule.next(may_grow, is_open) {
             let shared = self.shared.clone();
@@ -177,7 +178,7 @@ impl ScatterGather {
                 .nodes_used
                 .add(usize::from(last_sent.replace(sent).is_none()));
             if node != HERE {
-                let (peer, peer_state) = (dispatch.addresses[node].clone(), peer_state.clone());
+                let (peer, peer_state) = (dispatch.homes.address(node).clone(), peer_state.clone());
                 let flight = async move {
                     let undone = shared.read_there(&peer, &peer_state, morsels).await?;
                     Ok(TaskResult { node, sent, undone })
@@ -211,14 +212,17 @@ impl ScatterGather {
 }
 
 impl Dispatch {
-    fn new(addresses: Arc<[Arc<str>]>, cores: usize) -> Self {
+    fn new(homes: Homes, cores: usize) -> Self {
         Self {
-            schedule: Schedule::new(&addresses, (TASKS_PER_CORE * cores).min(TASKS_PER_NODE_MAX)),
-            peer_states: addresses.iter().map(|_| Default::default()).collect(),
-            busy_until: vec![Instant::now(); addresses.len()],
+            schedule: Schedule::new(
+                homes.clone(),
+                (TASKS_PER_CORE * cores).min(TASKS_PER_NODE_MAX),
+            ),
+            peer_states: (0..homes.count()).map(|_| Default::default()).collect(),
+            busy_until: vec![Instant::now(); homes.count()],
             in_flight: JoinSet::new(),
             done: Default::default(),
-            addresses,
+            homes,
         }
     }
 
@@ -236,7 +240,7 @@ impl Dispatch {
             self.done = (self.done.0 + 1, self.done.1 + sent.elapsed());
             return self.schedule.done(node);
         };
-        let peer = &self.addresses[node];
+        let peer = self.homes.address(node);
         if let TaskFailure::Lost(reason) | TaskFailure::Refused(Refusal::Failed(reason)) = &failure
         {
             tracing::debug!(%peer, reason, "a task came back undone");
@@ -251,7 +255,7 @@ impl Dispatch {
             }
             TaskFailure::Refused(Refusal::Failed(_)) => self.schedule.dismiss(node),
             TaskFailure::Refused(Refusal::Bulky) | TaskFailure::NoRoom => {
-                (HERE + 1..self.addresses.len()).for_each(|node| self.schedule.dismiss(node));
+                (HERE + 1..self.homes.count()).for_each(|node| self.schedule.dismiss(node));
             }
             TaskFailure::Lost(_) | TaskFailure::Overdue => peers.rest(peer, REST_WHEN_SILENT),
         }

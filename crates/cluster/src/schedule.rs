@@ -4,24 +4,24 @@
 //! and has it cached. A node is given only a few tasks at a time. One that has finished its own
 //! takes from the longest queue, so a slow or absent node holds up no more than it was given.
 
-use std::{collections::VecDeque, hash::Hash, sync::Arc};
+use std::{collections::VecDeque, hash::Hash};
 
-use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::Xxh3;
 
-/// The place of the asking node among the nodes.
-pub(crate) const HERE: usize = 0;
+use crate::{HERE, Homes};
+
 /// Tens of milliseconds of work, beside which a call costs little. A task ends with the morsel that
 /// reaches this.
 const TASK_WEIGHT: usize = 2 << 20;
 const TASK_MORSELS_MAX: usize = 64;
 
 pub(crate) struct Schedule<T> {
+    homes: Homes,
     nodes: Vec<Node<T>>,
     window_max: usize,
 }
 
 struct Node<T> {
-    seed: u64,
     /// With their weights.
     queue: VecDeque<(T, usize)>,
     in_flight: usize,
@@ -30,15 +30,15 @@ struct Node<T> {
 }
 
 impl<T> Schedule<T> {
-    pub fn new(addresses: &[Arc<str>], window: usize) -> Self {
-        let node = |address: &Arc<str>| Node {
-            seed: xxh3_64(address.as_bytes()),
+    pub fn new(homes: Homes, window: usize) -> Self {
+        let node = |_| Node {
             queue: VecDeque::new(),
             in_flight: 0,
             window,
         };
         Self {
-            nodes: addresses.iter().map(node).collect(),
+            nodes: (0..homes.count()).map(node).collect(),
+            homes,
             window_max: window,
         }
     }
@@ -52,14 +52,8 @@ impl<T> Schedule<T> {
     pub fn push(&mut self, key: impl Hash, morsel: T, weight: usize) {
         let mut hasher = Xxh3::new();
         key.hash(&mut hasher);
-        let key = hasher.digest().to_le_bytes();
-        let home = self
-            .nodes
-            .iter_mut()
-            .max_by_key(|node| xxh3_64_with_seed(&key, node.seed));
-        home.expect("the asking node is one")
-            .queue
-            .push_back((morsel, weight));
+        let home = self.homes.first(hasher.digest());
+        self.nodes[home].queue.push_back((morsel, weight));
     }
 
     pub fn queued(&self) -> usize {
@@ -152,10 +146,7 @@ mod tests {
     use super::*;
 
     fn schedule(addresses: &[&str], window: usize, morsels: u32, weight: usize) -> Schedule<u32> {
-        let mut schedule = Schedule::new(
-            &addresses.iter().copied().map(Arc::from).collect::<Vec<_>>(),
-            window,
-        );
+        let mut schedule = Schedule::new(Homes::new(addresses[0], &addresses[1..]), window);
         (0..morsels).for_each(|morsel| schedule.push(morsel, morsel, weight));
         schedule
     }
