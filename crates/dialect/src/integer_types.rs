@@ -13,13 +13,13 @@ use datafusion::{
     common::{Column, DFSchema, Result, ScalarValue},
     logical_expr::{
         Distinct, EmptyRelation, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator,
-        Projection,
+        Projection, RecursiveQuery,
         utils::{grouping_set_to_exprlist, merge_schema, split_conjunction},
     },
 };
 
 use super::{
-    STORED_TABLES, cast_names::NAMED_CAST, planned_types::is_implied,
+    STORED_TABLES, cast_names::NAMED_CAST, planned_types::is_implied, recursion::reads_last_round,
     set_operations::as_set_operation,
 };
 
@@ -39,6 +39,30 @@ pub(super) fn width(expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
 /// Whether an integer that is being planned is known to be a `NUMERIC` in PostgreSQL.
 pub(super) fn is_numeric(integer: &Expr, schema: &DFSchema) -> bool {
     planned_width(integer, schema) == Some(NUMERIC)
+}
+
+/// The same, for a column of a table that [`annotate`] has seen.
+pub(super) fn is_numeric_column(column: &Field) -> bool {
+    annotated_width(column) == Some(NUMERIC)
+}
+
+/// Whether an integer of `plan`, within the later rounds of `recursion`, may be a `NUMERIC` in PostgreSQL.
+/// Those rounds are planned without the first, so [`is_numeric`] could not tell.
+pub(super) fn may_be_numeric_in(
+    recursion: &RecursiveQuery,
+    integer: &Expr,
+    plan: &LogicalPlan,
+) -> bool {
+    let first_round = &*recursion.static_term;
+    let search = || Search {
+        steps: 0,
+        recursion: Some(recursion),
+    };
+    match search().width(integer, plan) {
+        Some(width) => width == NUMERIC,
+        None => (0..first_round.schema().fields().len())
+            .any(|at| search().width_of_output(first_round, at) == Some(NUMERIC)),
+    }
 }
 
 /// That of an expression that is being planned.
@@ -97,11 +121,13 @@ pub(super) fn is_shift(expr: &Expr) -> bool {
 }
 
 #[derive(Default)]
-struct Search {
+struct Search<'a> {
     steps: usize,
+    /// The one whose later rounds are searched.
+    recursion: Option<&'a RecursiveQuery>,
 }
 
-impl Search {
+impl Search<'_> {
     fn width(&mut self, expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
         self.steps += 1;
         if self.steps > STEPS_MAX {
@@ -137,7 +163,15 @@ impl Search {
             Expr::ScalarFunction(it)
                 if matches!(
                     it.name(),
-                    NAMED_CAST | "abs" | "coalesce" | "greatest" | "least" | "make_array" | "mod"
+                    NAMED_CAST
+                        | "abs"
+                        | "coalesce"
+                        | "gcd"
+                        | "greatest"
+                        | "lcm"
+                        | "least"
+                        | "make_array"
+                        | "mod"
                 ) =>
             {
                 it.args.iter().collect()
@@ -163,8 +197,8 @@ impl Search {
             ("sum", [value]) if self.width(value, plan) >= Some(64) => Some(NUMERIC),
             ("count" | "dense_rank" | "rank" | "row_number" | "sum", _) => Some(64),
             (
-                "any_value" | "array_agg" | "bit_and" | "bit_or" | "first_value" | "last_value"
-                | "max" | "min",
+                "any_value" | "array_agg" | "bit_and" | "bit_or" | "bit_xor" | "first_value"
+                | "last_value" | "max" | "min",
                 [value],
             )
             | ("lag" | "lead" | "nth_value", [value] | [value, _]) => self.width(value, plan),
@@ -177,6 +211,14 @@ impl Search {
 
     fn width_of_output(&mut self, rows: &LogicalPlan, at: usize) -> Option<i64> {
         match rows {
+            LogicalPlan::TableScan(scan) if reads_last_round(rows) => {
+                let recursion = self
+                    .recursion
+                    .filter(|it| it.name == scan.table_name.table());
+                let first_round = &recursion?.static_term;
+                first_round.schema().fields().get(at)?;
+                self.width_of_output(first_round, at)
+            }
             LogicalPlan::TableScan(scan) => {
                 let is_stored = STORED_TABLES.contains(&scan.table_name.table());
                 bits_of(rows.schema().field(at).data_type()).filter(|_| is_stored)

@@ -3,12 +3,17 @@
 use arrow::datatypes::DataType;
 use datafusion::{
     catalog::cte_worktable::CteWorkTable,
-    common::{Result, tree_node::TreeNodeRecursion},
+    common::{
+        Result,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
     datasource::source_as_provider,
-    logical_expr::{Expr, ExprSchemable, LogicalPlan, RecursiveQuery},
+    logical_expr::{
+        Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, utils::merge_schema,
+    },
 };
 
-use super::unsupported;
+use super::{integer_types::may_be_numeric_in, unsupported};
 
 pub(super) fn check(plan: &LogicalPlan) -> Result<()> {
     // The planner does not look into subqueries, and so takes it for a plain union.
@@ -23,6 +28,7 @@ pub(super) fn check(plan: &LogicalPlan) -> Result<()> {
     let each = plan.apply_with_subqueries(|node| {
         if let LogicalPlan::RecursiveQuery(recursion) = node {
             check_types(recursion)?;
+            check_quotients(recursion)?;
         }
         Ok(TreeNodeRecursion::Continue)
     });
@@ -55,6 +61,28 @@ fn check_types(recursion: &RecursiveQuery) -> Result<()> {
         )),
         false => Ok(()),
     }
+}
+
+/// A sum of `BIGINT`s divides as a decimal, but one that an earlier round hands on would not.
+fn check_quotients(recursion: &RecursiveQuery) -> Result<()> {
+    let each = recursion.recursive_term.apply_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let drops_fraction = |expr: &Expr| {
+            Ok(
+                matches!(expr, Expr::BinaryExpr(it) if it.op == Operator::Divide)
+                    && expr.get_type(&schema).is_ok_and(|it| it.is_integer())
+                    && may_be_numeric_in(recursion, expr, node),
+            )
+        };
+        node.apply_expressions(|expr| match expr.exists(drops_fraction)? {
+            true => Err(unsupported(
+                "a recursion that divides a sum of BIGINTs from an earlier round",
+                "cast the first value to NUMERIC, or to BIGINT to drop the fractions",
+            )),
+            false => Ok(TreeNodeRecursion::Continue),
+        })
+    });
+    each.map(drop)
 }
 
 /// Those of `NUMERIC` alone, to which a value is always rounded.

@@ -297,7 +297,7 @@ fn merge(kind: Kind, names: Vec<String>, left: &mut Scope, right: &mut Scope) ->
 fn key(kind: Kind, left: Input, right: Input) -> Input {
     let is_wider =
         |one: &Input, other: &Input| match (width(&one.data_type), width(&other.data_type)) {
-            (Some(one), Some(other)) => one > other,
+            (Some(own), Some(others)) => (own, one.is_numeric) > (others, other.is_numeric),
             _ => other.data_type.is_null(),
         };
     let is_right_first = match kind {
@@ -314,7 +314,7 @@ fn key(kind: Kind, left: Input, right: Input) -> Input {
         key.sources.extend(other.sources);
     }
     if widens {
-        key.data_type = other.data_type;
+        (key.data_type, key.is_numeric) = (other.data_type, other.is_numeric);
     }
     key.is_key = true;
     key

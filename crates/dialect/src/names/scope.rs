@@ -16,6 +16,7 @@ use datafusion::{
 use itertools::Itertools;
 
 use crate::{
+    integer_types::is_numeric_column,
     syntax::{self, call, within_parentheses},
     unsupported,
     walk::visit_expressions_mut,
@@ -28,6 +29,8 @@ pub(super) struct Input {
     /// Its value is the first of these that is not NULL. Only a key of `USING` has several.
     pub sources: Vec<Column>,
     pub data_type: DataType,
+    /// Whether it is a `BIGINT` here and a `NUMERIC` in PostgreSQL, as a sum is.
+    pub is_numeric: bool,
     pub is_key: bool,
 }
 
@@ -37,6 +40,7 @@ impl Input {
             name: field.name().clone(),
             sources: vec![Column::from((table, field))],
             data_type: field.data_type().clone(),
+            is_numeric: is_numeric_column(field),
             is_key: false,
         }
     }
