@@ -1,10 +1,11 @@
 # Lines of one time interleave across requests
 
-**Open.** Nothing is lost or doubled.
+- **State:** fixed for `/api/v1/lines`. For two runs of `stratum ingest` it is a rule
+- **Test:** `inputs::tests::lines_of_one_time_keep_their_order_across_requests` in `stratum-api`
 
-Send `/api/v1/lines` two requests, one after the other, each with three lines of the same time: a, b, c and then d, e, f. A search for the oldest first gives a, d, b, e, c, f. So do two runs of `stratum ingest -`.
+Two requests to `/api/v1/lines`, each with three lines of the same time (a, b, c and then d, e, f), were shown as a, d, b, e, c, f.
 
-The parser stores a text's equal times a nanosecond apart (`logparse/src/order.rs`), and counts from zero for each request or run. Time sorts before the order of arrival.
-OTLP, the bulk API, Loki's push and syslog leave times alone, and keep the order.
+The parser stored a text's equal times a nanosecond apart, and counted from zero for each request. Time sorts before the order of arrival.
 
-From feature level 1 on, the route could leave them alone too. That changes stored times, so it must first be shown that a retry across the change is still known.
+The route now leaves times alone, as the other inputs do. No release had it, so no retry crosses the change. `stratum ingest` has always promised to store them a nanosecond apart, and one run knows nothing of
+another. So it orders the lines of one file or pipe, and not those of two.

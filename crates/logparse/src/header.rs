@@ -14,7 +14,7 @@ use super::{
     grammars,
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
     level::{self, Place, is_tag},
-    stamp::{ACCESS_LOG, CLOCK, Calendar, OLD_REDIS, SYSLOG, Stamp, UNIX, Zone},
+    stamp::{ACCESS_LOG, CLOCK, Calendar, OLD_REDIS, SYSLOG, Stamp, UNIX, ZABBIX, Zone},
 };
 
 /// A clock that begins further in is probably what the line is about.
@@ -29,7 +29,10 @@ static PREFIX: LazyLock<Regex> = LazyLock::new(|| {
         r"\d+:[MSCX] ",                              // Redis
         r"(?:node=[!-~]+ )?type=[!-~]+ msg=audit\(", // auditd
         r"(?:https?|h2|grpcs|wss?) ",                // AWS's load balancers
-        r"# ?",                                      // MySQL's slow queries, and IIS's `#Date:`
+        r"\[pid: \d+\|[ -~]*? vars in \d+ bytes\} ", // uWSGI
+        r"v?host:(?:[ -~]*\t)+?time:",               // an access log in LTSV
+        r"update-alternatives ",
+        r"# ?", // MySQL's slow queries, and IIS's `#Date:`
     ];
     Regex::new(&format!("(?-u)^(?:{})", prefixes.join("|"))).expect("the pattern is valid")
 });
@@ -62,6 +65,12 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
     let line = (line.strip_prefix("--"))
         .filter(|it| calendar.stamp(it).is_some())
         .unwrap_or(&line);
+    // Zabbix's follows a process's id.
+    let line = (line
+        .trim_start_matches(|it: char| it == ' ' || it.is_ascii_digit())
+        .strip_prefix(':'))
+    .filter(|it| calendar.stamp(it).is_some_and(|it| it.form == ZABBIX))
+    .unwrap_or(line);
     let prefix = PREFIX.find(line).map_or("", |it| it.as_str());
     // Before a bar there may be a level, in place of a container's name.
     let is_level = (prefix.split([' ', '|'])).any(|it| level::of_plain_word(it).is_some());

@@ -69,6 +69,8 @@ impl LineReader {
 #[derive(Debug, Default)]
 pub struct Message {
     pub time: Option<Nanos>,
+    /// What it has in place of a `time`, and would count if the lines around it had one there too.
+    pub doubtful_time: Option<Nanos>,
     pub level: Option<Level>,
     pub content: Content,
 }
@@ -124,6 +126,8 @@ impl Message {
     fn of((offer, content): (Offer, Content)) -> Self {
         Self {
             time: offer.time.filter(|it| !it.is_guess).map(|it| it.time),
+            doubtful_time: (offer.time.filter(|it| it.is_guess && !offer.is_indented))
+                .map(|it| it.time),
             level: offer.certain_level(),
             content,
         }

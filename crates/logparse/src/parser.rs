@@ -33,6 +33,9 @@ pub struct Parser<T> {
     pub now: fn() -> DateTime<Utc>,
     /// Without it, each part of a line that a container's runtime cut makes a record.
     pub joins_cut_lines: bool,
+    /// Lines of one time are put a nanosecond apart. That keeps their order within this source, but mixes
+    /// them with those of the next.
+    pub spreads_equal_times: bool,
     joiner: Joiner<T>,
     reader: LineReader,
     layouts: Layouts,
@@ -53,6 +56,7 @@ impl<T> Parser<T> {
             calendar,
             now: Utc::now,
             joins_cut_lines: true,
+            spreads_equal_times: true,
             joiner: Joiner::default(),
             reader: LineReader::default(),
             layouts: Layouts::new(age_max, calendar.written),
@@ -79,6 +83,11 @@ impl<T> Parser<T> {
     /// makes a record of it before that.
     pub fn holds_cut_line(&self) -> bool {
         self.joiner.is_holding()
+    }
+
+    /// For a caller who will read the parts again, once the last has been written.
+    pub fn forget_cut_line(&mut self) {
+        self.joiner = Joiner::default();
     }
 
     /// How many of the lines that were taken seem to state a time that they were not given.
@@ -164,7 +173,10 @@ impl<T> Parser<T> {
         for (record, reading) in self.records[first..].iter_mut().zip(readings) {
             let (content, bytes) = (&mut record.content, &mut self.waiting_bytes);
             *bytes -= bytes_of(&record.body, content);
-            record.time = reading.time.map(|it| self.order.next(it));
+            record.time = match self.spreads_equal_times {
+                true => reading.time.map(|it| self.order.next(it)),
+                false => reading.time,
+            };
             content.settle_time(record.time);
             content.settle_level(reading.level);
             self.settled_bytes += bytes_of(&record.body, content);

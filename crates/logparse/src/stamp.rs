@@ -19,6 +19,7 @@ pub const SYSLOG: &str = "b e t";
 pub const CTIME: &str = "b e t Y";
 pub const LOGCAT: &str = "m-d t";
 pub const OLD_REDIS: &str = "e b t";
+pub const ZABBIX: &str = "Ymd:c";
 pub const UNIX: &str = "unix";
 /// A time of day, whose date is unknown.
 pub const CLOCK: &str = "t";
@@ -30,11 +31,12 @@ pub const CLOCK: &str = "t";
 /// its fields may lack their zeros, `p` with points, and `c` with nothing. A space is any number of
 /// them, or a tab. `03/04/2027` is missing, since it could be March or April: see [`DateOrder`].
 #[rustfmt::skip]
-const FORMS: [&str; 34] = [
+const FORMS: [&str; 36] = [
     "Y-m-dTt", "Y-m-d t", "Y-m-d_t", "Y/m/dTt", "Y/m/d t", "Y/m/d - t", "Y/m/d-t", "Y.m.d t",
     "Y-m-d][t", "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t",
     "e-b-Y t", "e b Y t", "e b tz Y", OLD_REDIS, "b e, Y t", "b e Y t", CTIME, "b e tz Y",
-    SYSLOG, LOGCAT, "Y-n-e u", "Y/n/e u", "Y.n.e u", "Ymd-u", "Y-m-d-p", "Ymd c", "ymd c", CLOCK,
+    SYSLOG, LOGCAT, "Y-n-e u", "Y/n/e u", "Y.n.e u", "Ymd-u", "Y-m-d-p", "Ymd c", "ymd c",
+    "Y-m-d-t", ZABBIX, CLOCK,
 ];
 /// These follow the letter of a level.
 const GLOG_FORMS: [&str; 2] = ["Ymd t", "md t"];

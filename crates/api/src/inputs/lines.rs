@@ -147,6 +147,8 @@ fn decode(
     }
     let (mut writer, mut count) = (Writer::new(intake), 0);
     let mut parser = Parser::new(parameters.calendar, age_max);
+    // The node keeps the order of equal times, across requests too.
+    parser.spreads_equal_times = false;
     let mut store = |parser: &mut Parser<usize>, sequel| {
         for mut record in parser.take(sequel) {
             let content = &mut record.content;

@@ -42,6 +42,7 @@ pub fn additions(log: &Log) -> Additions<'static> {
         time,
         level,
         mut content,
+        ..
     } = Message::read(&text, IN_UTC);
     content.settle_time(time);
     // The resource is the sender's, so these are attributes like the others.

@@ -155,7 +155,7 @@ async fn lines_are_parsed_and_are_new_unless_they_come_under_one_key() {
         logs(&node, "time, service, level, attributes['shard'], body").await,
         json!([
             [stamp(time), "shop", "ERROR", "3", first],
-            [stamp(time + 1), "shop", null, null, "\tat a"],
+            [stamp(time), "shop", null, null, "\tat a"],
             [stamp(time + SECOND), "pay", "INFO", "4", "paid"],
         ])
     );
@@ -167,6 +167,26 @@ async fn lines_are_parsed_and_are_new_unless_they_come_under_one_key() {
         let reply = send(&node, &format!("POST /api/v1/lines?{mistake}"), &[], "up").await;
         assert_eq!(reply.status, 400);
     }
+}
+
+#[tokio::test]
+async fn lines_of_one_time_keep_their_order_across_requests() {
+    let node = ready_node().await;
+    let time = stamp(now(&node) - HOUR);
+    let lines = ["a", "b", "c", "d", "e", "f"].map(|it| format!("{time} INFO {it}"));
+    for request in lines.chunks(3) {
+        send(&node, "POST /api/v1/lines", &[], request.join("\n")).await;
+    }
+    let search = json!({ "from": "now-3h", "order": "oldest" }).to_string();
+    let found = send(&node, "POST /api/v1/search", &[JSON], search)
+        .await
+        .json();
+    let bodies = found["rows"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| &it["body"]);
+    assert_eq!(json!(Vec::from_iter(bodies)), json!(lines));
 }
 
 #[tokio::test]

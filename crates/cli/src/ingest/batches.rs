@@ -49,6 +49,9 @@ pub fn cut(
         let has_ended = pause == Some(RecvTimeoutError::Disconnected);
         if has_ended {
             sieve.flush(&mut sink);
+            if encoder.holds_cut_line() && (lines.leaves_last_line)() {
+                encoder.forget_cut_line();
+            }
         }
         let is_full = is_full(encoder.records(), encoder.bytes());
         if has_ended || (encoder.records() > 0 && (is_full || pause.is_some())) {

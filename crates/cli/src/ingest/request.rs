@@ -75,6 +75,11 @@ impl Encoder {
         self.parser.holds_cut_line()
     }
 
+    /// Leaves that line for a later run.
+    pub fn forget_cut_line(&mut self) {
+        self.parser.forget_cut_line();
+    }
+
     pub fn uids(&mut self) -> &mut Uids {
         self.uids.as_mut().expect("a file's lines have uids")
     }

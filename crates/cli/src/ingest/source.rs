@@ -13,7 +13,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, LazyLock,
         mpsc::{self, Receiver},
     },
     thread::{self, JoinHandle},
@@ -55,6 +55,8 @@ pub struct Source {
 /// stop waiting.
 pub struct Lines {
     pub pieces: Receiver<Vec<u8>>,
+    /// Whether an unfinished last line is to be left for a later run. If so, it tells the user.
+    pub leaves_last_line: Arc<dyn Fn() -> bool + Send + Sync>,
     reader: JoinHandle<io::Result<()>>,
 }
 
@@ -176,21 +178,26 @@ impl Source {
     /// All of them, but a last one that may yet grow. `name` is for the message that says so.
     pub fn lines(self, name: PathBuf, progress: ProgressBar) -> Lines {
         progress.set_length(self.length);
-        Lines::from(move |send| {
-            self.check_packing()?;
-            let mut pieces = Pieces::of(progress.wrap_read(self.pass()), false)?;
-            while let Some(piece) = pieces.next().transpose()? {
-                if pieces.has_ended
-                    && !self.is_packed()
-                    && let Some(reason) = writers::reason_to_wait(&self.file, &self.metadata)
-                {
-                    progress.suspend(|| say!("{} {reason}", name.display()));
-                } else {
-                    send(piece)?;
+        let (source, bar) = (self.clone(), progress.clone());
+        let may_grow = LazyLock::new(move || {
+            let reason = || writers::reason_to_wait(&source.file, &source.metadata);
+            let reason = (!source.is_packed()).then(reason).flatten();
+            (reason.map(|it| bar.suspend(|| say!("{} {it}", name.display())))).is_some()
+        });
+        let leaves_last_line = Arc::new(move || *may_grow);
+        Lines {
+            leaves_last_line: leaves_last_line.clone(),
+            ..Lines::from(move |send| {
+                self.check_packing()?;
+                let mut pieces = Pieces::of(progress.wrap_read(self.pass()), false)?;
+                while let Some(piece) = pieces.next().transpose()? {
+                    if !(pieces.has_ended && leaves_last_line()) {
+                        send(piece)?;
+                    }
                 }
-            }
-            Ok(())
-        })
+                Ok(())
+            })
+        }
     }
 
     /// Damage may unpack to nonsense, which only the checksum at the end gives away.
@@ -319,7 +326,11 @@ impl Lines {
         let (sender, pieces) = mpsc::sync_channel(LINES_AHEAD_MAX);
         let send = move |piece| sender.send(piece).map_err(|_| ErrorKind::BrokenPipe.into());
         let reader = thread::spawn(move || read(&send));
-        Self { pieces, reader }
+        Self {
+            pieces,
+            leaves_last_line: Arc::new(|| false),
+            reader,
+        }
     }
 
     /// Once `pieces` has ended: whether that was the end of the text.

@@ -14,7 +14,7 @@ use std::{collections::HashSet, sync::LazyLock};
 use chrono::{Offset, Utc};
 use regex::Regex;
 use stratum_logparse::{Calendar, Message, TimeZone};
-use stratum_model::Nanos;
+use stratum_model::{DAY, Nanos, SECOND};
 
 const FRACTIONS: usize = 8;
 const EVENTS: usize = 64;
@@ -22,6 +22,8 @@ const MILLISECOND_DIGITS: usize = 3;
 /// Times of day that begin earlier may be those of a stopwatch, which a rerun can repeat.
 const STOPWATCH_SECONDS: u64 = 60;
 const DAY_SECONDS: u64 = 86_400;
+/// July 2017. Counters that begin at 1000000000 read as 2001.
+const DOUBTFUL_TIME_MIN: Nanos = 1_500_000_000 * SECOND;
 /// In plain text, a time that begins further in is part of the message.
 const HEADER_BYTES_MAX: usize = 128;
 /// The parser is asked no more once it has found no time in so many lines, since it is slow.
@@ -65,6 +67,7 @@ pub struct Times {
     times_of_day: HashSet<String>,
     has_second_date: bool,
     first_parsed_time: Option<Nanos>,
+    last_doubtful_time: Option<Nanos>,
     undated_lines: usize,
 }
 
@@ -113,7 +116,17 @@ impl Times {
             date_order: None,
             written: None,
         };
-        match Message::read(line, calendar).time {
+        let Message {
+            time,
+            doubtful_time,
+            ..
+        } = Message::read(line, calendar);
+        // As for a bare number, which two sizes or ids seldom imitate.
+        let borne_out = doubtful_time.filter(|&time| {
+            let last = self.last_doubtful_time.replace(time);
+            time >= DOUBTFUL_TIME_MIN && last.is_some_and(|it| (time - it).abs() <= DAY)
+        });
+        match time.or(borne_out) {
             Some(time) => {
                 self.has_second_date |= *self.first_parsed_time.get_or_insert(time) != time
             }
@@ -219,6 +232,27 @@ mod tests {
         timed(|n, at| format!("::1 - - [01/Jan/2027:{at} +0000] /{n}"));
         timed(|_, at| format!("2027-01-01 {at} idle"));
         timed(|n, at| format!("2027-01-01 {at}.{:03} paid {n}", n.saturating_sub(64)));
+        timed(|n, at| {
+            format!(
+                "[pid: 7|app: 0|req: {n}/1] ::1 () {{38 vars in 696 bytes}} [Fri Jan  1 {at} 2027] GET /"
+            )
+        });
+        timed(|n, at| {
+            format!("host:10.0.0.1\tuser:bo\ttime:[01/Jan/2027:{at} +0000]\treq:GET /{n}")
+        });
+        timed(|n, at| format!("  812:20270101:{}.{n:03} up", at.replace(':', "")));
+        timed(|_, at| format!("update-alternatives 2027-01-01 {at}: run with --auto vi"));
+        timed(|n, at| format!("2027-01-01-{at} paid {n}"));
+        check(
+            |n, _| format!("[1798776{n:03}] HOST ALERT: db;UP"),
+            None,
+            Some(3),
+        );
+        check(
+            |_, at| format!("270101 {} 148 INFO dfs.DataNode: up", at.replace(':', "")),
+            None,
+            Some(3),
+        );
         check(|n, at| format!("{at}.123 [main] paid {n}"), None, Some(8));
 
         let neither = |line: fn(usize, &str) -> String| check(line, None, None);

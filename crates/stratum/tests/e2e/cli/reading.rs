@@ -99,6 +99,25 @@ async fn the_parts_of_a_containers_line_are_one_log_and_are_stored_once() {
 }
 
 #[tokio::test]
+async fn a_cut_line_waits_for_its_end_while_its_file_is_being_written() {
+    let (shell, stamp) = (Shell::new().await, rfc3339(now()));
+    shell.append(
+        "0.log",
+        format!("{stamp} stdout P card \n{stamp} stderr F oops\n"),
+    );
+    let path = shell.folder.path().join("0.log");
+    let _runtime = std::fs::File::options().append(true).open(path).unwrap();
+    shell.run(&["ingest", "0.log"]).await;
+    shell.append("0.log", format!("{stamp} stdout F declined\n"));
+    shell.run(&["ingest", "0.log"]).await;
+    let bodies = "SELECT substr(body, strpos(body, 'std')) FROM logs ORDER BY time";
+    assert_eq!(
+        shell.bed.rows(bodies).await,
+        json!([["stderr F oops"], ["stdout F card declined"]])
+    );
+}
+
+#[tokio::test]
 async fn a_dry_run_shows_what_is_read_and_stores_nothing() {
     let shell = Shell::new().await;
     shell.append("app.log", "\n03/04/2026 10:00:00 warn: slow shard=3\n");
