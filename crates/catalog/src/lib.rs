@@ -53,6 +53,7 @@ mod freezes;
 mod gaps;
 mod image;
 mod leader;
+mod naming;
 mod node;
 mod protocol;
 mod provenance;

@@ -250,6 +250,8 @@ pub struct Heartbeat {
     pub level: Level,
     /// The highest that the leader knows.
     pub level_max: u32,
+    /// No other heartbeat of this leader has it. See `naming`.
+    pub ticket: Option<u64>,
 }
 // Fields 8 and 17 are retired.
 message!(Heartbeat {
@@ -283,6 +285,7 @@ message!(Heartbeat {
     170 times_of_row_ids,
     180 level,
     181 level_max,
+    189 ticket,
 });
 
 impl Heartbeat {

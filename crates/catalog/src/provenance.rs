@@ -47,9 +47,10 @@ impl Epoch {
     }
 }
 
-/// The `unique` part of a file's name, whose version is of this `epoch`.
-pub fn file_unique(epoch: u64, random: u64) -> u64 {
-    random & !(TAG_MASK << FILE_TAG_SHIFT) | (epoch & TAG_MASK) << FILE_TAG_SHIFT
+/// The `unique` part of a file's name, whose version is of this `epoch`. It has the lowest 40 bits of `own`.
+pub fn file_unique(epoch: u64, own: u64) -> u64 {
+    let above_tag = own >> FILE_TAG_SHIFT << TAG_MASK.count_ones();
+    (above_tag | epoch & TAG_MASK) << FILE_TAG_SHIFT | (own % (1 << FILE_TAG_SHIFT))
 }
 
 /// Where the counter in the names of an `epoch`'s segments begins.

@@ -220,9 +220,11 @@ impl Catalog {
         // should all else be put back from a backup.
         let revision = self.link.contact.read(Contact::revision);
         let revision = revision.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
+        let ticket = self.latest().ok().and_then(|it| it.heartbeat.ticket);
+        let own = (self.link.names).next(ticket, self.link.context.host.random());
         Ok(OperationId {
             began: revision.version,
-            unique: file_unique(revision.epoch, self.link.context.host.random()),
+            unique: file_unique(revision.epoch, own),
         })
     }
 

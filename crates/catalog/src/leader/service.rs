@@ -4,7 +4,14 @@
 //! else has led up to then, so no other leader has answered a commit that this reply misses, and
 //! any later one will find what this one wrote.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::{Either, select};
 use itertools::Itertools;
@@ -43,6 +50,7 @@ pub struct Leader {
     claims: Mutex<Claims>,
     membership: Mutex<Membership>,
     commits: Mutex<MovingRate>,
+    heartbeats: AtomicU64,
 }
 
 impl Leader {
@@ -70,6 +78,7 @@ impl Leader {
             claims: Mutex::default(),
             membership,
             commits: Mutex::default(),
+            heartbeats: AtomicU64::default(),
         }
     }
 
@@ -279,6 +288,7 @@ impl Leader {
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
             term: self.epochs.own_id,
+            ticket: Some((self.epochs.own_id >> 32) + self.heartbeats.fetch_add(1, Relaxed)),
             date: host.freezes().bucket_time(host.now()).unwrap_or(0),
             running: (self.leadership.running).map_or(Duration::ZERO, |it| it.read(host.now())),
             is_read_only: self.leadership.is_read_only(),
@@ -314,6 +324,7 @@ impl Heartbeat {
             commits_per_second: 0.0,
             holder: 0,
             term: 0,
+            ticket: None,
             date: 0,
             running: Duration::ZERO,
             is_read_only: false,

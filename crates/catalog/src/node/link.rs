@@ -15,6 +15,7 @@ use super::{
 use crate::{
     error::{CatalogError, Result},
     leader::{Context, Leader},
+    naming::Names,
     protocol::{Call, FOLLOW_HOLD, Heartbeat, NodeInfo, Reply, Request},
     state::{Level, Revision},
     watched::Watched,
@@ -69,6 +70,7 @@ pub struct Link {
     /// Set to have this node give up the lead once, if it has it and another could take it.
     pub is_leaving: Watched<bool>,
     pub timer: Timer,
+    pub names: Names,
     pub(super) leaderless: Leaderless,
     pub(super) dates: Dates,
 }
@@ -88,6 +90,7 @@ impl Link {
             overloaded: Watched::default(),
             readiness_asked: Watched::default(),
             is_leaving: Watched::default(),
+            names: Names::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),

@@ -60,5 +60,19 @@ async fn a_name_has_the_tag_of_the_leader_that_applied_its_version() {
     assert_ne!(heard.heartbeat.term, term, "a heartbeat came meanwhile");
     let name = entry(&catalog, 0).object;
     assert_eq!(name.began, committed.version());
-    assert_eq!(name.unique, file_unique(term, name.unique));
+    assert_eq!(name.unique & file_unique(u64::MAX, 0), file_unique(term, 0));
+}
+
+/// Drawn at random, some eight pairs of them would be equal.
+#[tokio::test(start_paused = true)]
+async fn no_two_names_of_one_version_are_equal() {
+    let catalog = Catalog::for_tests(Store::in_memory()).await;
+    let mut names = Vec::new();
+    for _ in 0..16 {
+        catalog.snapshot(None).await.unwrap();
+        let name = |_| catalog.new_object(&Tenant::default(), Kind::Data).unwrap();
+        names.extend((0..1 << 18).map(name).map(|it| it.unique));
+    }
+    names.sort_unstable();
+    assert!(names.windows(2).all(|it| it[0] != it[1]));
 }
