@@ -7,7 +7,7 @@
 All bytes were stored as base64, and journald's lists of bytes as JSON.
 
 ## Fix
-Bytes that are UTF-8 without odd control characters are stored as text, in bodies, attributes, resources and events. Ids are made before that, and [the row remembers](../parsing-at-the-server.md#otlp-a-row-that-remembers-what-was-sent) that they were bytes.
+Bytes that are UTF-8 without odd control characters are stored as text, in bodies, attributes, resources, scopes and events. Ids are made before that, and [the row remembers](../parsing-at-the-server.md#otlp-a-row-that-remembers-what-was-sent) that they were bytes.
 
 ## Cost
-Rows that were stored before stay base64 until they expire. So do a scope's attributes. A short id whose bytes happen to be printable is shown as text.
+Rows that were stored before stay base64 until they expire. A short id whose bytes happen to be printable is shown as text.

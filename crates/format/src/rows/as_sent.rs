@@ -10,7 +10,7 @@
 //! ```
 //!
 //! These are the signatures as stored; the same as sent, with `-` for an added attribute and `u` for
-//! bytes that are stored as text; the resource's as sent; and a letter for each id that was added.
+//! bytes that are stored as text; the origin's as sent; and a letter for each id that was added.
 //!
 //! Invariant: rows are compared, and spans returned, as they were sent. So a retry is like its stored
 //! row whatever parser made either, or none.
@@ -114,7 +114,7 @@ impl Signatures {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Mark<'t> {
     pub signatures: &'t str,
-    pub resource: &'t str,
+    pub origin: &'t str,
     pub added_ids: &'t str,
 }
 
@@ -127,7 +127,7 @@ impl<'t> Mark<'t> {
             .skip(1);
         Some(Self {
             signatures: parts.next()?,
-            resource: parts.next()?,
+            origin: parts.next()?,
             added_ids: parts.next()?,
         })
     }
@@ -187,6 +187,7 @@ mod tests {
         resource.push(("k8s.deployment.name".into(), "cart".into()));
         Origin {
             resource,
+            scope_attributes: attributes(),
             ..Origin::default()
         }
     }
@@ -229,6 +230,8 @@ mod tests {
         ];
         let expected = [Some("cart"), Some("ERROR"), None, Some("Zoë paid")];
         assert_eq!(texts.map(|it| row.text(it)), expected);
+        let of_scope = r#"{"scope_attributes":{"raw":"a","map":{"list":["/w==",1,"b"]}}}"#;
+        assert!(row.text(Fixed::Origin).unwrap().ends_with(of_scope));
         assert_eq!(
             rows.table().sorted_pairs(AttributeMap::Attributes, 0)[1..],
             [
@@ -260,6 +263,26 @@ mod tests {
             });
             assert!(parsed == verbatim && unparsed == verbatim, "{likeness:?}");
         }
+    }
+
+    #[test]
+    fn a_row_whose_only_bytes_are_its_scopes_is_compared_and_restored_as_sent() {
+        let row = |mut builder: RowsBuilder, value| {
+            let origin = Origin {
+                scope_attributes: vec![("pool".into(), value)],
+                ..Origin::default()
+            };
+            builder.set_scope(&origin);
+            builder.push_span(&Span::new(TraceId([1; 16]), SpanId([2; 8])));
+            let (rows, mut likeness) = (builder.finish(), Vec::new());
+            assert_eq!(*rows.table().spans().unwrap()[0].0, origin);
+            (rows.iter().next().unwrap()).write(Likeness::Content, &mut likeness);
+            likeness
+        };
+        let stored = |value| row(RowsBuilder::new(Signal::Spans), value);
+        let verbatim = row(RowsBuilder::verbatim(Signal::Spans, ""), bytes(b"main"));
+        assert_eq!(stored(bytes(b"main")), verbatim);
+        assert_ne!(stored("main".into()), verbatim);
     }
 
     #[test]

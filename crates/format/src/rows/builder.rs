@@ -34,8 +34,10 @@ pub struct RowsBuilder {
     origin_pairs: Range<u32>,
     /// The types of the current resource's attributes.
     resource_signature: Signatures,
-    /// Whether the rows of the current resource differ from it, and so need a mark (`as_sent`).
-    is_resource_changed: bool,
+    /// Those, and then the types of the rest of the origin.
+    origin_signature: Signatures,
+    /// If so, the rows of the current resource need a mark (`as_sent`).
+    is_service_inferred: bool,
     signature: Signatures,
     /// If it is set, records are stored as they were sent, and this follows their signatures.
     verbatim_suffix: Option<String>,
@@ -53,7 +55,8 @@ impl RowsBuilder {
             origin_cells: [(Fixed::Service, Cell::NULL); 5],
             origin_pairs: 0..0,
             resource_signature: Signatures::default(),
-            is_resource_changed: false,
+            origin_signature: Signatures::default(),
+            is_service_inferred: false,
             signature: Signatures::default(),
             verbatim_suffix: None,
             scratch: String::new(),
@@ -116,7 +119,7 @@ impl RowsBuilder {
             Some(Value::Bytes(name)) => as_sent::bytes_as_text(name),
             Some(_) => None,
         };
-        self.is_resource_changed = inferred.is_some() || self.signature.differ();
+        self.is_service_inferred = inferred.is_some();
         let service = inferred
             .or(stated.map(|it| it.text(&mut self.scratch)))
             .unwrap_or(UNKNOWN_SERVICE);
@@ -132,8 +135,12 @@ impl RowsBuilder {
 
     /// As [`Self::set_origin`], for one whose resource is that of the last. It is not stored again.
     pub fn set_scope(&mut self, origin: &Origin) {
+        self.signature.clone_from(&self.resource_signature);
+        let rest = details::rest_of_origin(origin);
+        let rest = rest.as_ref().map(|rest| self.sign(rest));
+        std::mem::swap(&mut self.origin_signature, &mut self.signature);
         self.scratch.clone_from(&self.resource_signature.stored);
-        details::write_origin(origin, &mut self.scratch);
+        details::write_origin(rest.as_deref(), &mut self.scratch);
         self.origin_cells = [
             self.origin_cells[0],
             self.origin_cells[1],
@@ -237,12 +244,13 @@ impl RowsBuilder {
     }
 
     fn end_row(&mut self, is_level_added: bool, added_ids: [Option<char>; 2]) {
-        let is_changed = self.is_resource_changed || self.signature.differ();
+        let is_changed =
+            self.is_service_inferred || self.origin_signature.differ() || self.signature.differ();
         if let Some(suffix) = &self.verbatim_suffix {
             self.signature.stored.push_str(suffix);
         } else if is_changed || is_level_added || added_ids != [None; 2] {
             self.scratch.clear();
-            for signatures in [&self.signature, &self.resource_signature] {
+            for signatures in [&self.signature, &self.origin_signature] {
                 self.scratch.push(as_sent::SEPARATOR);
                 if signatures.differ() {
                     signatures.write_as_sent(&mut self.scratch);

@@ -8,6 +8,8 @@ use std::borrow::Cow;
 
 use stratum_model::{Attributes, EntityRef, Event, Link, Origin, Value};
 
+use super::as_sent::Restorer;
+
 /// A map under construction, or being taken apart.
 #[derive(Default)]
 struct Fields<'a>(Attributes<'a>);
@@ -148,9 +150,8 @@ pub(super) fn links_from_value(value: Value) -> Vec<Link> {
     })
 }
 
-/// Appends what of `origin` has no column to the resource's signature: a signature, then the text
-/// that it describes.
-pub(super) fn write_origin(origin: &Origin, out: &mut String) {
+/// What of `origin` has no column, unless that is nothing.
+pub(super) fn rest_of_origin<'a>(origin: &'a Origin) -> Option<Value<'a>> {
     let entity_refs = list(&origin.entity_refs, |entity| {
         Fields::default()
             .with_text("schema_url", &entity.schema_url)
@@ -175,8 +176,13 @@ pub(super) fn write_origin(origin: &Origin, out: &mut String) {
         )
         .with_count("scope_dropped_attributes", origin.scope_dropped_attributes)
         .with_text("scope_schema_url", &origin.scope_schema_url);
-    if !rest.0.is_empty() {
-        let rest = rest.into_value();
+    (!rest.0.is_empty()).then(|| rest.into_value())
+}
+
+/// Appends the [`rest_of_origin`] to the resource's signature: a signature, then the text that it
+/// describes.
+pub(super) fn write_origin(rest: Option<&Value>, out: &mut String) {
+    if let Some(rest) = rest {
         rest.write_signature(out);
         out.push(' ');
         out.push_str(&rest.to_text());
@@ -185,11 +191,11 @@ pub(super) fn write_origin(origin: &Origin, out: &mut String) {
 
 /// The inverse of `write_origin`. The caller fills in the resource and the scope's name and
 /// version.
-pub(super) fn read_origin(written: &str) -> Option<Origin<'static>> {
-    let Some((mut signature, text)) = written.split_once(' ') else {
+pub(super) fn read_origin(written: Restorer) -> Option<Origin<'static>> {
+    let Some((stored, text)) = written.stored.split_once(' ') else {
         return Some(Origin::default());
     };
-    let mut fields = Fields::of(Value::restore(text, &mut signature)?);
+    let mut fields = Fields::of(Restorer { stored, ..written }.next(text)?);
     Some(Origin {
         resource_dropped_attributes: fields.integer("resource_dropped_attributes") as u32,
         resource_schema_url: fields.text("resource_schema_url"),

@@ -96,7 +96,7 @@ impl Table {
         sort_keys(&mut values);
         let mut text = format!(" {}", values.to_text());
         values.write_signature(&mut text);
-        details::write_origin(&origin, &mut text);
+        details::write_origin(details::rest_of_origin(&origin).as_ref(), &mut text);
         Some(text)
     }
 
@@ -153,14 +153,14 @@ impl Table {
     fn origin(&self, row: usize) -> Option<Origin<'static>> {
         let mut written = Restorer {
             stored: self.text_at(Fixed::Origin, row)?,
-            sent: self.mark(row).unwrap_or_default().resource,
+            sent: self.mark(row).unwrap_or_default().origin,
         };
         let resource = self.attributes(AttributeMap::Resource, row, &mut written)?;
         Some(Origin {
             resource,
             scope_name: self.owned(Fixed::ScopeName, row),
             scope_version: self.owned(Fixed::ScopeVersion, row),
-            ..details::read_origin(written.stored)?
+            ..details::read_origin(written)?
         })
     }
 
