@@ -78,5 +78,5 @@ pub use protocol::{NodeInfo, RowRange};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
 pub use settings::Settings;
-pub use state::{Fingerprint, Level, Revision, Snapshot, Totals};
+pub use state::{Fingerprint, Level, Partition, Revision, Snapshot, Totals};
 pub use stratum_dedup::{Ids, StoredRowIds};

@@ -1,6 +1,6 @@
 //! What the catalog knows of one object: enough to skip it, or to open it in one read.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use stratum_wire::{message, oneof};
 
@@ -189,9 +189,34 @@ impl ServiceRange {
         let service = Self::cut(service);
         // Cutting at a character can leave a name up to three bytes shorter than its neighbour, so
         // compare prefixes.
-        (*self.min <= *service || self.min.starts_with(service))
-            && (*service <= *self.max
-                || self.max.len() + 3 >= Self::BYTES_MAX && service.starts_with(&*self.max))
+        (*self.min <= *service || self.min.starts_with(service)) && self.may_reach(service)
+    }
+
+    /// Whether its last name may be `service`, or come after it.
+    pub fn may_reach(&self, service: &str) -> bool {
+        *service <= *self.max || self.may_be_cut_at_end() && service.starts_with(&*self.max)
+    }
+
+    /// Whether it [may reach](Self::may_reach) a name that `other` does not.
+    pub fn ends_after(&self, other: &Self) -> bool {
+        // No text has this byte, so it comes after whatever was cut off.
+        let [own, other] =
+            [self, other].map(|it| it.max.bytes().chain(it.may_be_cut_at_end().then_some(0xff)));
+        own.gt(other)
+    }
+
+    fn may_be_cut_at_end(&self) -> bool {
+        self.max.len() + 3 >= Self::BYTES_MAX
+    }
+
+    /// The items of `by_service` that it may contain, in order.
+    pub fn among<'a, T>(
+        &'a self,
+        by_service: &'a BTreeMap<String, T>,
+    ) -> impl Iterator<Item = (&'a String, &'a T)> {
+        let from_first =
+            by_service.range::<str, _>((Bound::Included(&*self.min), Bound::Unbounded));
+        from_first.take_while(|(service, _)| self.may_reach(service))
     }
 
     /// `None` if a name is so long that the range would stand for others too.
@@ -250,6 +275,8 @@ mod tests {
             names.sort();
             let range = ServiceRange::new(&names[0], &names[2]);
             prop_assert!(names.iter().all(|name| range.may_contain(name)));
+            let by_service = BTreeMap::from(names.map(|name| (name, ())));
+            prop_assert_eq!(range.among(&by_service).count(), by_service.len());
         }
     }
 }

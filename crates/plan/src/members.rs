@@ -7,11 +7,11 @@
 //! It adds to the tests of the key's own value, and does not replace them. Where no file has a list or
 //! a map under any root, it is dropped again ([`ScanRequest::without_absent_members`]).
 
-use std::sync::Arc;
+use std::collections::HashMap;
 
 use stratum_extract::{EVERY_KEY, Number, as_duration};
 use stratum_format::{AttributeMap, Column};
-use stratum_model::{Entry, Nanos};
+use stratum_model::Nanos;
 
 use crate::{Comparison, Measure, Output, Pattern, Predicate, Scalar, ScanRequest};
 
@@ -170,24 +170,13 @@ fn numeric_symbol(comparison: Comparison) -> &'static str {
 type AreAbsent<'a> = &'a mut dyn FnMut(&Members) -> bool;
 
 impl ScanRequest {
-    /// A request with the same answer, without the members that none of these files can have. They
-    /// must be all that have rows in its range, and are not looked at unless it names members.
-    pub fn without_absent_members(mut self, files: impl IntoIterator<Item = Arc<Entry>>) -> Self {
-        let mut flat = Vec::new();
-        self.drop_members(&mut |members| {
-            flat.extend(members.keys().into_iter().flatten().map(str::to_owned));
-            false
-        });
-        flat.sort_unstable();
-        flat.dedup();
-        let mut files = files.into_iter();
-        while !flat.is_empty()
-            && let Some(file) = files.next()
-        {
-            flat.retain(|key| !file.nested_keys.may_have(key));
-        }
-        let is_flat = |key: &str| flat.binary_search_by(|it| it.as_str().cmp(key)).is_ok();
-        self.drop_members(&mut |members| members.keys().is_some_and(|mut it| it.all(is_flat)));
+    /// A request with the same answer, without the members that no row in its range can have. `may_nest`
+    /// says whether any of those may have a list or a map under a key, and is asked once for each.
+    pub fn without_absent_members(mut self, may_nest: impl Fn(&str) -> bool) -> Self {
+        let mut known = HashMap::new();
+        let mut is_flat =
+            |key: &str| !*known.entry(key.to_owned()).or_insert_with(|| may_nest(key));
+        self.drop_members(&mut |members| members.keys().is_some_and(|mut it| it.all(&mut is_flat)));
         self
     }
 

@@ -142,10 +142,11 @@ impl Share {
         }
     }
 
-    /// The parts that may be wanted of any covered file.
-    pub fn windows_of_covered(self, times: TimeRange) -> [TimeRange; 2] {
+    /// The parts that may be wanted of any covered file that `is_summarized`, or of any that is not.
+    pub fn windows_of_covered(self, times: TimeRange, is_summarized: bool) -> [TimeRange; 2] {
         match self {
             Self::Besides(Counter::Rollups, counted) => times.without(counted),
+            Self::Besides(Counter::Summaries, counted) if is_summarized => times.without(counted),
             Self::All | Self::Besides(Counter::Summaries, _) => [times, TimeRange::EMPTY],
             Self::Instead(_, counted) => [times.intersection(counted), TimeRange::EMPTY],
         }

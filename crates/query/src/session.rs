@@ -111,8 +111,8 @@ impl Session {
         let Execution {
             snapshot, tenant, ..
         } = &*self.query;
-        let stored = snapshot.entries(tenant, whole.signal, Kind::Data, whole.times);
-        let stored = stored.map(|file| file.times.hull()).reduce(TimeRange::hull);
+        let stored = snapshot.partitions(tenant, whole.signal, whole.times);
+        let stored = stored.map(|files| files.times).reduce(TimeRange::hull);
         let stored = stored.unwrap_or(TimeRange::EMPTY).intersection(whole.times);
         let length = move |times: TimeRange| {
             let times = times.intersection(stored);
@@ -149,8 +149,8 @@ impl Session {
         let Execution {
             snapshot, tenant, ..
         } = &*self.query;
-        let files = snapshot.entries(tenant, request.signal, Kind::Data, request.times);
-        request.without_absent_members(files)
+        let (signal, times) = (request.signal, request.times);
+        request.without_absent_members(|key| snapshot.may_nest(tenant, signal, times, key))
     }
 
     pub fn answer_bytes_max(&self) -> usize {
@@ -259,12 +259,7 @@ impl Host for Session {
         let Execution {
             snapshot, tenant, ..
         } = &*self.query;
-        request.rows_expected(|times| {
-            snapshot
-                .entries(tenant, request.signal, Kind::Data, times)
-                .map(|file| file.rows)
-                .sum()
-        })
+        request.rows_expected(|times| snapshot.rows_in(tenant, request.signal, times))
     }
 
     fn time_cuts(&self, request: &ScanRequest) -> TimeCuts {

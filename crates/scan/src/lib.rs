@@ -55,6 +55,7 @@ mod spills;
 mod splits;
 mod top_k;
 mod trace_bloom;
+mod unopened;
 mod waves;
 
 pub use self::{

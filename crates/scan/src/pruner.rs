@@ -5,8 +5,9 @@ use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use futures::future::{join, join_all, try_join_all};
 use itertools::{Either, Itertools};
+use stratum_catalog::Partition;
 use stratum_format::{Bloom, Footer, KeyClass, Segment, Severities};
-use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, TimeRanges};
+use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
 use stratum_plan::{
     Postings,
     postings::{common, join_overlaps, overlaps},
@@ -22,8 +23,8 @@ const WORD_FILTER_ROWS_MIN: u64 = 20_000;
 const OPENED_EARLY_MAX: usize = 64;
 /// Judging this many files is about as much work as decoding a row group.
 const FILES_PER_PERMIT: usize = 1024;
-/// Times this near lie mostly in the same files, so the catalog is searched once for both.
-const NEAR: Nanos = 5 * MINUTE;
+/// Looking a service up in a partition costs about as much as judging this many of its files.
+const FILES_PER_SERVICE: usize = 8;
 
 /// The rows of one row group that may match.
 #[derive(Clone)]
@@ -69,6 +70,8 @@ pub(crate) struct Pruner {
     postings: Postings,
     indexed_postings: Postings,
     blind: Vec<TimeRanges>,
+    /// A covered file that overlaps none of these cannot match. In order, and apart.
+    possible_times: Vec<TimeRange>,
     /// Whether the filter names its services and passes them all, so that no file's need be judged.
     passes_named_services: bool,
 }
@@ -108,8 +111,15 @@ impl Pruner {
         let passes_named_services = matches!(&postings, Postings::Only(services)
             if (scan.filter.judge_services(services.keys().map(String::as_str), &query.interrupt))
                 .is_ok_and(|verdicts| verdicts.is_none_or(|verdicts| verdicts.true_count() == services.len())));
+        let mut possible_times: Vec<_> = match &indexed_postings {
+            Postings::Anywhere => vec![TimeRange::ALL],
+            Postings::Only(services) => services.values().flatten().copied().collect(),
+        };
+        possible_times.extend(found.blind.iter().map(TimeRanges::hull));
+        join_overlaps(&mut possible_times);
         Ok(Self {
             scan,
+            possible_times,
             uncovered,
             postings,
             indexed_postings,
@@ -119,82 +129,120 @@ impl Pruner {
     }
 
     fn postings(&self, file: &Entry) -> &Postings {
-        let is_indexed = file.covered
-            && !self
-                .blind
-                .iter()
-                .any(|times| times.overlaps(file.times.hull()));
-        if is_indexed {
-            &self.indexed_postings
-        } else {
-            &self.postings
+        match file.covered {
+            true => self.postings_of_covered(file.times.hull()),
+            false => &self.postings,
+        }
+    }
+
+    fn postings_of_covered(&self, times: TimeRange) -> &Postings {
+        match self.blind.iter().any(|blind| blind.overlaps(times)) {
+            true => &self.postings,
+            false => &self.indexed_postings,
         }
     }
 
     /// Those that cannot be ruled out unread. Files that are not covered come first, in the order
     /// of their commits.
     pub async fn files(&self) -> Vec<Arc<Entry>> {
-        let Scan {
-            query,
-            filter,
-            counters,
-            ..
-        } = &self.scan;
-        let mut covered = Vec::new();
-        let times = self.times_of_covered_files();
-        for (index, &range) in times.iter().enumerate() {
-            let was_found = |file: &Entry| {
-                index > 0 && !common(file.times.ranges(), &times[..index]).is_empty()
-            };
-            let found = query
-                .snapshot
-                .covered(&query.tenant, filter.signal, Kind::Data, range);
-            covered.extend(found.filter(|file| !was_found(file)));
+        let mut files = self.uncovered_files().await;
+        for partition in self.partitions() {
+            files.append(&mut self.files_of(&partition));
+            tokio::task::consume_budget().await;
         }
-        let (mut files, in_range) = (Vec::new(), self.uncovered.len() + covered.len());
+        files
+    }
+
+    /// In the order of their commits.
+    pub async fn uncovered_files(&self) -> Vec<Arc<Entry>> {
+        let (query, mut files) = (&self.scan.query, Vec::new());
         for some in self.uncovered.chunks(FILES_PER_PERMIT) {
             let _permit = if some.len() == FILES_PER_PERMIT {
                 Some(query.cpu_permit().await)
             } else {
                 None
             };
-            files.extend(
-                some.iter()
-                    .filter(|file| self.may_match(file) && self.may_have_ids(file))
-                    .cloned(),
-            );
+            files.append(&mut self.judged(some.iter(), |file| self.may_have_ids(file)));
         }
-        files.extend(covered.into_iter().filter(|file| self.may_match(file)));
-        counters.files_in_range.add(in_range);
-        counters.files_skipped.add(in_range - files.len());
-        query.count_as_left(files.iter().map(|file| file.rows).sum());
         files
     }
 
-    /// A covered file that overlaps none of these cannot match. In order, and apart.
-    fn times_of_covered_files(&self) -> Vec<TimeRange> {
-        let mut possible: Vec<_> = match &self.indexed_postings {
-            Postings::Anywhere => vec![TimeRange::ALL],
-            Postings::Only(services) => services.values().flatten().copied().collect(),
+    /// Those of covered files that cannot be ruled out whole. All their rows count as left, until they
+    /// are given to [`Self::files_of`].
+    pub fn partitions(&self) -> Vec<Arc<Partition>> {
+        let Scan {
+            query,
+            filter,
+            share,
+            ..
+        } = &self.scan;
+        let wanted = [false, true].map(|is_summarized| {
+            let windows = share.windows_of_covered(filter.window, is_summarized);
+            common(&windows, &self.possible_times)
+        });
+        let hull = wanted
+            .iter()
+            .flatten()
+            .copied()
+            .fold(TimeRange::EMPTY, TimeRange::hull);
+        let times = hull.intersection(filter.bounds());
+        let all = query
+            .snapshot
+            .partitions(&query.tenant, filter.signal, times);
+        let is_wanted =
+            |it: &&Arc<Partition>| overlaps(&wanted[usize::from(it.summarized)], it.times);
+        let partitions = Vec::from_iter(all.filter(|it| it.covered).filter(is_wanted).cloned());
+        query.count_as_left(partitions.iter().map(|it| it.rows).sum());
+        partitions
+    }
+
+    /// Those of its files that cannot be ruled out unread.
+    pub fn files_of(&self, partition: &Partition) -> Vec<Arc<Entry>> {
+        let located = self.scan.located.as_ref().filter(|_| partition.summarized);
+        let files = if located.is_some_and(|it| !it.may_be_within(partition.times)) {
+            Vec::new()
+        } else if let Some(services) = self.few_services(partition) {
+            let files = services.into_iter().flat_map(|it| partition.files_of(it));
+            self.judged(files.unique_by(|file| Arc::as_ptr(file)), |_| true)
+        } else {
+            self.judged(partition.files_in(self.scan.filter.bounds()), |_| true)
         };
-        possible.extend(self.blind.iter().map(TimeRanges::hull));
-        join_overlaps(&mut possible);
-        let wanted = self
-            .scan
-            .share
-            .windows_of_covered(self.scan.filter.window)
-            .map(|window| window.intersection(self.scan.filter.bounds()));
-        let join = |a: TimeRange, b: TimeRange| {
-            if b.min.saturating_sub(a.max) < NEAR {
-                Ok(a.hull(b))
-            } else {
-                Err((a, b))
-            }
+        self.scan.query.count_as_ruled_out(partition.rows);
+        files
+    }
+
+    /// The only services that can match there, if they are sooner looked up than its files judged.
+    fn few_services(&self, partition: &Partition) -> Option<Vec<&str>> {
+        let Postings::Only(services) = self.postings_of_covered(partition.times) else {
+            return None;
         };
-        common(&wanted, &possible)
-            .into_iter()
-            .coalesce(join)
-            .collect()
+        let most = partition.file_count() / FILES_PER_SERVICE;
+        if services.len() > partition.file_count() {
+            return None;
+        }
+        let present = services.iter().filter(|it| overlaps(it.1, partition.times));
+        let names = Vec::from_iter(present.map(|(name, _)| name.as_str()).take(most + 1));
+        (names.len() <= most).then_some(names)
+    }
+
+    /// Those that may match, and pass a further test. Their rows count as left.
+    fn judged<'a>(
+        &self,
+        files: impl Iterator<Item = &'a Arc<Entry>>,
+        passes: impl Fn(&Entry) -> bool,
+    ) -> Vec<Arc<Entry>> {
+        let (
+            Scan {
+                query, counters, ..
+            },
+            mut judged,
+        ) = (&self.scan, 0);
+        let files = files.inspect(|_| judged += 1);
+        let files = Vec::from_iter(files.filter(|it| self.may_match(it) && passes(it)).cloned());
+        counters.files_in_range.add(judged);
+        counters.files_skipped.add(judged - files.len());
+        query.count_as_left(files.iter().map(|file| file.rows).sum());
+        files
     }
 
     /// Drops what summaries have ruled out, of the files that are still to be opened and the
@@ -243,9 +291,9 @@ impl Pruner {
                 .is_none_or(|located| located.may_be_in(file))
             && match self.postings(file) {
                 Postings::Anywhere => true,
-                Postings::Only(services) => services.iter().any(|(service, ranges)| {
-                    file.services.may_contain(service) && is_wanted_in(ranges)
-                }),
+                Postings::Only(services) => {
+                    (file.services.among(services)).any(|(_, ranges)| is_wanted_in(ranges))
+                }
             }
     }
 
@@ -368,16 +416,13 @@ impl Pruner {
                     .segments(filter.severities)
                     .map(|segment| (segment, &[TimeRange::ALL][..])),
             ),
-            Postings::Only(services) => Either::Right(
-                (services
-                    .iter()
-                    .filter(|(service, _)| file.services.may_contain(service)))
-                .flat_map(|(service, ranges)| {
+            Postings::Only(services) => {
+                Either::Right(file.services.among(services).flat_map(|(service, ranges)| {
                     footer
                         .segments_of(service, filter.severities)
                         .map(|segment| (segment, &ranges[..]))
-                }),
-            ),
+                }))
+            }
         };
         let windows = self.scan.windows(file);
         let located = self.scan.located.as_ref().filter(|_| file.summarized);

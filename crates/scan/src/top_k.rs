@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use parking_lot::Mutex;
 use stratum_format::Fixed;
-use stratum_model::{Entry, TimeRange};
+use stratum_model::TimeRange;
 use stratum_plan::ScanRequest;
 
 use crate::pruner::Candidate;
@@ -65,16 +65,13 @@ impl Top {
         }
     }
 
-    fn promise(self, times: TimeRange) -> i64 {
+    /// Of rows with these times.
+    pub fn promise(self, times: TimeRange) -> i64 {
         match self.first {
             First::Newest => times.max,
             First::Oldest => !times.min,
             First::Slowest => i64::MAX,
         }
-    }
-
-    pub fn promise_of_file(self, file: &Entry, bounds: TimeRange) -> i64 {
-        self.promise(file.times.hull().intersection(bounds))
     }
 
     pub fn promise_of_group(self, candidate: &Candidate) -> i64 {

@@ -7,17 +7,18 @@
 //!    wave only *finds* rows. A row group is read again, for whole rows, once nothing that is unread
 //!    could beat its best. This is late materialization.
 
-use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+use std::{cmp::Reverse, collections::HashSet};
 
 use futures::TryStreamExt;
 use stratum_format::Group;
-use stratum_model::{Entry, TimeRange};
+use stratum_model::Entry;
 
 use crate::{
     Reducer, Result,
     driver::{Morsels, OPENS_MAX, open_all},
     pruner::{Candidate, Pruner},
     top_k::{First, Top, TopK},
+    unopened::Unopened,
 };
 
 /// How many times larger a wave is than the last, when there is nothing to go by, and at most.
@@ -43,9 +44,8 @@ struct Size {
 /// What may still hold one of the first rows.
 struct Unread {
     top: Top,
-    bounds: TimeRange,
-    /// Both have the most promising first.
-    files: Vec<Arc<Entry>>,
+    files: Unopened,
+    /// The most promising first.
     groups: Vec<Candidate>,
     /// The row groups that their bloom filters of words have let pass.
     filtered: HashSet<(u64, usize)>,
@@ -59,21 +59,15 @@ pub(crate) async fn in_waves<O: Reducer>(
     let (top, bounds) = (top_k.top, pruner.scan.filter.bounds());
     let mut unread = Unread {
         top,
-        bounds,
-        files: pruner.files().await,
+        files: Unopened::new(&pruner, top).await,
         groups: Vec::new(),
         filtered: HashSet::new(),
     };
-    unread.files.sort_by_cached_key(|file| {
-        Reverse((top.promise_of_file(file, bounds), file.times.hull().max))
-    });
-    let summarized = unread.files.iter().filter(|file| file.summarized);
-    let summarized = summarized.fold(TimeRange::EMPTY, |all, it| all.hull(it.times.hull()));
     let mut size = Size::first(top, &pruner);
     // The index has done for an id what bloom filters and counts would.
     let filter = &pruner.scan.filter;
     let (mut is_rare, mut has_counted) = (!filter.names_ids(), filter.is_for_index());
-    while let Some(promise) = unread.promise() {
+    while let Some(promise) = unread.promise(&pruner) {
         morsels.reread(top_k.take_winners(promise)).await?;
         unread.open(&pruner, size.files).await?;
         let (wave, is_mostly_absent) = unread.next_wave(&pruner, size, is_rare).await?;
@@ -86,12 +80,15 @@ pub(crate) async fn in_waves<O: Reducer>(
         }
         is_rare = is_mostly_absent || 2 * (top_k.len() - found_before) <= groups;
         let mut places = 0;
-        if !has_counted && unread.is_worth_counting(is_rare) {
+        if !has_counted && unread.is_worth_counting(&pruner, is_rare) {
             has_counted = true;
             // What has been read is counted too, since its rows are among the first.
-            let times = summarized.intersection(bounds.intersection(top.window(top_k.bar())));
+            let times = unread
+                .files
+                .summarized
+                .intersection(bounds.intersection(top.window(top_k.bar())));
             if let Some((located, count)) = pruner.scan.locate(top_k, times).await? {
-                pruner.narrow(located, &mut unread.files, &mut unread.groups)?;
+                pruner.narrow(located, &mut unread.files.files, &mut unread.groups)?;
                 places = count;
             }
         }
@@ -153,14 +150,13 @@ impl Size {
 
 impl Unread {
     /// The best score that it could hold. `None` if nothing is left.
-    fn promise(&self) -> Option<i64> {
-        let of_file = |file: &Arc<Entry>| self.top.promise_of_file(file, self.bounds);
+    fn promise(&mut self, pruner: &Pruner) -> Option<i64> {
         let of_groups = self.groups.iter().map(|it| self.top.promise_of_group(it));
-        of_groups.chain(self.files.first().map(of_file)).max()
+        of_groups.chain(self.files.promise(pruner)).max()
     }
 
     async fn open(&mut self, pruner: &Pruner, count: usize) -> Result<()> {
-        let files = self.files.drain(..self.files.len().min(count)).collect();
+        let files = self.files.take(pruner, count);
         self.groups
             .extend(open_all(pruner, files, false).try_concat().await?);
         let top = self.top;
@@ -197,30 +193,25 @@ impl Unread {
     }
 
     fn drop_below(&mut self, bar: i64, pruner: &Pruner) {
-        let (top, window) = (self.top, self.top.window(bar).intersection(self.bounds));
-        let files = self
-            .files
-            .extract_if(.., |file| !file.times.overlaps(window));
+        let top = self.top;
+        self.files.keep_within(pruner, top.window(bar));
         let groups = self
             .groups
             .extract_if(.., |it| top.promise_of_group(it) < bar);
-        let rows = files
-            .map(|file| file.rows)
-            .chain(groups.map(|group| group.row_count().into()));
+        let rows = groups.map(|group| u64::from(group.row_count()));
         pruner.scan.query.count_as_ruled_out(rows.sum());
     }
 
     /// Whether much of it is summarized. What is common by time is found sooner than it is counted,
     /// and counts would rule out none of its periods.
-    fn is_worth_counting(&self, is_rare: bool) -> bool {
+    fn is_worth_counting(&mut self, pruner: &Pruner, is_rare: bool) -> bool {
         let groups_min = match self.top.first {
             First::Slowest => COUNTED_SPAN_GROUPS_MIN,
             _ if is_rare => COUNTED_GROUPS_MIN,
             _ => return false,
         };
-        let files = self.files.iter().filter(|file| file.summarized);
-        let in_files = files.map(|it| GROUPS_PER_OPEN + it.rows as usize / Group::ROWS_MAX);
-        let opened = self.groups.iter().filter(|it| it.file.summarized);
-        in_files.sum::<usize>() + opened.count() >= groups_min
+        let opened = self.groups.iter().filter(|it| it.file.summarized).count();
+        let groups = |file: &Entry| GROUPS_PER_OPEN + file.rows as usize / Group::ROWS_MAX;
+        (self.files).summarized_reach(pruner, groups_min.saturating_sub(opened), groups)
     }
 }

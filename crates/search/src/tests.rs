@@ -14,7 +14,10 @@ fn flat_predicate(signal: Signal, query: &str) -> String {
     let request = Search::compile(signal, query)
         .unwrap()
         .newest_time(TimeRange::ALL);
-    request.without_absent_members([]).predicate.to_string()
+    request
+        .without_absent_members(|_| false)
+        .predicate
+        .to_string()
 }
 
 #[track_caller]
@@ -441,7 +444,7 @@ fn a_field_is_looked_for_in_lists_and_maps_too() {
     let search = Search::compile(Spans, "| stats count() by http.route").unwrap();
     let steps = crate::Steps::covering(TimeRange::at(0), 1);
     let request = search.groups(search.stats().unwrap(), TimeRange::ALL, steps);
-    let flat = request.without_absent_members([]).to_string();
+    let flat = request.without_absent_members(|_| false).to_string();
     assert!(
         flat.starts_with("SELECT coalesce(attributes['http.route'], resource['http.route']), ")
     );

@@ -10,7 +10,7 @@ use crate::{
     env::Batch,
     protocol::{Change, Operation, Outcome},
     settings::Settings,
-    state::{Head, Observation, Position, Record, Skip, State},
+    state::{Head, Observation, Position, Record, Skip, Stage, State},
 };
 
 /// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each
@@ -232,7 +232,7 @@ impl Transaction {
                 day.max.saturating_add(DAY.saturating_mul((*days).into())) < time
             };
             for &(days, day) in entry_set.classes.keys().filter(is_over) {
-                let of_day = entry_set.overlapping_among(false, day);
+                let of_day = entry_set.overlapping_at(Stage::COVERED, day);
                 let of_class = of_day.filter(|(_, entry)| entry.retention_days == Some(days));
                 gone.extend(of_class.map(|(added, entry)| (added, entry.clone())));
             }

@@ -1,13 +1,17 @@
 //! The live entries, arranged to be found by time. Clones share their memory, so a snapshot costs
 //! nothing to take.
 
-use std::{collections::BTreeMap, ops::Add, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Add,
+    sync::{Arc, OnceLock},
+};
 
 use imbl::OrdMap;
 use stratum_model::{DAY, Entry, Kind, Nanos, Rederiving, Signal, Tenant, TimeRange, checksum};
 use stratum_wire::message;
 
-use super::{parts::Parts, record::Position};
+use super::{partition::Partition, parts::Parts, record::Position};
 
 /// Bytes count objects of every kind; files and rows count data alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -94,8 +98,10 @@ fn set_key(entry: &Entry) -> SetKey {
 #[derive(Clone, Default)]
 pub struct EntrySet {
     slots: OrdMap<Slot, Arc<Entry>>,
-    /// A bit for each class of width that has been used.
-    width_classes: u64,
+    /// For each stage, a bit for each class of width that has been used.
+    width_classes: [u64; 3],
+    /// Of data files: by stage, class of width and [`period_of`] their start.
+    partitions: OrdMap<(Stage, u8, i64), LazyPartition>,
     pub days: OrdMap<TimeRange, Fingerprint>,
     /// How many entries each retention class has of each day.
     pub classes: OrdMap<(u32, TimeRange), u64>,
@@ -106,13 +112,42 @@ pub struct EntrySet {
     pub totals: Totals,
 }
 
+#[derive(Clone, Default)]
+struct LazyPartition {
+    files: usize,
+    /// Snapshots share it for as long as they have the same files here.
+    built: Arc<OnceLock<Arc<Partition>>>,
+}
+
+/// What is still to be derived from an entry. A search for one stage must not wade through another:
+/// every count reads the few files that are not summarized, and while no compactor runs those pile up.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Derived objects are at this stage too.
+    Summarized,
+    Covered,
+    Uncovered,
+}
+
+impl Stage {
+    pub const ALL: &[Self] = &[Self::Summarized, Self::Covered, Self::Uncovered];
+    pub const COVERED: &[Self] = &[Self::Summarized, Self::Covered];
+    pub const UNSUMMARIZED: &[Self] = &[Self::Covered, Self::Uncovered];
+
+    fn of(entry: &Entry) -> Self {
+        match (entry.object.kind, entry.covered, entry.summarized) {
+            (Kind::Data, false, _) => Self::Uncovered,
+            (Kind::Data, true, false) => Self::Covered,
+            _ => Self::Summarized,
+        }
+    }
+}
+
 /// Entries of about one width lie together in order of their start. Those that overlap a range then
 /// start within one width before it, so a search is one short scan for each class.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Slot {
-    /// While no compactor runs these pile up, and a search for the others must not wade through
-    /// them.
-    is_uncovered: bool,
+    stage: Stage,
     /// The entry is less than `2 << width_class` nanoseconds wide.
     width_class: u8,
     start: Nanos,
@@ -129,12 +164,27 @@ impl Slot {
         let hull = entry.times.hull();
         let width_class = (hull.max.abs_diff(hull.min) | 1 << Self::WIDTH_CLASS_MIN).ilog2() as u8;
         Self {
-            is_uncovered: day_of(entry).is_none(),
+            stage: Stage::of(entry),
             width_class,
             start: hull.min,
             unique: entry.object.unique as u32,
             added,
         }
+    }
+}
+
+/// The starts of the entries of a class that may overlap `times`.
+fn starts_near(times: TimeRange, width_class: u8) -> TimeRange {
+    let min = (times.min).saturating_sub_unsigned(u64::MAX >> (63 - width_class));
+    TimeRange { min, ..times }
+}
+
+/// The starts that share a partition with this one: 73 minutes of them, or more for wider files.
+fn period_of(start: Nanos, width_class: u8) -> TimeRange {
+    let within = Nanos::MAX >> (63 - width_class.max(42));
+    TimeRange {
+        min: start & !within,
+        max: start | within,
     }
 }
 
@@ -228,7 +278,8 @@ impl EntrySet {
     fn insert(&mut self, added: Position, entry: &Arc<Entry>) {
         let slot = Slot::of(entry, added);
         self.slots.insert(slot, entry.clone());
-        self.width_classes |= 1 << slot.width_class;
+        self.width_classes[slot.stage as usize] |= 1 << slot.width_class;
+        self.change_partition(slot, entry, 1);
         self.totals.count(entry, 1);
         match day_of(entry) {
             Some(day) => self.days.entry(day).or_default().count(added, 1),
@@ -244,9 +295,11 @@ impl EntrySet {
 
     /// Returns whether it was here.
     fn remove(&mut self, added: Position, entry: &Entry) -> bool {
-        if self.slots.remove(&Slot::of(entry, added)).is_none() {
+        let slot = Slot::of(entry, added);
+        if self.slots.remove(&slot).is_none() {
             return false;
         }
+        self.change_partition(slot, entry, -1);
         self.totals.count(entry, -1);
         match day_of(entry) {
             Some(day) => {
@@ -270,40 +323,81 @@ impl EntrySet {
         true
     }
 
-    pub fn overlapping(&self, times: TimeRange) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
-        self.overlapping_among(false, times)
-            .chain(self.overlapping_among(true, times))
+    /// Forgets what was built of the partition that gains or loses a file.
+    fn change_partition(&mut self, slot: Slot, entry: &Entry, sign: isize) {
+        if entry.object.kind != Kind::Data {
+            return;
+        }
+        let period = period_of(slot.start, slot.width_class);
+        let key = (slot.stage, slot.width_class, period.min);
+        let partition = self.partitions.entry(key).or_default();
+        partition.files = partition.files.wrapping_add_signed(sign);
+        partition.built = Arc::default();
+        if partition.files == 0 {
+            self.partitions.remove(&key);
+        }
     }
 
-    pub fn overlapping_among(
+    pub fn overlapping(&self, times: TimeRange) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
+        self.overlapping_at(Stage::ALL, times)
+    }
+
+    pub fn overlapping_at(
         &self,
-        is_uncovered: bool,
+        stages: &'static [Stage],
         times: TimeRange,
     ) -> impl Iterator<Item = (Position, &Arc<Entry>)> {
-        let classes =
-            (0..64).filter(move |class| self.width_classes >> class & 1 == 1 && !times.is_empty());
-        let candidates = classes.flat_map(move |width_class: u8| {
-            let start = times
-                .min
-                .saturating_sub_unsigned(u64::MAX >> (63 - width_class));
-            let first = Slot {
-                is_uncovered,
-                width_class,
-                start,
-                unique: 0,
-                added: Position::FIRST,
-            };
-            let last = Slot {
-                is_uncovered,
-                width_class,
-                start: times.max,
-                unique: u32::MAX,
-                added: Position::LAST,
-            };
-            self.slots.range(first..=last)
-        });
-        candidates
+        self.classes_at(stages, times)
+            .flat_map(move |(stage, class)| self.starting(stage, class, starts_near(times, class)))
             .filter(move |(_, entry)| entry.times.overlaps(times))
             .map(|(slot, entry)| (slot.added, entry))
+    }
+
+    /// Every data file that overlaps `times` is in one of them.
+    pub fn partitions(&self, times: TimeRange) -> impl Iterator<Item = &Arc<Partition>> {
+        let near = self
+            .classes_at(Stage::ALL, times)
+            .flat_map(move |(stage, class)| {
+                let first = period_of(starts_near(times, class).min, class).min;
+                self.partitions
+                    .range((stage, class, first)..=(stage, class, times.max))
+            });
+        let built = near.map(move |(&(stage, class, start), partition)| {
+            partition.built.get_or_init(|| {
+                let files = self.starting(stage, class, period_of(start, class));
+                Partition::of(files.map(|(_, file)| file.clone()).collect()).into()
+            })
+        });
+        built.filter(move |partition| partition.times.overlaps(times))
+    }
+
+    /// Each of `stages` with each of its classes of width. None if there are no `times` to search for.
+    fn classes_at(
+        &self,
+        stages: &'static [Stage],
+        times: TimeRange,
+    ) -> impl Iterator<Item = (Stage, u8)> {
+        let stages = stages.iter().filter(move |_| !times.is_empty());
+        stages.flat_map(move |&stage| {
+            let is_used = move |class: &u8| self.width_classes[stage as usize] >> class & 1 == 1;
+            (0..64).filter(is_used).map(move |class| (stage, class))
+        })
+    }
+
+    fn starting(
+        &self,
+        stage: Stage,
+        width_class: u8,
+        starts: TimeRange,
+    ) -> impl Iterator<Item = (&Slot, &Arc<Entry>)> {
+        let slot = |start, unique, added| Slot {
+            stage,
+            width_class,
+            start,
+            unique,
+            added,
+        };
+        let first = slot(starts.min, 0, Position::FIRST);
+        (self.slots).range(first..=slot(starts.max, u32::MAX, Position::LAST))
     }
 }

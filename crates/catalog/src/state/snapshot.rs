@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, fmt, ops::Add, sync::Arc};
 use stratum_model::{Entry, Kind, Nanos, Signal, SnapshotNumber, Tenant, TimeRange, Version};
 
 use super::{
-    file_index::{FileIndex, Fingerprint, Totals, day_of},
+    file_index::{FileIndex, Fingerprint, Stage, Totals, day_of},
+    partition::Partition,
     record::Position,
 };
 
@@ -91,11 +92,7 @@ impl Snapshot {
         kind: Kind,
         times: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
-        let entry_set = self.file_index.get(tenant, signal, kind);
-        entry_set
-            .into_iter()
-            .flat_map(move |entry_set| entry_set.overlapping(times))
-            .map(|(_, entry)| entry.clone())
+        self.at_stages(tenant, signal, kind, Stage::ALL, times)
     }
 
     /// As [`Self::entries`], without the data files that are not covered.
@@ -106,11 +103,60 @@ impl Snapshot {
         kind: Kind,
         times: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
+        self.at_stages(tenant, signal, kind, Stage::COVERED, times)
+    }
+
+    /// The data files in `times` that are not summarized, be they covered or not. The others cost nothing.
+    pub fn unsummarized<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        times: TimeRange,
+    ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
+        self.at_stages(tenant, signal, Kind::Data, Stage::UNSUMMARIZED, times)
+    }
+
+    fn at_stages<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        kind: Kind,
+        stages: &'static [Stage],
+        times: TimeRange,
+    ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
         let entry_set = self.file_index.get(tenant, signal, kind);
         entry_set
             .into_iter()
-            .flat_map(move |entry_set| entry_set.overlapping_among(false, times))
+            .flat_map(move |entry_set| entry_set.overlapping_at(stages, times))
             .map(|(_, entry)| entry.clone())
+    }
+
+    /// Every data file that overlaps `times` is in one of these. They may have others too.
+    pub fn partitions<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        times: TimeRange,
+    ) -> impl Iterator<Item = &'a Arc<Partition>> + use<'a> {
+        let entry_set = self.file_index.get(tenant, signal, Kind::Data);
+        (entry_set.into_iter()).flat_map(move |entry_set| entry_set.partitions(times))
+    }
+
+    /// The rows of the data files that overlap `times`.
+    pub fn rows_in(&self, tenant: &Tenant, signal: Signal, times: TimeRange) -> u64 {
+        let rows = |partition: &Arc<Partition>| match times.covers(partition.times) {
+            true => partition.rows,
+            false => partition.files_in(times).map(|file| file.rows).sum(),
+        };
+        self.partitions(tenant, signal, times).map(rows).sum()
+    }
+
+    /// Whether a data file that overlaps `times` may have a list or a map under `key`.
+    pub fn may_nest(&self, tenant: &Tenant, signal: Signal, times: TimeRange, key: &str) -> bool {
+        (self.partitions(tenant, signal, times))
+            .filter(|partition| partition.nested_keys.may_have(key))
+            .flat_map(|partition| partition.files_in(times))
+            .any(|file| file.nested_keys.may_have(key))
     }
 
     /// Those of the data files in `times` that are not covered, in the order in which they were
@@ -181,7 +227,7 @@ impl Snapshot {
         day: TimeRange,
     ) -> impl Iterator<Item = Arc<Entry>> {
         let entry_sets = self.file_index.of_signal(tenant, signal);
-        let entries = entry_sets.flat_map(move |it| it.overlapping_among(false, day));
+        let entries = entry_sets.flat_map(move |it| it.overlapping_at(Stage::COVERED, day));
         entries
             .filter(move |(_, entry)| day_of(entry) == Some(day))
             .map(|(_, entry)| entry.clone())

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use stratum_model::{
-    DAY, Entry, Kind, Nanos, ObjectName, Part, SECOND, Signal, Tenant, TimeRange, TimeRanges,
-    Version,
+    DAY, Entry, Kind, Nanos, ObjectName, Part, SECOND, ServiceRange, Signal, Tenant, TimeRange,
+    TimeRanges, Version,
 };
 
 use super::{Position, Snapshot, file_index::FileIndex};
+
+/// Long ones are cut in an entry.
+const SERVICE: &str = "(a{44})?[ab\u{e9}\u{1f600}]{0,6}";
 
 fn any_range() -> impl Strategy<Value = TimeRange> {
     let start = prop_oneof![8 => 0..10 * DAY, 8 => 0..100 * SECOND, 1 => any::<Nanos>(), 1 => Just(Nanos::MIN)];
@@ -96,6 +99,46 @@ proptest! {
             let is_same = uniques(all.of_day(tenant, signal, day)) == uniques(left.of_day(tenant, signal, day));
             prop_assert_eq!(days.get(&day) == Some(&fingerprint), is_same);
         }
+    }
+
+    #[test]
+    fn partitions_have_each_file_once_and_follow_every_change(
+        files in prop::collection::vec((any_range(), [SERVICE, SERVICE], 0..3_u8, any::<bool>()), 1..200),
+        queries in prop::collection::vec(any_range(), 5),
+    ) {
+        let (tenant, signal, position) = (&Tenant::default(), Signal::Logs, |id| Position { version: Version(1), id });
+        let (mut snapshot, mut made) = (Snapshot::empty(), Vec::new());
+        for (id, (times, mut names, stage, is_kept)) in (0..).zip(files) {
+            names.sort();
+            let services = ServiceRange::new(&names[0], &names[1]);
+            let file = Entry { services, covered: stage > 0, summarized: stage > 1, ..Entry::clone(&entry(id, vec![times])) };
+            made.push((Arc::new(file), names, is_kept));
+        }
+        let check = |snapshot: &Snapshot, live: &[(Arc<Entry>, [String; 2], bool)]| {
+            for times in queries.iter().copied().chain([TimeRange::ALL]) {
+                let live = || live.iter().filter(|it| it.0.times.overlaps(times));
+                let partitions = || snapshot.partitions(tenant, signal, times);
+                let listed = partitions().flat_map(|it| it.files_in(times)).cloned();
+                assert_eq!(uniques(listed), uniques(live().map(|it| it.0.clone())));
+                assert_eq!(snapshot.rows_in(tenant, signal, times), live().count() as u64);
+                let unsummarized = live().map(|it| it.0.clone()).filter(|it| !it.summarized);
+                assert_eq!(uniques(snapshot.unsummarized(tenant, signal, times)), uniques(unsummarized));
+                for service in live().take(4).flat_map(|it| &it.1) {
+                    let found = uniques(partitions().flat_map(|it| it.files_of(service)).cloned());
+                    let mut holders = live().filter(|it| (&it.1[0]..=&it.1[1]).contains(&service));
+                    assert!(holders.all(|it| found.contains(&it.0.object.unique)));
+                }
+            }
+        };
+        for live in [&made[..made.len() / 2], &made] {
+            let known = snapshot.totals(tenant).files as usize;
+            live[known..].iter().for_each(|it| snapshot.file_index.insert(position(it.0.object.unique), &it.0));
+            check(&snapshot, live);
+        }
+        let (mut later, mut kept) = (snapshot.clone(), made.clone());
+        kept.extract_if(.., |it| !it.2).for_each(|it| later.file_index.remove(position(it.0.object.unique), &it.0));
+        check(&later, &kept);
+        check(&snapshot, &made);
     }
 
     #[test]

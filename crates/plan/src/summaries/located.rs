@@ -23,6 +23,8 @@ pub struct Place {
 pub struct Located {
     errors: Times,
     others: Times,
+    /// The times of all places, in order and apart.
+    times: Vec<TimeRange>,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +66,7 @@ impl FromIterator<Place> for Located {
     fn from_iter<I: IntoIterator<Item = Place>>(places: I) -> Self {
         let mut all = Self::default();
         for place in places {
+            all.times.push(place.times);
             for (times, of_errors) in [(&mut all.errors, true), (&mut all.others, false)] {
                 match &place.service {
                     _ if place.of_errors == Some(!of_errors) => {}
@@ -80,6 +83,7 @@ impl FromIterator<Place> for Located {
             let lists = times.by_service.values_mut().chain([&mut times.anywhere]);
             lists.for_each(join_overlaps);
         }
+        join_overlaps(&mut all.times);
         all
     }
 }
@@ -96,6 +100,11 @@ impl Located {
         overlaps(&wanted.anywhere, times) || of_service.is_some_and(|its| overlaps(its, times))
     }
 
+    /// Whether any summarized row in these times may be.
+    pub fn may_be_within(&self, times: TimeRange) -> bool {
+        overlaps(&self.times, times)
+    }
+
     /// Whether any row of a data file may be.
     pub fn may_be_in(&self, file: &Entry) -> bool {
         let meets = |ranges: &[TimeRange]| {
@@ -103,11 +112,10 @@ impl Located {
             of_file.any(|&times| overlaps(ranges, times))
         };
         let has_any = |wanted: &Times| {
-            let mut services = wanted.by_service.iter();
-            meets(&wanted.anywhere)
-                || services.any(|(name, its)| meets(its) && file.services.may_contain(name))
+            let mut services = file.services.among(&wanted.by_service);
+            meets(&wanted.anywhere) || services.any(|(_, its)| meets(its))
         };
-        !file.summarized || has_any(&self.errors) || has_any(&self.others)
+        !file.summarized || meets(&self.times) && (has_any(&self.errors) || has_any(&self.others))
     }
 }
 
