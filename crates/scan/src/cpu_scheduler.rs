@@ -1,10 +1,11 @@
-//! Who gets the processor: the smallest query first.
+//! Who gets the processor: the smallest query first, unless a larger has waited longer for its size.
 //!
 //! 1. A query's *size* is the CPU time that it has used, or that the morsels it has planned are
 //!    expected to take, whichever is more. Its *rank* is the number of times that has doubled.
 //! 2. Decoding takes a CPU permit, and there are as many permits as cores. A free one goes to the
 //!    lowest rank, and within it to the oldest query: finishing one by one beats all finishing last.
-//!    The holder offers it back between row groups.
+//!    The holder offers it back between row groups. A query gains a rank each time its age doubles
+//!    (highest response ratio next), so a stream of small ones cannot starve it.
 //! 3. Not all work has a permit, and the node's cores may be shared with other processes. So the
 //!    tasks of a query that turns out large move to *the back*: threads and permits of their own,
 //!    which the kernel interrupts for those in front.
@@ -13,8 +14,10 @@
 //! The same rank decides how much of the memory for reading ahead a query may have (`read_ahead`).
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     future::poll_fn,
+    iter::successors,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -40,6 +43,9 @@ use crate::{Result, long_poll};
 
 /// Queries below this size have rank 0.
 const FIRST_RANK: Duration = Duration::from_millis(32);
+/// Added to every query's age, so this is when it first gains a rank. One that needs a second of CPU
+/// passes the smallest newcomers after 3 s, and a scan of 30 s never does. See journal/query-waits.md.
+const AGE_AT_START: Duration = Duration::from_millis(100);
 /// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
 /// asked has something to go on, and often moves on before the end. The others show nothing until then.
 const WATCHED_FACTOR: u32 = 4;
@@ -63,14 +69,15 @@ struct Queue {
     free: usize,
     /// So many of the permits that are out were extra, and are not passed on.
     extra: usize,
-    /// By rank, the query's arrival, and the permit's own.
-    waiting: BTreeMap<(u32, u64, u64), oneshot::Sender<Core>>,
+    /// By rank, the query's arrival, and the permit's own. With when the query began.
+    waiting: BTreeMap<(u32, u64, u64), (Instant, oneshot::Sender<Core>)>,
 }
 
 /// One query's standing.
 pub struct Account {
     scheduler: Arc<CpuScheduler>,
     arrival: u64,
+    began: Instant,
     /// That of its request.
     meter: Meter,
     used_nanos: AtomicU64,
@@ -150,6 +157,7 @@ impl CpuScheduler {
         Arc::new(Account {
             scheduler: self.clone(),
             arrival: self.arrivals.fetch_add(1, Relaxed),
+            began: Instant::now(),
             meter: self.meter(),
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
@@ -296,7 +304,7 @@ impl CpuPermit {
         let free = {
             let mut queue = shared.lock();
             let key = (account.rank(), account.arrival, self.arrival);
-            queue.waiting.insert(key, sender);
+            queue.waiting.insert(key, (account.began, sender));
             let is_free = queue.free > 0;
             queue.free -= usize::from(is_free);
             Core(is_free.then(|| shared.clone()))
@@ -310,6 +318,20 @@ impl CpuPermit {
         let core = account.queued.time(wait).await;
         self.core = core.expect("a waiter leaves the queue only with a core");
         self.since = Instant::now();
+    }
+}
+
+impl Queue {
+    /// Of the oldest query in each rank, the one that is oldest for its size.
+    fn pop(&mut self) -> Option<oneshot::Sender<Core>> {
+        let firsts = successors(self.waiting.first_key_value(), |((rank, ..), _)| {
+            self.waiting.range((rank + 1, 0, 0)..).next()
+        });
+        let now = Instant::now();
+        let (&next, _) = firsts.min_by_key(|((rank, ..), (began, _))| {
+            Reverse((now - *began + AGE_AT_START).as_nanos() >> rank)
+        })?;
+        self.waiting.remove(&next).map(|(_, waiter)| waiter)
     }
 }
 
@@ -331,7 +353,7 @@ impl Drop for Core {
                 queue.extra -= 1;
                 return;
             }
-            let Some((_, waiter)) = queue.waiting.pop_first() else {
+            let Some(waiter) = queue.pop() else {
                 queue.free += 1;
                 return;
             };
@@ -347,11 +369,29 @@ impl Drop for Core {
 
 #[cfg(test)]
 mod tests {
-    use futures::poll;
+    use futures::{future::select_all, poll};
 
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn a_query_that_is_old_for_its_size_passes_smaller_ones() {
+        // The ages in seconds of a query of a second of CPU and of a tiny one, and who goes first.
+        for (larger_age, smaller_age, first) in [(2, 0, 1), (4, 0, 0), (20, 1, 1), (40, 1, 0)] {
+            let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+            let held = scheduler.open_account().cpu_permit().await;
+            let larger = scheduler.open_account();
+            larger.expect_more(Duration::from_secs(1));
+            tokio::time::advance(Duration::from_secs(larger_age - smaller_age)).await;
+            let smaller = scheduler.open_account();
+            tokio::time::advance(Duration::from_secs(smaller_age)).await;
+            let mut waits = select_all([&larger, &smaller].map(|it| it.cpu_permit().boxed()));
+            assert!(poll!(&mut waits).is_pending());
+            drop(held);
+            assert_eq!(waits.await.1, first, "at {larger_age} and {smaller_age} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_newcomer_passes_a_scan_and_an_abandoned_wait_loses_no_core() {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let [scan, holder, abandoned, look_up] = [(); 4].map(|()| scheduler.open_account());
