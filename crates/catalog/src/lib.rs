@@ -70,7 +70,7 @@ mod watched;
 
 pub use backup::{Backup, BackupProgress, FileCopier, back_up};
 pub use catalog::{
-    Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Now, Status, SwapOutcome,
+    Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Now, Status, SwapOutcome, Tentative,
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};

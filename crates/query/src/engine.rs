@@ -385,7 +385,7 @@ impl Engine {
         let work = move |session: Arc<Session>| async move {
             session.answer_in_pieces(whole, pieces, pick).await
         };
-        self.answer(tenant, terms, work)
+        self.answer_once(tenant, terms, work)
     }
 
     /// Dropping the future stops the work.
@@ -498,7 +498,7 @@ impl Engine {
             never_stale: true,
             ..Terms::of("sql_stream", sql.to_owned())
         };
-        self.answer(tenant, terms, work)
+        self.answer_once(tenant, terms, work)
     }
 
     /// Those of `ids` that exist, in the order given.

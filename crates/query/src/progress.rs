@@ -93,21 +93,9 @@ impl Progress {
             .any(|query| query.scans.lock().iter().any(is_running))
     }
 
-    pub(crate) fn record(
-        &self,
-        text: &str,
-        query: Arc<Execution>,
-        started: Instant,
-    ) -> Arc<RecordedQuery> {
-        let recorded = Arc::new(RecordedQuery {
-            text: text.to_owned(),
-            query,
-            started,
-            scans: Mutex::default(),
-            share_of_range: Mutex::default(),
-        });
-        self.queries.lock().push(recorded.clone());
-        recorded
+    /// From now on the query has previews.
+    pub(crate) fn show(&self, query: Arc<RecordedQuery>) {
+        self.queries.lock().push(query);
     }
 
     /// The query that asked this, and how long ago. If none has yet, one that has found nothing.
@@ -131,7 +119,7 @@ impl Progress {
             None,
         );
         Some((
-            Self::default().record(text, query.into(), Instant::now()),
+            RecordedQuery::new(text, query.into(), Instant::now()),
             Duration::ZERO,
         ))
     }
@@ -183,6 +171,16 @@ impl Watch {
 }
 
 impl RecordedQuery {
+    pub fn new(text: &str, query: Arc<Execution>, started: Instant) -> Arc<Self> {
+        Arc::new(Self {
+            text: text.to_owned(),
+            query,
+            started,
+            scans: Mutex::default(),
+            share_of_range: Mutex::default(),
+        })
+    }
+
     pub fn set_share_of_range(&self, share: f64) {
         *self.share_of_range.lock() = Some(share);
     }

@@ -3,15 +3,14 @@
 //! Operators read it, and every tenant's queries are in it. So it has a query's shape and cost, and
 //! none of the values that were sought.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
+use parking_lot::Mutex;
 use stratum_model::Tenant;
 use stratum_scan::{Execution, QueryError};
 use stratum_sql::Grammar;
+use stratum_store::WaitClock;
 use tokio::time::Instant;
 
 const TEXT_BYTES_MAX: usize = 2000;
@@ -23,7 +22,9 @@ pub(crate) struct Stopwatch<'a> {
     tenant: &'a Tenant,
     kind: &'static str,
     sql: Option<&'a str>,
-    query: OnceLock<Arc<Execution>>,
+    query: Mutex<Option<Arc<Execution>>>,
+    /// Runs while the query waits only for its snapshot, or for that to be confirmed.
+    pub snapshot: WaitClock,
     outcome: Option<Result<(), QueryError>>,
 }
 
@@ -40,14 +41,15 @@ impl<'a> Stopwatch<'a> {
             tenant,
             kind,
             sql,
-            query: OnceLock::new(),
+            query: Mutex::default(),
+            snapshot: WaitClock::default(),
             outcome: None,
         }
     }
 
     /// From now on it can tell what the query has cost, however that ends.
     pub fn watch(&self, query: &Arc<Execution>) {
-        self.query.get_or_init(|| query.clone());
+        *self.query.lock() = Some(query.clone());
     }
 
     pub fn stop(mut self, outcome: Result<(), &QueryError>) {
@@ -70,7 +72,7 @@ impl Drop for Stopwatch<'_> {
             Some(Err(error)) => error.to_string(),
             None => "abandoned".to_owned(),
         };
-        let query = self.query.get();
+        let query = self.query.get_mut().as_ref();
         let stats = query.map(|query| query.stats(elapsed));
         let stats = stats.as_ref();
         let millis = |of: fn(&Execution) -> Duration| query.map(|it| of(it).as_millis() as u64);
@@ -82,6 +84,7 @@ impl Drop for Stopwatch<'_> {
             files_read = stats.map(|stats| stats.files_read),
             bytes_read = stats.map(|stats| stats.bytes_read),
             requests = stats.map(|stats| stats.requests),
+            snapshot_ms = self.snapshot.elapsed().as_millis() as u64,
             cpu_ms = millis(|query| query.account.used()),
             expected_cpu_ms = millis(|query| query.account.size()),
             cpu_queue_ms = millis(|query| query.account.queued.elapsed()),

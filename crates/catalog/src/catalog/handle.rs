@@ -292,7 +292,7 @@ impl Catalog {
         clock.now_for_query(self.link.context.host.wall_clock())
     }
 
-    fn carry_on(&self, heard: Heard) -> Clock {
+    pub(super) fn carry_on(&self, heard: Heard) -> Clock {
         let host = &self.link.context.host;
         Clock::carried_on(&heard.heartbeat, heard.answered, host.now())
     }

@@ -7,6 +7,7 @@ mod handle;
 mod health;
 mod holding;
 mod status;
+mod tentative;
 #[cfg(test)]
 mod tests;
 mod undecided;
@@ -18,4 +19,5 @@ pub use clock::{Clock, Now};
 pub use handle::Catalog;
 pub use holding::Holder;
 pub use status::Status;
+pub use tentative::Tentative;
 pub use writing::{CommitOutcome, Committed, SwapOutcome};

@@ -23,4 +23,6 @@ pub use health::{Health, watch_health};
 pub use instance_proof::prove_store_instances;
 pub use leaderless::watch_for_full_bucket;
 pub use link::Link;
-pub use reading::{Wanted, heard_since_waking, is_in_history, snapshot};
+pub use reading::{
+    Wanted, confirm, heard_since_waking, is_in_history, snapshot, tentative_snapshot,
+};

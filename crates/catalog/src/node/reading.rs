@@ -5,7 +5,8 @@
 //!
 //! The leader answers by its clocks, which may have stood still while another node took over. So the
 //! query then has it read its lease, as with Raft's ReadIndex. If the lease is still that leader's,
-//! nobody else had acknowledged anything when the query began.
+//! nobody else had acknowledged anything when the query began. That read takes a round trip
+//! to the bucket, so a query may work on a *tentative* snapshot meanwhile, and show nothing until then.
 //!
 //! A query that gets no prompt answer takes a stale snapshot if one will do. If none will, it waits
 //! for the next that this node confirms, because a slow leader and a lost one look alike at first.
@@ -95,7 +96,10 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
                 !it.is_in_doubt,
             ),
             None => {
-                let view = confirmed_view(link, wanted, stop).await?;
+                let view = match confirmed_view(link, wanted, stop).await {
+                    Ok(view) => view,
+                    Err(error) => return Err(with_root_cause(link, error).await),
+                };
                 let version = view.state.version();
                 (view.state, view.heard, version, view.is_fresh)
             }
@@ -112,6 +116,25 @@ pub async fn snapshot(link: &Link, wanted: Wanted, stop: &CancellationToken) -> 
     } else {
         snapshot
     })
+}
+
+/// The current snapshot by the leader's clocks, and the heartbeat to [`confirm`] unless it is stale. `None`
+/// if the leader is not at hand or there is no lease to read: [`snapshot`] is then as quick.
+pub async fn tentative_snapshot(
+    link: &Link,
+    stop: &CancellationToken,
+) -> Option<(Snapshot, Heard)> {
+    let is_in_touch = |it: &Contact| it.has_loaded() && it.failing_since.is_none();
+    let has_lease = link.context.bucket.folder().is_none();
+    if !(has_lease && link.holds_files() && link.contact.read(is_in_touch)) {
+        return None;
+    }
+    let view = view_by_clocks(link, Wanted::default(), stop).await.ok()?;
+    let snapshot = match view.is_fresh {
+        true => view.state.snapshot(),
+        false => view.state.snapshot().into_stale(),
+    };
+    Some((snapshot, view.heard))
 }
 
 /// As [`view_by_clocks`], but fresh only if the leader has seen its lease since.
@@ -186,8 +209,24 @@ async fn wait_for_date(link: &Link) {
     }
 }
 
+/// No node can lead without the bucket, so if that is out of reach, it is what a refusal names.
+async fn with_root_cause(link: &Link, error: CatalogError) -> CatalogError {
+    let has_other_cause =
+        link.context.bucket.folder().is_some() || link.check_unobstructed().is_err();
+    let time_limit = match link.dates.is_silent.read(|it| *it) {
+        true => TIMEOUT_AFTER_FAILURE,
+        false => LOOK_TIMEOUT,
+    };
+    if has_other_cause || timeout(time_limit, link.dates.look()).await.is_ok() {
+        return error;
+    }
+    CatalogError::unavailable(
+        "the bucket does not answer this node, and no snapshot can be confirmed without it",
+    )
+}
+
 /// Fails unless the leader that was `heard` finds that it still has the lease.
-async fn confirm(link: &Link, heard: Heard) -> Result<()> {
+pub async fn confirm(link: &Link, heard: Heard) -> Result<()> {
     // A slow bucket is waited for, but not a leader that has fallen silent.
     let silence = async {
         loop {

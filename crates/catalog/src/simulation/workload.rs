@@ -282,9 +282,15 @@ impl Worker {
         Ok(())
     }
 
-    /// Reads the current snapshot. Returns whether it was stale.
+    /// Reads the current snapshot, as the query engine does. Returns whether it was stale.
     pub async fn query(&self) -> Result<bool> {
-        self.read(self.catalog.snapshot(None)).await
+        let snapshot = async {
+            match self.catalog.tentative_snapshot().await {
+                Some(tentative) if tentative.is_confirmed().await => Ok(tentative.snapshot),
+                _ => self.catalog.snapshot(None).await,
+            }
+        };
+        self.read(snapshot).await
     }
 
     pub async fn query_afresh(&self) -> Result<()> {

@@ -1,18 +1,29 @@
 //! What every query goes through: admission, its snapshot and deadline, and the marks on its answer.
+//!
+//! A fresh snapshot takes a read of the lease. So a query begins on a tentative snapshot, and its
+//! answer, its error and its previews are held back until that is confirmed. If it is not, as at a
+//! change of leader, the work is thrown away and done again.
 
-use std::{panic::AssertUnwindSafe, sync::Arc};
+use std::{panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Either, select},
+};
+use stratum_catalog::Snapshot;
 use stratum_model::Tenant;
 use stratum_scan::{Execution, Owner, QueryError, Result};
 use stratum_telemetry::span;
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout_at},
+};
 use tracing::Instrument;
 
 use super::{Answer, Engine, Inner, Terms};
 use crate::{
     present,
-    progress::{Progress, Watch},
+    progress::{Progress, RecordedQuery, Watch},
     session::{Scans, Session},
     slow_log::Stopwatch,
 };
@@ -20,36 +31,55 @@ use crate::{
 /// Boxed, or each route would compile a query's whole future again, and prove again that it is `Send`.
 pub(super) type Answering<'a, T> = BoxFuture<'a, Result<Answer<T>>>;
 
+/// A query that has been admitted.
+struct Admitted<'a> {
+    engine: &'a Engine,
+    tenant: &'a Tenant,
+    terms: &'a Terms,
+    owner: Owner,
+    started: Instant,
+    timeout: Duration,
+    stopwatch: &'a Stopwatch<'a>,
+}
+
 impl Engine {
     pub(super) fn may_miss_by_now(&self, query: &Execution) -> bool {
         let reliance = self.1.reliance_on_now.as_ref().and_then(|it| it.get());
         reliance.is_some_and(|it| it.may_miss(&self.0.catalog, &query.snapshot, &query.tenant))
     }
 
+    /// The `work` must show nobody anything, and may be done twice.
     pub(super) fn answer<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        terms: Terms,
+        work: impl FnOnce(Arc<Session>) -> F + Clone + Send + 'a,
+    ) -> Answering<'a, T> {
+        Box::pin(self.admit_and_run(tenant, terms, Some(work.clone()), work))
+    }
+
+    /// The `work` begins only once its snapshot is confirmed.
+    pub(super) fn answer_once<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
         &'a self,
         tenant: &'a Tenant,
         terms: Terms,
         work: impl FnOnce(Arc<Session>) -> F + Send + 'a,
     ) -> Answering<'a, T> {
-        Box::pin(self.admit_and_run(tenant, terms, work))
+        Box::pin(self.admit_and_run(tenant, terms, None, work))
     }
 
-    async fn admit_and_run<T, F: Future<Output = Result<T>>>(
+    async fn admit_and_run<T, F: Future<Output = Result<T>>, W: FnOnce(Arc<Session>) -> F>(
         &self,
         tenant: &Tenant,
         terms: Terms,
-        work: impl FnOnce(Arc<Session>) -> F,
+        tentative_work: Option<W>,
+        work: W,
     ) -> Result<Answer<T>> {
         if let Some(Watch::Preview(progress)) = &terms.options.watch {
             return preview(progress, &terms.text, work).await;
         }
         let Inner {
-            catalog,
-            resources,
-            admitted,
-            running,
-            ..
+            catalog, admitted, ..
         } = &*self.0;
         let started = Instant::now();
         self.0.interest.note(tenant);
@@ -60,11 +90,6 @@ impl Engine {
             QueryError::Overloaded(
                 "too many queries are waiting on this node: try again".to_owned(),
             )
-        };
-        let cut_off = |error| {
-            QueryError::Unavailable(format!(
-                "this node cannot reach the catalog: try another ({error})"
-            ))
         };
         let class = match terms.kind {
             "sql" | "sql_stream" => "sql",
@@ -79,60 +104,25 @@ impl Engine {
         let is_sql = matches!(terms.kind, "search" | "sql" | "sql_stream");
         let sql = is_sql.then_some(terms.text.as_str());
         let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, sql);
+        let query = Admitted {
+            engine: self,
+            tenant,
+            terms: &terms,
+            owner,
+            started,
+            timeout,
+            stopwatch: &stopwatch,
+        };
         let run = async {
+            if let Some(work) = tentative_work
+                && let Some(answer) = query.run_tentatively(work).await
+            {
+                return answer;
+            }
             // It waits for the bucket, and may wait out a takeover, so it must not keep a place
             // meanwhile.
-            let snapshot = match options.arrived_after {
-                _ if terms.never_stale => catalog.fresh_snapshot().await.map_err(cut_off)?,
-                None => catalog.snapshot(options.snapshot).await?,
-                Some(after) => catalog.arrivals(after, options.snapshot).await?,
-            };
-            let _running = running.acquire(&owner.tenant, &owner.person).await;
-            metrics::histogram!("stratum_query_wait_seconds", "kind" => terms.kind)
-                .record(started.elapsed());
-            let partial_at = options
-                .allow_partial
-                .then(|| started + timeout.mul_f32(0.8));
-            let mut query = Execution::new(
-                resources.clone(),
-                tenant.clone(),
-                snapshot,
-                started + timeout,
-                partial_at,
-            );
-            if let Some(regexes) = &self.1.regexes {
-                query.regexes = regexes.clone();
-            }
-            let query = Arc::new(query);
-            stopwatch.watch(&query);
-            let _interrupt = query.interrupt.on_drop();
-            let scans = match &options.watch {
-                Some(Watch::Record(progress)) => {
-                    let recorded = progress.record(&terms.text, query.clone(), started);
-                    if options.is_preliminary {
-                        recorded.set_share_of_range(0.0);
-                    }
-                    Scans::Record(recorded)
-                }
-                _ => Scans::Run,
-            };
-            let session = Arc::new(Session {
-                query: query.clone(),
-                scans,
-            });
-            let value = AssertUnwindSafe(work(session)).catch_unwind().await;
-            Ok(Answer {
-                value: value.unwrap_or_else(|_| {
-                    Err(QueryError::Internal("see this node's log".to_owned()))
-                })?,
-                snapshot: query.snapshot.number(),
-                partial: query.is_partial(),
-                progress: options.watch.is_some().then_some(1.0),
-                stale: self.is_stale(&query)
-                    || self.may_miss_by_now(&query)
-                    || present::may_miss_by_expiry(catalog, &query),
-                stats: query.stats(started.elapsed()),
-            })
+            let snapshot = stopwatch.snapshot.time(query.snapshot()).await?;
+            query.answer(query.run(snapshot, async {}, work).await)
         };
         let run = self.meter().scope(Box::pin(run)).map(|outcome| outcome?);
         let span =
@@ -168,6 +158,129 @@ impl Engine {
             earlier.get_or_init(|| version);
         }
         is_stale || earlier.get() == Some(&version)
+    }
+}
+
+impl Admitted<'_> {
+    async fn snapshot(&self) -> Result<Snapshot> {
+        let (catalog, options) = (&self.engine.0.catalog, &self.terms.options);
+        let cut_off = |error| {
+            QueryError::Unavailable(format!(
+                "this node cannot reach the catalog: try another ({error})"
+            ))
+        };
+        Ok(match options.arrived_after {
+            _ if self.terms.never_stale => catalog.fresh_snapshot().await.map_err(cut_off)?,
+            None => catalog.snapshot(options.snapshot).await?,
+            Some(after) => catalog.arrivals(after, options.snapshot).await?,
+        })
+    }
+
+    /// Does `work` while the lease is read. `None` if it has yet to be done on a confirmed snapshot.
+    async fn run_tentatively<T, F: Future<Output = Result<T>>>(
+        &self,
+        work: impl FnOnce(Arc<Session>) -> F,
+    ) -> Option<Result<Answer<T>>> {
+        let (options, waiting) = (&self.terms.options, &self.stopwatch.snapshot);
+        if options.snapshot.or(options.arrived_after).is_some() {
+            return None;
+        }
+        let tentative = waiting
+            .time(self.engine.0.catalog.tentative_snapshot())
+            .await?;
+        let (confirm, confirmed) = oneshot::channel();
+        let run = pin!(self.run(tentative.snapshot.clone(), confirmed.map(drop), work));
+        let done = match select(pin!(tentative.is_confirmed()), run).await {
+            Either::Left((false, _)) => return None,
+            Either::Left((true, run)) => {
+                confirm.send(()).ok();
+                run.await
+            }
+            Either::Right((done, is_confirmed)) => {
+                waiting.time(is_confirmed).await.then_some(done)?
+            }
+        };
+        Some(self.answer(done))
+    }
+
+    /// It has previews only once its snapshot is `confirmed`.
+    async fn run<T, F: Future<Output = Result<T>>>(
+        &self,
+        snapshot: Snapshot,
+        confirmed: impl Future<Output = ()>,
+        work: impl FnOnce(Arc<Session>) -> F,
+    ) -> (Arc<Execution>, Result<T>) {
+        let Self {
+            engine: Engine(inner, asker),
+            started,
+            timeout,
+            ..
+        } = *self;
+        let (owner, options) = (&self.owner, &self.terms.options);
+        let _running = inner.running.acquire(&owner.tenant, &owner.person).await;
+        metrics::histogram!("stratum_query_wait_seconds", "kind" => self.terms.kind)
+            .record(started.elapsed());
+        let partial_at = options
+            .allow_partial
+            .then(|| started + timeout.mul_f32(0.8));
+        let mut query = Execution::new(
+            inner.resources.clone(),
+            self.tenant.clone(),
+            snapshot,
+            started + timeout,
+            partial_at,
+        );
+        if let Some(regexes) = &asker.regexes {
+            query.regexes = regexes.clone();
+        }
+        let query = Arc::new(query);
+        self.stopwatch.watch(&query);
+        let _interrupt = query.interrupt.on_drop();
+        let scans = match &options.watch {
+            Some(Watch::Record(_)) => {
+                let recorded = RecordedQuery::new(&self.terms.text, query.clone(), started);
+                if options.is_preliminary {
+                    recorded.set_share_of_range(0.0);
+                }
+                Scans::Record(recorded)
+            }
+            _ => Scans::Run,
+        };
+        let session = Arc::new(Session {
+            query: query.clone(),
+            scans,
+        });
+        let show = async {
+            confirmed.await;
+            if let (Some(Watch::Record(progress)), Scans::Record(recorded)) =
+                (&options.watch, &session.scans)
+            {
+                progress.show(recorded.clone());
+            }
+            std::future::pending().await
+        };
+        let value = tokio::select! {
+            biased;
+            never = show => never,
+            value = AssertUnwindSafe(work(session.clone())).catch_unwind() => value,
+        };
+        let bug = |_| Err(QueryError::Internal("see this node's log".to_owned()));
+        (query, value.unwrap_or_else(bug))
+    }
+
+    /// Only once the snapshot is confirmed, which may show that a clock was wrong.
+    fn answer<T>(&self, (query, value): (Arc<Execution>, Result<T>)) -> Result<Answer<T>> {
+        let engine = self.engine;
+        Ok(Answer {
+            value: value?,
+            snapshot: query.snapshot.number(),
+            partial: query.is_partial(),
+            progress: self.terms.options.watch.is_some().then_some(1.0),
+            stale: engine.is_stale(&query)
+                || engine.may_miss_by_now(&query)
+                || present::may_miss_by_expiry(&engine.0.catalog, &query),
+            stats: query.stats(self.started.elapsed()),
+        })
     }
 }
 

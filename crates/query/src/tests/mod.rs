@@ -9,6 +9,7 @@ mod fixture;
 mod fuzz;
 mod hostile;
 mod large;
+mod lease;
 mod locate;
 mod members;
 mod memory;
