@@ -6,9 +6,9 @@ use std::{ops::Range, pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt, future,
-    stream::{self, BoxStream},
+    stream::{self, BoxStream, FuturesUnordered},
 };
-use object_store::{GetOptions, GetResultPayload, ObjectStoreExt, path::Path};
+use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName};
 use tokio::{sync::Semaphore, time::Instant};
@@ -18,10 +18,11 @@ use crate::{
     budget::Budget,
     error::{Result, StoreError},
     folder_sectors,
-    hedge::Hedger,
+    hedge::{Hedger, Policy},
     losses::Losses,
+    outage::Outage,
     reads::Reads,
-    retry::{Failure, TIMEOUTS_MAX, retry, within},
+    retry::{Failure, TIMEOUTS_MAX, retry, retry_unless, within},
     throttle::Throttle,
     transfer::{Link, TELLING_BYTES, transfer_time_max},
 };
@@ -34,6 +35,13 @@ const LOSS_REPORTED_WITHIN: Duration = Duration::from_secs(10);
 /// Large enough that transfer outweighs the wait for the first byte.
 pub(crate) const PART_BYTES: u64 = 8 << 20;
 const PARTS_IN_FLIGHT_MAX: usize = 4;
+/// A query that reads less waits mostly for first bytes, so its GETs are repeated eagerly.
+const LIGHT_QUERY_BYTES_MAX: u64 = 64 << 20;
+/// But not on a node that has more under way, whose processor the repeats would fill.
+const EAGER_GETS_IN_FLIGHT_MAX: usize = 256;
+/// Reading this much for nothing costs less than a new connection's handshake.
+const DRAINED_BYTES_MAX: u64 = 128 << 10;
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
 /// S3 takes 1,000 in a request, but needs seconds for so many.
 const DELETES_PER_REQUEST_MAX: usize = 250;
 /// At a second each, that is 2,000 objects a second. S3 allows 3,500 before it has divided a bucket.
@@ -53,7 +61,9 @@ pub(crate) struct Bucket {
     pub budget: Arc<Budget>,
     pub losses: Losses,
     gets_in_flight: Semaphore,
-    hedger: Hedger,
+    outage: Outage,
+    thrifty: Hedger,
+    eager: Hedger,
     /// As small uploads find it, and as large ones do.
     links: [Mutex<Link>; 2],
 }
@@ -62,7 +72,9 @@ impl Bucket {
     pub fn new(backend: Backend) -> Self {
         Self {
             gets_in_flight: Semaphore::new(backend.gets_in_flight_max),
-            hedger: Hedger::default(),
+            outage: Outage::default(),
+            thrifty: Hedger::new(Policy::THRIFTY),
+            eager: Hedger::new(Policy::EAGER),
             links: [Link::of_small_uploads(), Link::default()].map(Mutex::new),
             throttle: Arc::default(),
             budget: Arc::default(),
@@ -158,15 +170,21 @@ impl Bucket {
                 within(deadline, self.get_once(object, range, timeout, reads)).await?
             }
         };
-        match retry("GET", self.backend.timeout, attempt).await {
+        let (outage, timeout) = (&self.outage, self.backend.timeout);
+        let answers = outage.answers();
+        match retry_unless(|| outage.is_on(), "GET", timeout, attempt).await {
+            Err(error) if outage.is_on() => Err(error),
             // The client reports a range that starts past the end like any passing fault.
             Err(StoreError::Unavailable(_)) if self.ends_before(object, range.end, reads).await => {
                 Ok(Bytes::new())
             }
-            Err(error @ StoreError::Unavailable(_)) => self
-                .read_around_bad_sectors(object, range)
-                .await
-                .ok_or(error),
+            Err(error @ StoreError::Unavailable(_)) => {
+                if self.backend.folder.is_none() && outage.answers() == answers {
+                    outage.suspect(self.backend.data.clone(), timeout);
+                }
+                let around = self.read_around_bad_sectors(object, range).await;
+                around.ok_or(error)
+            }
             result => result,
         }
     }
@@ -200,24 +218,28 @@ impl Bucket {
         let path = path(object);
         let request = || {
             reads.count_request();
-            self.backend.data.get_opts(
-                &path,
-                GetOptions {
-                    range: Some(range.clone().into()),
-                    ..Default::default()
-                },
-            )
+            let (objects, path) = (self.backend.data.clone(), path.clone());
+            let options = GetOptions {
+                range: Some(range.clone().into()),
+                ..Default::default()
+            };
+            async move { objects.get_opts(&path, options).await }
         };
-        // Only the wait for the first byte is raced. A disk has no tail that a second read would
-        // miss, and a throttled bucket has no request to spare.
-        let reply = if self.backend.folder.is_some() || self.budget.is_limited() {
-            within(timeout, request()).await?
-        } else {
-            within(timeout, self.hedger.race(request)).await?
+        // Only the wait for the first byte is raced.
+        let reply = match self.hedger(reads) {
+            None => within(timeout, request()).await?,
+            Some(hedger) => {
+                let (reply, losers) = within(timeout, hedger.race(request)).await?;
+                if !losers.is_empty() && range.end - range.start <= DRAINED_BYTES_MAX {
+                    tokio::spawn(tokio::time::timeout(DRAIN_TIMEOUT, drain(losers)));
+                }
+                reply
+            }
         };
         let reply = reply.map_err(|error| StoreError::reading(object, error));
         self.budget.observe(object, &reply);
         let reply = reply?;
+        self.outage.note_answer();
         let first_byte = Instant::now();
         let length = (reply.range.end - reply.range.start) as usize;
         let body = if let GetResultPayload::Stream(mut chunks) = reply.payload {
@@ -241,6 +263,18 @@ impl Bucket {
         }
         self.throttle.observe(length, first_byte.elapsed());
         Ok(body)
+    }
+
+    /// A disk has no tail that a second read would miss, and a throttled bucket has no request to spare.
+    fn hedger(&self, reads: &Reads) -> Option<&Hedger> {
+        if self.backend.folder.is_some() || self.budget.is_limited() {
+            return None;
+        }
+        let in_flight = self.backend.gets_in_flight_max - self.gets_in_flight.available_permits();
+        // Only queries have an appetite.
+        let is_light = (1..LIGHT_QUERY_BYTES_MAX).contains(&reads.appetite());
+        let is_eager = is_light && in_flight <= EAGER_GETS_IN_FLIGHT_MAX;
+        Some(if is_eager { &self.eager } else { &self.thrifty })
     }
 
     pub async fn head(&self, object: &ObjectName) -> Result<Stat> {
@@ -312,6 +346,11 @@ impl Bucket {
             .err_into()
             .boxed()
     }
+}
+
+/// A request that is dropped takes its connection with it.
+async fn drain(losers: FuturesUnordered<impl Future<Output = object_store::Result<GetResult>>>) {
+    losers.and_then(GetResult::bytes).count().await;
 }
 
 fn path(object: &ObjectName) -> Path {

@@ -1,84 +1,124 @@
-//! Sends a slow GET a second time, and takes whichever answers first.
+//! Sends a slow GET again, and takes whichever answers first.
 //!
 //! A query waits for the slowest of its dozens of GETs, so it meets the bucket's 99th percentile
-//! nearly every time. Repeating the slowest few in a hundred cuts that tail off.
+//! nearly every time, and again in each round. Repeating the slowest few in a hundred cuts that tail
+//! off. A query that reads little is worth more: its GETs are repeated as soon as they are slower than
+//! most. journal/query-waits.md has what each policy gains and costs.
 
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
-/// The share of GETs that are late enough to repeat, which is a little under the share that may be.
-const LATE_SHARE: f64 = 0.045;
-const BUDGET_SHARE: f64 = 0.05;
 /// Repeats that can be saved up. When the whole bucket is slow they run out, rather than doubling
 /// its load.
 const SAVED_MAX: f64 = 100.0;
 /// How far one GET moves the threshold. It settles within some hundreds.
 const STEP: f64 = 0.03;
 const THRESHOLD_FIRST: Duration = Duration::from_millis(100);
-/// Below this it is our own scheduling that is being measured.
-const THRESHOLD_MIN: Duration = Duration::from_millis(5);
+/// The first GET that may be repeated.
+const FIRST_REPEATED: f64 = 20.0;
 
-pub(crate) struct Hedger(Mutex<State>);
+/// When GETs are repeated, and how many may be.
+#[derive(Clone, Copy)]
+pub(crate) struct Policy {
+    /// The share of GETs that are late enough to repeat.
+    late_share: f64,
+    /// Of one GET, each a threshold after the last.
+    repeats_max: usize,
+    /// Repeats for each GET. It is a little over what the two above need on S3.
+    budget_share: f64,
+    /// Below this it is our own scheduling that is being measured, or there is little to gain.
+    threshold_min: Duration,
+}
+
+impl Policy {
+    pub const THRIFTY: Self = Self {
+        late_share: 0.045,
+        repeats_max: 1,
+        budget_share: 0.05,
+        threshold_min: Duration::from_millis(5),
+    };
+    pub const EAGER: Self = Self {
+        late_share: 0.5,
+        repeats_max: 2,
+        budget_share: 0.65,
+        threshold_min: Duration::from_millis(20),
+    };
+}
+
+pub(crate) struct Hedger {
+    policy: Policy,
+    state: Mutex<State>,
+}
 
 struct State {
-    /// A running estimate of the wait that `LATE_SHARE` of GETs exceed.
+    /// A running estimate of the wait that `late_share` of GETs exceed.
     threshold: Duration,
     saved: f64,
 }
 
-impl Default for Hedger {
-    fn default() -> Self {
-        Self(Mutex::new(State {
-            threshold: THRESHOLD_FIRST,
-            saved: 0.0,
-        }))
-    }
-}
-
 impl Hedger {
-    /// If one of the two fails, the other is waited for.
+    pub fn new(policy: Policy) -> Self {
+        let state = State {
+            threshold: THRESHOLD_FIRST,
+            saved: 1.0 - FIRST_REPEATED * policy.budget_share,
+        };
+        Self {
+            policy,
+            state: state.into(),
+        }
+    }
+
+    /// The first reply, or the last failure, and the requests that are still under way.
     pub async fn race<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         request: impl Fn() -> F,
-    ) -> Result<T, E> {
-        let (started, threshold) = (Instant::now(), self.0.lock().threshold);
-        let first = match select(Box::pin(request()), Box::pin(sleep(threshold))).await {
-            Either::Left((reply, _)) => {
-                self.0.lock().observe(started.elapsed() > threshold);
-                return reply;
+    ) -> (Result<T, E>, FuturesUnordered<F>) {
+        let (started, threshold) = (Instant::now(), self.state.lock().threshold);
+        let mut requests = FuturesUnordered::from_iter([request()]);
+        for repeat in 0..self.policy.repeats_max {
+            let reply = timeout(threshold, first_reply(&mut requests)).await;
+            if repeat == 0 {
+                self.observe(reply.is_err() || started.elapsed() > threshold);
             }
-            Either::Right(((), first)) => first,
-        };
-        if !self.0.lock().observe(true) {
-            return first.await;
+            match reply {
+                Ok(reply) => return (reply, requests),
+                Err(_) if self.spend() => requests.push(request()),
+                Err(_) => break,
+            }
+            metrics::counter!("stratum_store_hedges_total").increment(1);
         }
-        metrics::counter!("stratum_store_hedges_total").increment(1);
-        match select(first, Box::pin(request())).await.factor_first() {
-            (Err(_), other) => other.await,
-            (reply, _) => reply,
-        }
+        (first_reply(&mut requests).await, requests)
+    }
+
+    fn observe(&self, is_late: bool) {
+        let (policy, state) = (self.policy, &mut *self.state.lock());
+        let change = STEP * (f64::from(is_late) - policy.late_share);
+        let threshold = state.threshold.mul_f64(1.0 + change);
+        state.threshold = threshold.clamp(policy.threshold_min, 20 * THRESHOLD_FIRST);
+        state.saved = (state.saved + policy.budget_share).min(SAVED_MAX);
+    }
+
+    /// Returns whether a late GET may be repeated.
+    fn spend(&self) -> bool {
+        let saved = &mut self.state.lock().saved;
+        let may_repeat = *saved >= 1.0;
+        *saved -= f64::from(may_repeat);
+        may_repeat
     }
 }
 
-impl State {
-    /// Returns whether a late GET may be repeated.
-    fn observe(&mut self, is_late: bool) -> bool {
-        let change = if is_late {
-            1.0 - LATE_SHARE
-        } else {
-            -LATE_SHARE
-        };
-        self.threshold = self
-            .threshold
-            .mul_f64(1.0 + STEP * change)
-            .clamp(THRESHOLD_MIN, 20 * THRESHOLD_FIRST);
-        self.saved = (self.saved + BUDGET_SHARE).min(SAVED_MAX);
-        let may_repeat = is_late && self.saved >= 1.0;
-        self.saved -= f64::from(may_repeat);
-        may_repeat
+/// If one of the `requests` fails, the others are waited for.
+async fn first_reply<T, E>(
+    requests: &mut FuturesUnordered<impl Future<Output = Result<T, E>>>,
+) -> Result<T, E> {
+    loop {
+        let reply = requests.next().await.expect("the last one ends the loop");
+        if reply.is_ok() || requests.is_empty() {
+            return reply;
+        }
     }
 }
 
@@ -86,11 +126,14 @@ impl State {
 mod tests {
     use std::cell::Cell;
 
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+    use tokio::time::sleep;
+
     use super::*;
 
     /// The requests sent for 2,000 GETs, and how many of the later GETs took a second.
-    async fn run(wait_millis: impl Fn(u64) -> u64) -> (u64, usize) {
-        let (hedger, sent) = (Hedger::default(), Cell::new(0));
+    async fn run(policy: Policy, wait_millis: impl Fn(u64) -> u64) -> (u64, usize) {
+        let (hedger, sent) = (Hedger::new(policy), Cell::new(0));
         let mut slow = 0;
         for get in 0..2000 {
             let started = Instant::now();
@@ -99,7 +142,7 @@ mod tests {
                 sleep(Duration::from_millis(wait_millis(sent.get()))).await;
                 Ok::<_, ()>(())
             };
-            hedger.race(request).await.unwrap();
+            hedger.race(request).await.0.unwrap();
             slow += usize::from(get >= 1000 && started.elapsed() >= Duration::from_secs(1));
         }
         (sent.get(), slow)
@@ -107,7 +150,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stragglers_are_cut_off_within_the_budget() {
-        let (sent, slow) = run(|request| {
+        let (sent, slow) = run(Policy::THRIFTY, |request| {
             if request % 50 == 0 {
                 1000
             } else {
@@ -119,7 +162,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_bucket_that_is_slow_throughout_gets_little_more_load() {
-        assert!(run(|_| 5000).await.0 <= 2100);
+    async fn eager_repeats_cut_off_a_tail_of_one_request_in_five() {
+        let (sent, slow) = run(Policy::EAGER, |request| {
+            match SmallRng::seed_from_u64(request).random_range(20..45) {
+                40.. => 1000,
+                millis => millis,
+            }
+        })
+        .await;
+        // 200 would be slow with no repeat, 40 with one and 8 with two.
+        assert!(sent <= 3300 && slow < 30, "{sent} requests, {slow} slow");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bucket_that_is_slow_throughout_gets_no_more_than_the_budget() {
+        assert!(run(Policy::THRIFTY, |_| 5000).await.0 <= 2100);
+        assert!(run(Policy::EAGER, |_| 5000).await.0 <= 3300);
     }
 }

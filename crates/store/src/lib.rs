@@ -29,6 +29,7 @@ mod foreign;
 mod hedge;
 mod join;
 mod losses;
+mod outage;
 mod probe;
 mod reader;
 mod reads;

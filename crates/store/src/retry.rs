@@ -52,6 +52,16 @@ pub(crate) async fn within<T>(
 /// that it is given.
 pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
     operation: &'static str,
+    timeout: Duration,
+    attempt: impl Fn(Duration) -> F,
+) -> Result<T> {
+    retry_unless(|| false, operation, timeout, attempt).await
+}
+
+/// As [`retry`], but it gives up early if another attempt `is_futile`.
+pub(crate) async fn retry_unless<T, F: Future<Output = Result<T, Failure>>>(
+    is_futile: impl Fn() -> bool,
+    operation: &'static str,
     mut timeout: Duration,
     attempt: impl Fn(Duration) -> F,
 ) -> Result<T> {
@@ -78,7 +88,7 @@ pub(crate) async fn retry<T, F: Future<Output = Result<T, Failure>>>(
         } else {
             attempts += 1;
             let is_spent = attempts == ATTEMPTS_MAX || timeouts == TIMEOUTS_MAX;
-            (is_spent || !error.is_retryable(), PAUSE_MAX)
+            (is_spent || !error.is_retryable() || is_futile(), PAUSE_MAX)
         };
         if is_hopeless {
             return Err(error);

@@ -205,6 +205,31 @@ async fn reads_outlast_faults_and_count_every_attempt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_first_read_of_an_outage_waits_and_one_bad_object_is_no_outage() {
+    let (faults, store, object) = faulty().await;
+    let (extents, _) = parts(&object, &[(10, 100)]);
+    let read = async |unique| {
+        let reads = Reads::default();
+        let outcome = store.read(&name(unique), &extents, &reads).await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        (outcome.is_ok(), reads.requests())
+    };
+    let all_attempts = u64::from(ATTEMPTS_MAX) + 1;
+    faults.fail_only(&name(2).to_string());
+    assert_eq!([read(2).await, read(2).await], [(false, all_attempts); 2]);
+
+    faults.fail_under(Some(("", Fault::Error)));
+    assert_eq!(
+        [read(1).await, read(1).await],
+        [(false, all_attempts), (false, 1)]
+    );
+    faults.fail_under(None);
+    assert_eq!(read(1).await, (true, 1));
+    faults.inject([Fault::Error]);
+    assert_eq!(read(1).await, (true, 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_outlast_faults() {
     let (faults, store, object) = faulty().await;
     faults.inject([Fault::Error, Fault::Hang, Fault::Reset]);
