@@ -32,8 +32,10 @@ pub struct Image {
     pub segments: Manifest,
     /// The other ids.
     pub packs: Vec<Pack>,
+    /// Whether a backup made this version. The store may give its number to another.
+    pub is_ahead: bool,
 }
-message!(Image { 1 head, 2 records, 3 history, 4 segments, 5 packs });
+message!(Image { 1 head, 2 records, 3 history, 4 segments, 5 packs, 6 is_ahead });
 
 impl Image {
     /// With no ids.

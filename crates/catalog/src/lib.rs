@@ -68,7 +68,7 @@ mod store_id;
 mod system;
 mod watched;
 
-pub use backup::{Backup, BackupProgress, FileCopier, back_up};
+pub use backup::{Backup, BackupProgress, FileCopier, back_up, check_backup_is_outside};
 pub use catalog::{
     Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Now, Status, SwapOutcome, Tentative,
 };

@@ -313,6 +313,14 @@ pub struct OperationId {
 }
 message!(OperationId { 1 began, 2 unique });
 
+impl OperationId {
+    /// That of the commit of this `file`.
+    pub fn of(file: &ObjectName) -> Self {
+        let &ObjectName { began, unique, .. } = file;
+        Self { began, unique }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Change {
     Commit {

@@ -132,6 +132,11 @@ async fn upload_rest(
     Ok(Some(rest))
 }
 
+/// The entry and the ids of an uploaded `file`, if it is one that would be adopted.
+pub async fn adoptable(store: &Store, file: &ObjectName) -> Result<Option<(Entry, Ids)>, Error> {
+    Ok((read(store, file).await?).map(|it| (it.entry, it.ids.to_ids())))
+}
+
 /// `None` unless it is such a file. An error says nothing about it.
 async fn read(store: &Store, file: &ObjectName) -> Result<Option<Flush>, Error> {
     let bytes = match store.head(file).await {

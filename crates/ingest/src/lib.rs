@@ -30,7 +30,7 @@ mod stalls;
 mod time_check;
 
 pub use ack::Ack;
-pub use adoption::adopt_uploads;
+pub use adoption::{adopt_uploads, adoptable};
 pub use error::WriteError;
 pub use ingester::{Config, Envelope, Ingester};
 pub use intake::{Intake, Sent, Verdict};

@@ -4,7 +4,8 @@
 //! disturbing its leader. So the store need not know of a backup, and is only read:
 //!
 //! 1. Take the lead of the target, which keeps out nodes and other backups.
-//! 2. Read the catalog's [`Image`]: its head, its live entries and its ids, all of one version.
+//! 2. Read the catalog's [`Image`]: its head, its live entries and its ids, all of one version. If no
+//!    node leads, add the commits that the next leader would (`undecided`).
 //! 3. Copy each object that it lists and the target lacks. If the store has deleted one meanwhile, go
 //!    back to step 2. What has been copied stays, so each round has less to do.
 //! 4. Write the image. That one PUT finishes the backup.
@@ -17,9 +18,11 @@
 mod contents;
 mod copying;
 pub mod folder;
+mod place;
 mod report;
 pub mod restore;
 mod source;
+mod undecided;
 
 use std::{sync::Arc, time::Duration};
 
@@ -34,6 +37,7 @@ use self::{
     folder::{Folder, Name},
 };
 pub use self::{
+    place::check_backup_is_outside,
     report::{Backup, BackupProgress, FileCopier},
     source::inspect,
 };
@@ -43,7 +47,6 @@ use crate::{
     error::{CatalogError, Result},
     image::Image,
     leader::{Context, Leadership},
-    state::State,
     system::{self, ClusterManifest, StoreBucket},
 };
 
@@ -60,6 +63,7 @@ pub async fn back_up(
     files: &dyn FileCopier,
     progress: &(dyn Fn(BackupProgress) + Sync),
 ) -> Result<Backup> {
+    place::check_has_nothing_foreign(&target).await?;
     let store = StoreBucket::new(store);
     back_up_in(&store, system::command_on(target), files, progress).await
 }
@@ -90,7 +94,9 @@ pub(crate) async fn back_up_in(
         for _ in 0..ROUNDS_MAX {
             let copied_before = copying.backup.copied_objects;
             let round = async {
-                let image = next_image(store, bucket, &folder, &mut state).await?;
+                let image =
+                    source::read_image(store, files, &mut state, target.host.random()).await?;
+                begin(&image, store, bucket, &folder).await?;
                 match copying.copy(&image).await? {
                     Some(ids) => finish(&image, &ids, &copying, bucket, &leadership)
                         .await
@@ -120,34 +126,28 @@ pub(crate) async fn back_up_in(
 
 /// Fails unless the `target` holds nothing of Stratum's, or a backup of the store of this `manifest`.
 async fn check_target(target: &dyn Bucket, manifest: &ClusterManifest) -> Result<Folder> {
-    let refuse = |what: &str| {
-        Err(CatalogError::Unusable(format!(
-            "--to holds {what}. Nothing has been changed: back up to an empty folder or prefix"
-        )))
-    };
+    let refuse = |what| Err(place::refuse(what));
     let (folder, found) = (
         Folder::of_backup(target).await?,
         ClusterManifest::find(target).await?,
     );
     let is_empty = found.is_none() && target.objects().try_next().await?.is_none();
     if target.has_metadata_db().await? || folder.is_none() && !is_empty {
-        return refuse("a store, or a backup on which a node has run");
+        return refuse("holds a store, or a backup on which a node has run");
     }
     if found.is_some_and(|it| !it.is_of_same_store(manifest)) {
-        return refuse("the backup of another store");
+        return refuse("holds the backup of another store");
     }
     Ok(folder.unwrap_or(Folder { names: Vec::new() }))
 }
 
-/// Reads the store's current image, and readies the `target` for its objects. `before` is what that held
-/// as the run began.
-async fn next_image(
+/// Readies the `target` for the objects of the store's `image`. `before` is what it held as the run began.
+async fn begin(
+    image: &Image,
     store: &dyn Bucket,
     target: &dyn Bucket,
     before: &Folder,
-    state: &mut Option<State>,
-) -> Result<Image> {
-    let image = source::read_image(store, state).await?;
+) -> Result<()> {
     let number = image.head.number();
     if let Some(newer) = before.snapshot().filter(|it| *it > number) {
         return Err(CatalogError::Unusable(format!(
@@ -159,11 +159,10 @@ async fn next_image(
     // marker, since alone it would pass for an empty store.
     let (manifest, _) = futures::try_join!(
         ClusterManifest::find(store),
-        folder::write_begun(target, &image)
+        folder::write_begun(target, image)
     )?;
     let manifest = manifest.ok_or_else(CatalogError::no_store)?;
-    manifest.copy_to(target).await?;
-    Ok(image)
+    manifest.copy_to(target).await
 }
 
 /// Once the `target` has all that the `image` lists, of which `ids` are a part.

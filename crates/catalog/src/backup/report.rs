@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use stratum_dedup::Ids;
 use stratum_model::{Entry, ObjectName, SnapshotNumber};
 
 use crate::error::Result;
@@ -12,6 +13,8 @@ use crate::error::Result;
 pub trait FileCopier: Send + Sync {
     /// Returns false, and writes nothing, if the original is gone or fails a checksum.
     async fn copy(&self, file: &Arc<Entry>) -> Result<bool>;
+    /// The entry and the ids of an upload in the store, if a new leader would adopt it.
+    async fn adoptable(&self, file: &ObjectName) -> Result<Option<(Entry, Ids)>>;
 }
 
 /// How far the copying of one snapshot has come. If the store deletes something that is yet to be

@@ -20,6 +20,7 @@ use crate::{
     image::Image,
     leader::{CommitCopy, Context, CopyName, Leadership, rows},
     rebuild::Checkpoint,
+    state::Skip,
 };
 
 /// Who finds the backup.
@@ -50,7 +51,7 @@ pub async fn restore(
     if restorer == Restorer::Recovery && folder.snapshot().is_none() {
         return Ok(());
     }
-    let (image, contents) = (
+    let (mut image, contents) = (
         folder.read_image(bucket).await?,
         Contents::list(bucket).await?,
     );
@@ -74,6 +75,11 @@ pub async fn restore(
     }
 
     let now = bucket.now().await?;
+    if image.is_ahead {
+        let (head, host) = (Arc::make_mut(&mut image.head), &context.host);
+        let skip = Skip::new(now, host.wall_clock(), host.random());
+        head.numbering.skip(head.version, skip, head.version);
+    }
     leadership.until_metadata_db_may_open().await;
     let metadata_db = bucket.open_metadata_db(now, leadership.clone()).await?;
     let write = async {

@@ -1,13 +1,22 @@
 //! Reads the catalog of a store that may be running, or of another backup. It writes nothing.
 
-use super::folder::Folder;
+use std::time::Duration;
+
+use stratum_model::Version;
+use tokio::time::sleep;
+
+use super::{folder::Folder, report::FileCopier, undecided::Undecided};
 use crate::{
     env::Bucket,
     error::Result,
     image::Image,
-    leader::{self, Known},
-    state::State,
+    leader::{self, Inspection, Known, rows},
+    state::{Head, State},
 };
+
+/// A store that has commits under way, and writes no version for this long, has no leader.
+const STANDSTILL: Duration = Duration::from_secs(4);
+const LOOK_PERIOD: Duration = Duration::from_millis(500);
 
 /// The current state. It fails where a node would refuse the store.
 pub async fn inspect(bucket: &dyn Bucket) -> Result<State> {
@@ -17,18 +26,65 @@ pub async fn inspect(bucket: &dyn Bucket) -> Result<State> {
     }
 }
 
-/// The current image. Only what came after the `last` state is read, which is then brought up to date.
-pub async fn read_image(bucket: &dyn Bucket, last: &mut Option<State>) -> Result<Image> {
+/// The current image. Only what came after the `last` state is read, which is then brought up to date. It has
+/// a version of the random `epoch` if commits are undecided, and no leader decides them.
+pub async fn read_image(
+    bucket: &dyn Bucket,
+    files: &dyn FileCopier,
+    last: &mut Option<State>,
+    epoch: u64,
+) -> Result<Image> {
     if let Some(image) = image_of_backup(bucket).await? {
         return Ok(image);
     }
+    let (image, found) = read_metadata_db(bucket, last).await?;
+    let standstill = async {
+        // A leader may delete what this has listed, so an error waits too.
+        let undecided = Undecided::find(bucket, &found).await;
+        if !undecided.as_ref().is_ok_and(Undecided::is_empty) {
+            sleep(STANDSTILL).await;
+        }
+        undecided
+    };
+    tokio::select! {
+        biased;
+        undecided = standstill => {
+            undecided?.commit((image, found.state.clone()), (bucket, files), epoch).await
+        }
+        passed = until_past(bucket, found.state.version()) => {
+            passed?;
+            Ok(read_metadata_db(bucket, last).await?.0)
+        }
+    }
+}
+
+async fn until_past(bucket: &dyn Bucket, version: Version) -> Result<()> {
+    loop {
+        sleep(LOOK_PERIOD).await;
+        let head = bucket
+            .read_metadata_db()
+            .await?
+            .get(&rows::HEAD_KEY)
+            .await?;
+        if rows::decode::<Head>(&head.unwrap_or_default())?.version > version {
+            return Ok(());
+        }
+    }
+}
+
+async fn read_metadata_db(
+    bucket: &dyn Bucket,
+    last: &mut Option<State>,
+) -> Result<(Image, Inspection)> {
     let known = Known {
         is_recent: last.is_some(),
         state: last.clone(),
         ..Known::default()
     };
     let found = leader::inspect(bucket, known).await?;
-    Image::read(&*found.metadata_db, last.insert(found.state), found.history).await
+    let state = last.insert(found.state.clone());
+    let image = Image::read(&*found.metadata_db, state, found.history.clone()).await?;
+    Ok((image, found))
 }
 
 async fn image_of_backup(bucket: &dyn Bucket) -> Result<Option<Image>> {

@@ -1,12 +1,9 @@
 //! The data files that were on their way to a commit when an earlier leader stopped.
 
-use std::collections::HashSet;
-
-use futures::TryStreamExt;
-use stratum_model::{Kind, ObjectName, Version};
+use stratum_model::{ObjectName, Version};
 
 use super::handle::Catalog;
-use crate::{error::Result, provenance::has_file, state::Position};
+use crate::{error::Result, leader::undecided_uploads};
 
 impl Catalog {
     /// Those that were `named_by` that version under an earlier leader of this history, that the catalog does
@@ -24,20 +21,8 @@ impl Catalog {
             return Ok((floor > named_by).then(Vec::new));
         };
         let mut epochs = leader.epochs.since(floor, state.version());
-        epochs.retain(|it| it.has_tags && it.id != leader.epochs.own_id);
-        if epochs.is_empty() {
-            return Ok(Some(Vec::new()));
-        }
-        let recent = state.records_from(Position::after(floor));
-        let known: HashSet<_> = recent.map(|it| &it.entry.object).collect();
-        let (mut listing, mut uploads) = (context.bucket.objects(), Vec::new());
-        while let Some(file) = listing.try_next().await? {
-            let is_recent = file.kind == Kind::Data && (floor..=named_by).contains(&file.began);
-            if is_recent && has_file(&epochs, &file) && !known.contains(&file) {
-                uploads.push(file);
-            }
-        }
-        uploads.sort_by_key(|it| it.began);
-        Ok(Some(uploads))
+        epochs.retain(|it| it.id != leader.epochs.own_id);
+        let uploads = undecided_uploads(&*context.bucket, &state, &epochs, named_by);
+        uploads.await.map(Some)
     }
 }

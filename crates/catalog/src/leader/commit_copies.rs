@@ -152,23 +152,11 @@ impl CommitCopies {
     }
 
     /// The operations of the version after the metadata DB's `last`, if that has a copy. They were decided
-    /// on the same state, so they need no second look. Of several leaders only the latest can have
-    /// had its write acknowledged.
+    /// on the same state, so they need no second look.
     pub async fn to_apply_again(&self, last: Version) -> Result<Vec<Arc<Operation>>> {
-        let mut copies = Vec::new();
-        for name in self.stored.read(Clone::clone) {
-            if name.version > last {
-                copies.push(name.read(&*self.context.bucket).await?.ok_or_else(|| {
-                    CatalogError::Unusable(format!(
-                        "catalog/ lacks the version of {}, which is damaged. Nothing has been \
-                         deleted. Stop every node, and run `stratum recover`",
-                        name.path()
-                    ))
-                })?);
-            }
-        }
-        let latest = copies.into_iter().max_by_key(|it| it.opened);
-        Ok(latest.map(|it| it.operations).unwrap_or_default())
+        let mut names = self.stored.read(Clone::clone);
+        names.retain(|it| it.version > last);
+        CopyName::latest_operations(&*self.context.bucket, names).await
     }
 
     /// Where to copy the version of `head`, which applies these `operations`. Later copies refer to the last.

@@ -38,7 +38,7 @@ use tokio::time::sleep;
 use crate::{
     checksummed,
     env::{Bucket, Condition, transfer_time, within},
-    error::Result,
+    error::{CatalogError, Result},
     protocol::Operation,
     provenance::{Epoch, Loss},
     settings::Settings,
@@ -191,6 +191,26 @@ impl CopyName {
         with_retries("copying a commit", bytes.len(), write)
             .await
             .map(drop)
+    }
+
+    /// The operations of a version that has these copies. Of several leaders only the latest can have had
+    /// its write acknowledged.
+    pub async fn latest_operations(
+        bucket: &dyn Bucket,
+        names: Vec<Self>,
+    ) -> Result<Vec<Arc<Operation>>> {
+        let mut copies = Vec::new();
+        for name in names {
+            copies.push(name.read(bucket).await?.ok_or_else(|| {
+                CatalogError::Unusable(format!(
+                    "catalog/ lacks the version of {}, which is damaged. Nothing has been \
+                     deleted. Stop every node, and run `stratum recover`",
+                    name.path()
+                ))
+            })?);
+        }
+        let latest = copies.into_iter().max_by_key(|it| it.opened);
+        Ok(latest.map(|it| it.operations).unwrap_or_default())
     }
 
     /// `None` if it is damaged.

@@ -22,6 +22,7 @@ mod sequencer;
 mod service;
 mod term;
 mod transaction;
+mod undecided;
 mod watermark;
 
 pub use clocks::SUSPENSION_IGNORED;
@@ -29,7 +30,9 @@ pub use collector::{DAMAGED_FOLDER, UNKNOWN_PATH};
 pub use commit_copy::{CommitCopy, CopyName};
 pub use context::Context;
 pub use leadership::{Confirmation, Leadership};
-pub use load::{Known, empty_state, inspect, load};
+pub use load::{Inspection, Known, empty_state, inspect, load};
 pub use service::Leader;
 pub use term::{RECOVERY_TIMEOUT, lead};
+pub use transaction::Transaction;
+pub use undecided::undecided_uploads;
 pub use watermark::Mark;

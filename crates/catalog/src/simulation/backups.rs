@@ -6,9 +6,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use imbl::OrdMap;
 use parking_lot::Mutex;
 use stratum_dedup::{Id, IdIndex, IdKind, Ids, Pack};
-use stratum_model::{Entry, Nanos, Version};
+use stratum_model::{Entry, Nanos, ObjectName, Version};
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
@@ -26,7 +27,8 @@ use super::{
 };
 use crate::{
     Backup, BackupProgress, FileCopier, InDoubt, Result,
-    backup::{self, back_up_in},
+    backup::{self, back_up_in, folder::Folder},
+    image::Image,
     leader::rows,
     state::Level,
     system::ClusterManifest,
@@ -79,8 +81,10 @@ pub async fn story(universe: Arc<Universe>) {
     sleep(seconds(20)).await;
     let finished = run(&source, &target, seconds(600)).await;
     finished.expect("a backup never ended").unwrap();
-    let version = check_restore(&source, &target, Some(Version(0))).await;
-    let live = universe.oracle.lock().live_at(version.unwrap());
+    check_restore(&source, &target, Some(Version(0))).await;
+    let (version, own) =
+        own_version(&SimulatedBucket::new(target.universe.clone(), OPERATOR)).await;
+    let live = live_in(&universe, version, &own);
     let is_tidy = target.universe.oracle.lock().objects.keys().eq(live.keys());
     assert!(is_tidy, "the backup keeps files that it does not need");
     assert_eq!(*target.universe.panic.lock(), None);
@@ -138,7 +142,8 @@ async fn check_restore(
     };
     let version = state.version();
     assert!(Some(version) >= promised, "{version} lacks {promised:?}");
-    let live = universe.oracle.lock().live_at(version);
+    let (version, own) = own_version(&bucket).await;
+    let live = live_in(universe, version, &own);
     if copy.universe.oracle.lock().objects.len() > live.len() {
         universe.note("restore that deletes");
     }
@@ -179,18 +184,57 @@ async fn check_restore(
     assert_eq!(listed, expected.collect(), "other files than {version}'s");
     let objects = &copy.universe.oracle.lock().objects;
     assert!(listed.iter().all(|it| objects.contains_key(it)));
-    check_ids(universe, &copy.universe, version, dropped_before);
+    check_ids(
+        universe,
+        &copy.universe,
+        (version, own.packs),
+        dropped_before,
+    );
     assert_eq!(*copy.universe.panic.lock(), None);
     Some(version)
 }
 
+/// The last version that a backup shares with its store, and what it has added to that itself.
+async fn own_version(backup: &SimulatedBucket) -> (Version, Image) {
+    let folder = Folder::list(backup).await.unwrap();
+    let mut image = folder.read_image(backup).await.unwrap();
+    let shared = Version(image.head.version.0 - u64::from(image.is_ahead));
+    image.records.retain(|it| it.added > shared);
+    image.packs.retain(|it| it.version > shared);
+    (shared, image)
+}
+
+/// The files of the `shared` version and the backup's `own`, which must repeat none of their events.
+fn live_in(source: &Universe, shared: Version, own: &Image) -> OrdMap<ObjectName, Arc<Entry>> {
+    let oracle = source.oracle.lock();
+    let mut live = oracle.live_at(shared);
+    for entry in own.entries() {
+        let rows = oracle.objects.get(&entry.object).into_iter().flatten();
+        let others = live
+            .keys()
+            .filter_map(|it| oracle.objects.get(it))
+            .flatten();
+        let others = others.filter(|it| it.time >= own.head.timeline.dropped_before());
+        let events = BTreeSet::from_iter(others.map(|it| it.event));
+        assert!(events.is_disjoint(&rows.map(|it| it.event).collect()));
+        live.insert(entry.object.clone(), entry.clone());
+    }
+    live
+}
+
 /// Of all that the `source` has ever stored, the `restored` store must know those up to `version`.
-fn check_ids(source: &Universe, restored: &Universe, version: Version, dropped_before: Nanos) {
+fn check_ids(
+    source: &Universe,
+    restored: &Universe,
+    (version, own): (Version, Vec<Pack>),
+    dropped_before: Nanos,
+) {
     let log = source.stored.lock().log.clone();
     let rows = log.iter().flat_map(|(_, batch)| batch);
     let packs = rows.filter(|(key, _)| key[0] == rows::id_pack_key(version)[0]);
     let packs = packs.map(|(_, row)| rows::decode::<Pack>(row.as_ref().unwrap()).unwrap());
-    let packs = Vec::from_iter(packs);
+    let own = own.into_iter().map(|it| Pack { version, ..it });
+    let packs = Vec::from_iter(packs.chain(own));
     let all = Ids::from_fn(|kind| packs.iter().flat_map(|it| it.ids[kind].iter()).collect());
     let found_by = |index: &IdIndex| -> BTreeSet<(IdKind, Id)> {
         let found = at_once(index.find(&all, dropped_before)).unwrap();
@@ -231,5 +275,10 @@ impl FileCopier for Files {
         };
         let route = (Place::Node(OPERATOR), Place::Bucket);
         self.to.exchange(route, 5..60, put).await
+    }
+
+    /// The simulated leaders adopt nothing either.
+    async fn adoptable(&self, _: &ObjectName) -> Result<Option<(Entry, Ids)>> {
+        Ok(None)
     }
 }

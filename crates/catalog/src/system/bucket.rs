@@ -21,7 +21,7 @@ use crate::{
     backup::folder as backup_folder,
     env::{Bucket, Condition, MetadataDb, Permit, Tag},
     error::{CatalogError, Result},
-    leader::{CopyName, Mark, UNKNOWN_PATH},
+    leader::{CopyName, DAMAGED_FOLDER, Mark, UNKNOWN_PATH},
     rebuild::{Checkpoint, LIVE_PATH, Markers},
 };
 
@@ -40,6 +40,13 @@ const CONTROL_FOLDERS: [&str; 11] = [
 ];
 /// The control objects of a folder that are written again and again.
 const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
+
+/// Whether a store has a folder of this `name`, at its top.
+pub fn is_own_folder(name: &str) -> bool {
+    Kind::ALL.map(Kind::folder).contains(&name)
+        || CONTROL_FOLDERS.contains(&name)
+        || [DAMAGED_FOLDER, "probe"].contains(&name)
+}
 
 pub struct StoreBucket {
     pub store: Store,

@@ -24,7 +24,7 @@ mod suspensions;
 mod table_cache;
 mod table_scan;
 
-pub use bucket::StoreBucket;
+pub use bucket::{StoreBucket, is_own_folder};
 pub use host::Process;
 pub use manifest::ClusterManifest;
 pub use peers::routes;

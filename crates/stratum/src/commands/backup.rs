@@ -8,8 +8,10 @@ use std::{
 use async_trait::async_trait;
 use bytesize::ByteSize;
 use parking_lot::Mutex;
-use stratum_catalog::{Backup, BackupProgress, CatalogError, FileCopier};
-use stratum_model::Entry;
+use stratum_catalog::{
+    Backup, BackupProgress, CatalogError, FileCopier, Ids, check_backup_is_outside,
+};
+use stratum_model::{Entry, ObjectName};
 use stratum_store::{Store, without_echo};
 
 use super::sound_files::{Fetched, SoundFiles};
@@ -30,6 +32,7 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let store = Store::open_existing(&args.store)?;
+    check_backup_is_outside(&args.store, &args.to)?;
     let target = Store::open(&args.to)?;
     let shown = Mutex::new(None::<Instant>);
     let show = |progress: BackupProgress| {
@@ -45,6 +48,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let files = Files {
         source: SoundFiles::new(store.clone()),
+        store: store.clone(),
         target: target.clone(),
     };
     report(&stratum_catalog::back_up(store, target, &files, &show).await?);
@@ -70,6 +74,7 @@ fn report(backup: &Backup) {
 
 struct Files {
     source: SoundFiles,
+    store: Store,
     target: Store,
 }
 
@@ -83,6 +88,14 @@ impl FileCopier for Files {
             self.target.put(&file.object, whole).await?;
             anyhow::Ok(true)
         };
-        (copy.await).map_err(|error| CatalogError::Unavailable(without_echo(&error.to_string())))
+        copy.await.map_err(unavailable)
     }
+
+    async fn adoptable(&self, file: &ObjectName) -> Result<Option<(Entry, Ids)>, CatalogError> {
+        (stratum_ingest::adoptable(&self.store, file).await).map_err(unavailable)
+    }
+}
+
+fn unavailable(error: impl ToString) -> CatalogError {
+    CatalogError::Unavailable(without_echo(&error.to_string()))
 }

@@ -341,3 +341,48 @@ async fn a_backup_that_is_copied_over_a_newer_store_deletes_nothing() {
         check(&["catalog/", "commits/", "watermark/"], &["--keep-all"])
     );
 }
+
+/// A log without an identity leaves a copy of its commit with the data. One with a key leaves only its upload.
+#[tokio::test]
+async fn a_backup_has_the_last_commit_of_a_store_whose_catalog_was_put_back() {
+    let check = async |key: Option<&str>| {
+        let mut bed = Bed::start([node(UNMERGING)]).await;
+        store_batch(&bed, 0).await;
+        let mut objects = without(&copy_of(&bed, "").await, &["data/"]);
+        let mut last = logs_of("last", vec![log(0, "no time")]);
+        if let Some(key) = key {
+            last = last.with_key(key);
+        }
+        bed.store(&last).await;
+        objects.extend(copy_of(&bed, "data").await);
+        stop(&mut bed).await;
+
+        let restored = holding(&objects).await;
+        let said = back_up(&restored.cluster, "s3://stratum/store/copy", &restored).await;
+        assert!(said.contains("11 records"), "{said}");
+        let mut copy = holding(&backup_in(&restored).await).await;
+        copy.cluster.start_stopped().await.unwrap();
+        if key.is_some() {
+            copy.store(&last).await;
+        }
+        assert_eq!(copy.count("logs").await, 11);
+    };
+    tokio::join!(check(None), check(Some("key")));
+}
+
+#[tokio::test]
+async fn a_target_in_the_store_or_with_other_files_is_refused() {
+    let (bed, dir) = (holding(&Objects::new()).await, tempfile::tempdir().unwrap());
+    let source = folder_cluster(&dir.path().join("store"), UNMERGING, 1).await;
+    std::os::unix::fs::symlink("store", dir.path().join("link")).unwrap();
+    for (to, words) in [
+        ("store/copy", "inside the store"),
+        ("link/data/copy", "inside the store"),
+        ("", "holds other files"),
+    ] {
+        let to = dir.path().join(to);
+        let (code, said) = try_to_back_up(&source, to.to_str().unwrap(), &bed).await;
+        assert!(code == 1 && said.contains(words), "{said}");
+        assert!(!to.join("cluster").exists());
+    }
+}
