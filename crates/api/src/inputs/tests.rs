@@ -23,7 +23,11 @@ fn stamp(time: Nanos) -> String {
 }
 
 async fn logs(node: &AppState, columns: &str) -> Json {
-    rows(node, &format!("SELECT {columns} FROM logs ORDER BY time, level")).await
+    rows(
+        node,
+        &format!("SELECT {columns} FROM logs ORDER BY time, level"),
+    )
+    .await
 }
 
 async fn count(node: &AppState) -> Json {
