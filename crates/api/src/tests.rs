@@ -95,6 +95,8 @@ fn governed_node(
         large_queries: None,
         large_query_cpu: stratum_query::LARGE_QUERY_CPU,
         cache_bytes: 0,
+        window_bytes: 0,
+        window_above_rows: 0,
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
         peer_timeout: Default::default(),

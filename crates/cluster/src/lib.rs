@@ -9,6 +9,8 @@
 //!    each morsel yields: rows, or partial states. It plans no SQL, and since files never change it
 //!    needs no snapshot.
 //!
+//! The newest files go another way, to the nodes that hold them in memory (`window_calls`).
+//!
 //! journal/fan-out.md has the reasons and the numbers.
 //!
 //! Invariant: a morsel is in one place at a time, and a reply counts whole or not at all. Whatever
@@ -21,6 +23,7 @@ mod peers;
 mod remote_tasks;
 mod scatter;
 mod schedule;
+mod window_calls;
 pub mod wire;
 
 pub use self::{

@@ -13,6 +13,7 @@ use stratum_model::{Digest, Tenant};
 use stratum_plan::ScanRequest;
 use stratum_scan::{
     Account, Execution, Interrupt, Lease, QueryError, Resources, Result, Scan, TraceBloom,
+    WindowFile,
 };
 use tokio::{
     runtime::Handle,
@@ -106,9 +107,11 @@ impl RemoteTasks {
                 compiled: OnceCell::new(),
             });
         remote_scan.account.expect_in_all(task.query_cpu);
-        let Some(_memory) = self.admit(&remote_scan, &task) else {
+        // No other node can do the window's work cheaply, so that is never refused.
+        let memory = (task.window_files.is_empty()).then(|| self.admit(&remote_scan, &task));
+        if let Some(None) = memory {
             return TaskReply::refusing(Refusal::Busy);
-        };
+        }
         let Task {
             tenant,
             request,
@@ -117,6 +120,7 @@ impl RemoteTasks {
             runtime_filter: _,
             time_left: _,
             splits,
+            window_files,
         } = task;
         let resources = self.resources.clone();
         // With no files, and no partial answers: it reads the splits, all of them, and nothing
@@ -138,6 +142,9 @@ impl RemoteTasks {
                 .await?
                 .charged_to(query.clone());
             let scan = traces.into_iter().fold(scan, Scan::among);
+            if !window_files.is_empty() {
+                return read_window(&scan, window_files).await;
+            }
             let read = scan.read_splits(splits, REPLY_BYTES_MAX).await?;
             Ok(Done {
                 yields: read
@@ -148,17 +155,13 @@ impl RemoteTasks {
                 scores: read.scores,
                 files_read: query.files_read(),
                 counters: scan.counters.counts(),
+                ..Done::default()
             })
-        };
-        let refusal = |error| match error {
-            QueryError::Overloaded(_) => Refusal::Busy,
-            QueryError::TooLarge(_) | QueryError::NoRoomToSpill => Refusal::Bulky,
-            error => Refusal::Failed(error.to_string()),
         };
         let outcome = timeout_at(deadline, account.run(read))
             .await
             .unwrap_or(Err(QueryError::Deadline))
-            .map_err(refusal);
+            .map_err(Refusal::of);
         TaskReply {
             outcome,
             requests: reads.requests(),
@@ -188,6 +191,16 @@ impl RemoteTasks {
         let lease = self.resources.read_ahead.try_lease(account, bytes);
         lease.filter(|_| !account.is_crowded_out())
     }
+}
+
+async fn read_window(scan: &Scan, files: Vec<WindowFile>) -> Result<Done> {
+    let read = scan.read_window(files).await?;
+    Ok(Done {
+        yields: vec![Yield::of(&read.states)?],
+        found: read.found,
+        left: read.left,
+        ..Done::default()
+    })
 }
 
 impl<T> Present<T> {

@@ -10,7 +10,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::future::try_join_all;
-use stratum_scan::{Cluster, Morsel, Result, Scan, Scatter};
+use stratum_model::Entry;
+use stratum_scan::{Cluster, Morsel, Result, Scan, Scatter, WindowFile};
 use tokio::{
     sync::{OnceCell, mpsc},
     task::JoinSet,
@@ -22,6 +23,7 @@ use crate::{
     HERE, Homes, QueryPeers,
     peers::TaskFailure,
     schedule::Schedule,
+    window_calls,
     wire::{Done, Refusal, RuntimeFilter, Task, Yield},
 };
 
@@ -34,7 +36,7 @@ const QUEUED_MORSELS_MAX: usize = 16_384;
 const TICK: Duration = Duration::from_millis(50);
 const REST_WHEN_BUSY: Duration = Duration::from_millis(250);
 /// By then the catalog has struck a dead or paused node off its list.
-const REST_WHEN_SILENT: Duration = Duration::from_secs(5);
+pub(crate) const REST_WHEN_SILENT: Duration = Duration::from_secs(5);
 
 /// Morsels, each with its weight.
 type Morsels = Vec<(Morsel, usize)>;
@@ -98,6 +100,15 @@ impl Cluster for QueryPeers {
             weight: 0,
             dispatch: None,
         })
+    }
+
+    fn keep_own(&self, files: &mut Vec<Arc<Entry>>) {
+        let homes = self.homes();
+        files.retain(|file| homes.first(file.object.unique) == HERE);
+    }
+
+    fn ask_homes(self: Arc<Self>, scan: Scan, files: Vec<WindowFile>) -> window_calls::Answers {
+        window_calls::ask_homes(self, scan, files)
     }
 
     fn shares_everything(&self) -> bool {
@@ -332,6 +343,7 @@ impl Shared {
             runtime_filter,
             time_left: query.deadline - Instant::now(),
             splits,
+            window_files: Vec::new(),
         };
         let traces = self.scan.traces_from_join();
         if let Some(traces) = traces {

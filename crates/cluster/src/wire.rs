@@ -9,7 +9,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use stratum_model::{ObjectName, Tenant};
-use stratum_scan::{Result, Split};
+use stratum_scan::{FoundRow, QueryError, Result, Split, WindowFile};
 use stratum_wire::{message, oneof};
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
@@ -29,8 +29,10 @@ pub struct Task {
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
     pub splits: Vec<Split>,
+    /// In place of splits: files that the peer is to answer for from its window.
+    pub window_files: Vec<WindowFile>,
 }
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 8 window_files });
 
 /// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task
 /// with no splits, and from then on by their name.
@@ -50,15 +52,19 @@ pub struct TaskReply {
 message!(TaskReply { 1 requests, 2 bytes_read, 3 outcome });
 
 /// All that a task yields.
+#[derive(Default)]
 pub struct Done {
-    /// One for each split.
+    /// One for each split, or one for all the window's files.
     pub yields: Vec<Yield>,
     /// If only the first rows are wanted, the scores of the task's own.
     pub scores: Vec<i64>,
     pub files_read: Vec<ObjectName>,
     pub counters: Vec<(String, usize)>,
+    /// This and the next are those of a [`stratum_scan::WindowRead`].
+    pub found: Vec<FoundRow>,
+    pub left: Vec<usize>,
 }
-message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters });
+message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left });
 
 /// Why a peer did not read a task.
 #[derive(Debug)]
@@ -70,6 +76,16 @@ pub enum Refusal {
     Failed(String),
 }
 oneof!(Refusal { 1 Busy, 2 Bulky, 3 Failed(reason) });
+
+impl Refusal {
+    pub(crate) fn of(error: QueryError) -> Self {
+        match error {
+            QueryError::Overloaded(_) => Self::Busy,
+            QueryError::TooLarge(_) | QueryError::NoRoomToSpill => Self::Bulky,
+            error => Self::Failed(error.to_string()),
+        }
+    }
+}
 
 /// Batches of one schema, as an Arrow IPC stream.
 pub struct Yield(Bytes);

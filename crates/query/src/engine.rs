@@ -17,7 +17,7 @@ use stratum_model::{Nanos, SECOND, Signal, SnapshotNumber, SpanKind, Tenant, Tra
 use stratum_plan::{RegexBudget, ScanRequest};
 use stratum_scan::{
     AggregateCache, Batches, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache, Pick,
-    QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats,
+    QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats, Window,
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::Store;
@@ -61,6 +61,10 @@ pub struct Config {
     pub large_query_cpu: Duration,
     /// For partial results, beside `memory_bytes`. 0 turns their cache off.
     pub cache_bytes: usize,
+    /// For this node's share of the newest files, beside `memory_bytes`. 0 turns the window off.
+    pub window_bytes: usize,
+    /// A scan uses the window if its newest files have this many rows.
+    pub window_above_rows: u64,
     pub spill_dir: PathBuf,
     /// A scan shares with its peers only what it has to read beyond this.
     pub fan_out_above_bytes: usize,
@@ -150,6 +154,7 @@ struct Inner {
     admitted: Arc<FairPool>,
     running: Arc<FairSemaphore>,
     _prefetch: AbortOnDropHandle<()>,
+    _window: AbortOnDropHandle<()>,
     slow_query: Duration,
     /// For the traces of other nodes' joins.
     runtime_filter_bytes: usize,
@@ -230,6 +235,11 @@ impl Engine {
             read_ahead: ReadAhead::new(read_ahead_bytes),
             decoded_ahead: ReadAhead::new(decoded_bytes),
             aggregate_cache: AggregateCache::new(config.cache_bytes),
+            window: Window::new(
+                catalog.clone(),
+                config.window_bytes,
+                config.window_above_rows,
+            ),
 
             repairs: Repairs::new(catalog.clone()),
             cluster: peers.clone(),
@@ -249,6 +259,7 @@ impl Engine {
                     resources.clone(),
                     interest.clone(),
                 ))),
+                _window: AbortOnDropHandle::new(tokio::spawn(Window::follow(resources.clone()))),
                 resources,
                 peers,
                 interest,

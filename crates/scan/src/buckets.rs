@@ -33,6 +33,13 @@ impl Buckets {
         time.wrapping_sub(time.wrapping_sub(origin).rem_euclid(width))
     }
 
+    /// The bucket that holds a time.
+    pub fn around(self, time: Nanos) -> TimeRange {
+        let min = Self::start(self.width, self.origin, time);
+        let max = min.saturating_add(self.width - 1);
+        TimeRange { min, max }
+    }
+
     /// Whether all these times are in one bucket.
     pub fn holds(self, times: TimeRange) -> bool {
         let [first, last] =
@@ -46,10 +53,8 @@ impl Buckets {
         let (mut current, mut code) = (TimeRange::EMPTY, 0);
         let codes = Int32Array::from_iter_values(times.iter().map(|&time| {
             if !current.contains(time) {
-                let min = Self::start(self.width, self.origin, time);
-                let max = min.saturating_add(self.width - 1);
-                current = TimeRange { min, max };
-                code = *known.entry(min).or_insert_with(|| {
+                current = self.around(time);
+                code = *known.entry(current.min).or_insert_with(|| {
                     examples.push(time);
                     examples.len() as i32 - 1
                 });

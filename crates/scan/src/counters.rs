@@ -41,6 +41,7 @@ counters! {
     index_hits,
     files_in_range,
     files_skipped,
+    files_in_window,
     files_opened,
     row_groups_skipped_by_footer,
     row_groups_skipped_by_bloom,

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use futures::{
-    Stream, StreamExt, TryStreamExt,
+    Stream, StreamExt, TryFutureExt, TryStreamExt,
     future::Either,
     stream::{self, BoxStream},
 };
@@ -66,16 +66,25 @@ impl Scan {
                 started_bytes: 0,
                 tasks: JoinSet::new(),
             };
-            let pruner = Pruner::new(scan).await?;
+            let mut pruner = Pruner::new(scan).await?;
+            let newest = pruner.take_newest();
             match top_k {
-                Some(top_k) => in_waves(pruner, &top_k, &mut morsels).await,
-                None => all_at_once(&Arc::new(pruner), &mut morsels).await,
+                Some(top_k) => {
+                    let left = pruner.scan.ask_window(newest, None, Some(&top_k)).await?;
+                    in_waves(pruner, left, &top_k, &mut morsels).await
+                }
+                None => all_at_once(&Arc::new(pruner), newest, &mut morsels).await,
             }
         })
     }
 }
 
-async fn all_at_once<O: Reducer>(pruner: &Arc<Pruner>, morsels: &mut Morsels<O>) -> Result<()> {
+/// The `newest` files are put to the window meanwhile.
+async fn all_at_once<O: Reducer>(
+    pruner: &Arc<Pruner>,
+    newest: Vec<Arc<Entry>>,
+    morsels: &mut Morsels<O>,
+) -> Result<()> {
     let mut files = pruner.files().await;
     // Batches of small files stay on this node, which may have been told to keep nothing to itself.
     let shares_everything = pruner.scan.query.resources.cluster.shares_everything();
@@ -86,8 +95,13 @@ async fn all_at_once<O: Reducer>(pruner: &Arc<Pruner>, morsels: &mut Morsels<O>)
     };
     let (planner, (planned, mut queue)) =
         (morsels.planner.clone(), mpsc::channel(PLANNED_MORSELS_MAX));
+    let states = O::batches(&morsels.results).cloned();
     let plan = async move {
-        let mut opened = open_all(pruner, files, true);
+        let left = Box::pin(pruner.scan.ask_window(newest, states.as_ref(), None));
+        let of_left = left
+            .map_ok(|left| open_all(pruner, left, true))
+            .try_flatten_stream();
+        let mut opened = stream::select(of_left, open_all(pruner, files, true));
         while let Some(candidates) = opened.try_next().await? {
             let step = match planner.is_worth_two_reads(&candidates) {
                 true => Step::FilterFirst,

@@ -38,7 +38,7 @@ use crate::{
 };
 
 /// The shortcuts for tokens cannot be interrupted, and may take a text's length times the needle's.
-const SHORT_NEEDLE_BYTES_MAX: usize = 256;
+pub(crate) const SHORT_NEEDLE_BYTES_MAX: usize = 256;
 
 /// Rows that a [`Formula`] can be evaluated over.
 pub(crate) trait Columns {
@@ -524,7 +524,7 @@ fn plain(stored: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// With NULL as false.
-fn only_true(verdicts: &BooleanArray) -> BooleanArray {
+pub(crate) fn only_true(verdicts: &BooleanArray) -> BooleanArray {
     if verdicts.null_count() > 0 {
         prep_null_mask_filter(verdicts)
     } else {

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    AggregateCache, Cluster, Counters, Interrupt, QueryMemory, ReadAhead,
+    AggregateCache, Cluster, Counters, Interrupt, QueryMemory, ReadAhead, Window,
     cpu_scheduler::{Account, CpuPermit, CpuScheduler},
     error::{QueryError, Result},
     footer_cache::FooterCache,
@@ -44,6 +44,7 @@ pub struct Resources {
     pub decoded_ahead: ReadAhead,
     /// `None` if caching is off.
     pub aggregate_cache: Option<AggregateCache>,
+    pub window: Window,
 
     pub repairs: Repairs,
     pub cluster: Arc<dyn Cluster>,
@@ -56,6 +57,7 @@ impl Resources {
     pub fn empty_caches(&self) {
         self.store.empty_memory();
         self.footers.empty();
+        self.window.empty();
         self.aggregate_cache.iter().for_each(AggregateCache::empty);
         self.scheduler.governor.ask_for_sweep();
     }

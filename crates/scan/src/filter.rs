@@ -6,7 +6,7 @@ use arrow::{
     array::{ArrayRef, AsArray, BooleanArray, StringViewArray},
     compute::and,
 };
-use stratum_format::{Column, Fixed, Footer, Key, KeyClass, Severities, Severity, Storage};
+use stratum_format::{Bloom, Column, Fixed, Footer, Key, KeyClass, Severities, Severity, Storage};
 use stratum_model::{Signal, TimeRange, TimeRanges, TraceId};
 use stratum_plan::{Condition, Fact, Postings, ScanRequest};
 
@@ -201,6 +201,13 @@ impl Filter {
 
     pub(crate) fn may_match_keys(&self, may_have: impl Fn(Key) -> bool) -> bool {
         !self.condition.needs_key(|key| !may_have(key))
+    }
+
+    /// By the bloom filter of one of a file's row groups, which is `None` if it would be empty.
+    pub(crate) fn may_match_bloom(&self, footer: &Footer, bloom: Option<&Bloom>) -> bool {
+        self.may_match_keys(|key| {
+            !footer.filters(key.class()) || bloom.is_some_and(|bloom| bloom.may_contain(key))
+        })
     }
 
     /// For each service, whether its rows may pass. `None` if that does not depend on the service

@@ -4,7 +4,7 @@
 //!    is taken from them (`aggregate`), and the steps below read the rest.
 //! 2. The id index says in which services and seconds the predicate's ids occur (`look_up`).
 //! 3. Files are ruled out by their catalog entries, and rows by their files' footers and bloom
-//!    filters (`pruner`).
+//!    filters (`pruner`). The newest files are answered from memory, by their homes (`window`).
 //! 4. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If
 //!    that is much, they are offered to a [`Cluster`] (`splits`). Tiny files are read many to a
 //!    morsel (`small_files`). The newest or the slowest few rows are sought in `waves`, with the help
@@ -57,6 +57,7 @@ mod top_k;
 mod trace_bloom;
 mod unopened;
 mod waves;
+mod window;
 
 pub use self::{
     aggregate::{
@@ -84,6 +85,7 @@ pub use self::{
     spills::checked_spills,
     splits::{Cluster, GroupRows, Scatter, Split, SplitsRead},
     trace_bloom::TraceBloom,
+    window::{FoundRow, Window, WindowFile, WindowRead},
 };
 use self::{
     evaluate::{Columns, Compiler, Formula},

@@ -14,7 +14,7 @@ use stratum_plan::{
     summaries::Located,
 };
 
-use crate::{Scan, look_up::look_up};
+use crate::{Scan, look_up::look_up, window::WindowShare};
 use crate::{error::Result, footer_cache::IdFilter};
 
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save
@@ -74,6 +74,8 @@ pub(crate) struct Pruner {
     possible_times: Vec<TimeRange>,
     /// Whether the filter names its services and passes them all, so that no file's need be judged.
     passes_named_services: bool,
+    /// The files that have been taken for the window.
+    taken: Option<WindowShare>,
 }
 
 impl Pruner {
@@ -125,6 +127,7 @@ impl Pruner {
             indexed_postings,
             blind: found.blind,
             passes_named_services,
+            taken: None,
         })
     }
 
@@ -140,6 +143,14 @@ impl Pruner {
             true => &self.postings,
             false => &self.indexed_postings,
         }
+    }
+
+    /// The files that are to be put to the window. They are not listed again.
+    pub fn take_newest(&mut self) -> Vec<Arc<Entry>> {
+        let (taken, files) = self.scan.window_share(|file| self.may_match(file)).unzip();
+        let files = self.judged(files.iter().flatten(), |_| true);
+        self.taken = taken;
+        files
     }
 
     /// Those that cannot be ruled out unread. Files that are not covered come first, in the order
@@ -237,7 +248,8 @@ impl Pruner {
             },
             mut judged,
         ) = (&self.scan, 0);
-        let files = files.inspect(|_| judged += 1);
+        let is_taken = |file| self.taken.as_ref().is_some_and(|it| it.has(file));
+        let files = files.filter(|it| !is_taken(it)).inspect(|_| judged += 1);
         let files = Vec::from_iter(files.filter(|it| self.may_match(it) && passes(it)).cloned());
         counters.files_in_range.add(judged);
         counters.files_skipped.add(judged - files.len());
@@ -400,10 +412,7 @@ impl Pruner {
                 .filter(candidate.group)
                 .and_then(|_| filters.next())
                 .map(|bytes| Bloom::decode(&bytes));
-            filter.may_match_keys(|key| {
-                !footer.filters(key.class())
-                    || bloom.as_ref().is_some_and(|bloom| bloom.may_contain(key))
-            })
+            filter.may_match_bloom(footer, bloom.as_ref())
         });
         Ok(())
     }

@@ -31,6 +31,11 @@ pub(crate) trait Reducer: Send + Sync + 'static {
         false
     }
 
+    /// The same queue, if its items are Arrow batches.
+    fn batches(_: &mpsc::Sender<Self::Item>) -> Option<&mpsc::Sender<RecordBatch>> {
+        None
+    }
+
     /// Who may take morsels off this node. Only Arrow batches can come back from another.
     fn scatter(&self, _: &Scan, _: &mpsc::Sender<Self::Item>) -> Option<Box<dyn Scatter>> {
         None
@@ -68,6 +73,10 @@ impl Reducer for Batcher {
 
     fn has_cached(&self, morsel: &Morsel) -> bool {
         matches!(self, Self::Groups(aggregation) if aggregation.has_cached(morsel))
+    }
+
+    fn batches(results: &mpsc::Sender<RecordBatch>) -> Option<&mpsc::Sender<RecordBatch>> {
+        Some(results)
     }
 
     fn scatter(

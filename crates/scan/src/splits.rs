@@ -6,14 +6,14 @@ use std::{hash::Hash, ops::Range, sync::Arc};
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use futures::future::try_join_all;
+use futures::{future::try_join_all, stream::BoxStream};
 use stratum_model::{Entry, TimeRange};
 use tokio::sync::mpsc;
 
 use crate::{
     Morsel, Reducer, Scan, Step, morsel::MORSEL_GROUPS_MAX, pruner::Candidate, top_k::TopK,
 };
-use crate::{QueryError, Result, reducer::Batcher};
+use crate::{QueryError, Result, WindowFile, WindowRead, reducer::Batcher};
 
 /// The other query nodes, as a scan sees them.
 pub trait Cluster: Send + Sync {
@@ -23,6 +23,17 @@ pub trait Cluster: Send + Sync {
 
     /// Whether even the smallest scan is to be shared.
     fn shares_everything(&self) -> bool;
+
+    /// Drops the files whose first home is another node.
+    fn keep_own(&self, files: &mut Vec<Arc<Entry>>);
+
+    /// Has the homes of `files` answer for them, by [`Scan::read_window`]. Each answer comes with the
+    /// places of its files among these. A file is in one answer at most, and in none if its home failed.
+    fn ask_homes(
+        self: Arc<Self>,
+        scan: Scan,
+        files: Vec<WindowFile>,
+    ) -> BoxStream<'static, (Vec<usize>, WindowRead)>;
 }
 
 /// Takes morsels off a scan's hands, and sees each delivered exactly once. Dropping it stops them.

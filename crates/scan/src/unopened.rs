@@ -106,7 +106,7 @@ impl Unopened {
         pruner.scan.query.count_as_ruled_out(rows.sum());
     }
 
-    fn add(&mut self, mut files: Vec<Arc<Entry>>) {
+    pub fn add(&mut self, mut files: Vec<Arc<Entry>>) {
         if !files.is_empty() {
             files.append(&mut self.files);
             files.sort_by_cached_key(|it| Reverse(self.rank(it.times.hull())));

@@ -7,7 +7,7 @@
 //!    wave only *finds* rows. A row group is read again, for whole rows, once nothing that is unread
 //!    could beat its best. This is late materialization.
 
-use std::{cmp::Reverse, collections::HashSet};
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 use futures::TryStreamExt;
 use stratum_format::Group;
@@ -51,8 +51,10 @@ struct Unread {
     filtered: HashSet<(u64, usize)>,
 }
 
+/// Reads the pruner's files, and those that the window has `left`.
 pub(crate) async fn in_waves<O: Reducer>(
     mut pruner: Pruner,
+    left: Vec<Arc<Entry>>,
     top_k: &TopK,
     morsels: &mut Morsels<O>,
 ) -> Result<()> {
@@ -63,6 +65,8 @@ pub(crate) async fn in_waves<O: Reducer>(
         groups: Vec::new(),
         filtered: HashSet::new(),
     };
+    unread.files.add(left);
+    unread.drop_below(top_k.bar(), &pruner);
     let mut size = Size::first(top, &pruner);
     // The index has done for an id what bloom filters and counts would.
     let filter = &pruner.scan.filter;

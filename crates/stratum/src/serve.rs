@@ -369,6 +369,8 @@ impl Server {
             large_queries: self.background.large_queries.clone(),
             large_query_cpu: stratum_query::LARGE_QUERY_CPU,
             cache_bytes: results as usize,
+            window_bytes: shares.window as usize,
+            window_above_rows: self.flags.window_above,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
             peer_timeout: PEER_TIMEOUT,

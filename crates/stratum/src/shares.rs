@@ -40,6 +40,9 @@ pub struct Shares {
     pub query: u64,
     pub replies: u64,
     pub cache: u64,
+    /// For the newest files, while they are being queried. It comes out of what is not budgeted, and is
+    /// emptied with the caches when memory is short.
+    pub window: u64,
     pub compact: u64,
     /// What merges may really hold, where their estimates prove too low. It borrows from what is not
     /// budgeted.
@@ -74,6 +77,7 @@ impl Shares {
             query,
             replies,
             cache,
+            window: query / 3 * 2,
             compact,
             compact_peak: (compact + unbudgeted).min(budgeted + unbudgeted / 3),
             ids,

@@ -39,6 +39,11 @@ impl DurationBucket {
         (0..=Self::of(i64::MAX).0).map(Self)
     }
 
+    /// Its place among [`Self::all`].
+    pub fn number(self) -> usize {
+        self.0.into()
+    }
+
     /// In nanoseconds.
     pub fn durations(self) -> RangeInclusive<i64> {
         match i64::from(self.0) - 1 {

@@ -7,7 +7,7 @@ use hashbrown::{HashTable, hash_table::Entry};
 
 /// Sequences, numbered from 0 in the order in which they were pushed.
 #[derive(Clone, Debug)]
-pub(crate) struct Arena<T> {
+pub struct Arena<T> {
     items: Vec<T>,
     /// One more than there are sequences.
     starts: Vec<usize>,
@@ -38,6 +38,7 @@ impl<T: Copy> Arena<T> {
         &self.items
     }
 
+    /// Returns its number.
     pub fn push(&mut self, sequence: &[T]) -> u32 {
         stratum_memory::job::checkpoint();
         self.items.extend_from_slice(sequence);
@@ -57,24 +58,32 @@ impl<T: Copy> Arena<T> {
         self.push(rest);
     }
 
+    /// How many sequences it has.
     pub fn len(&self) -> u32 {
         self.starts.len() as u32 - 1
     }
 
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The sequence of this number.
     #[inline]
     pub fn get(&self, number: u32) -> &[T] {
         &self.items[self.starts[number as usize]..self.starts[number as usize + 1]]
     }
 
-    pub fn get_mut(&mut self, number: u32) -> &mut [T] {
+    pub(crate) fn get_mut(&mut self, number: u32) -> &mut [T] {
         &mut self.items[self.starts[number as usize]..self.starts[number as usize + 1]]
     }
 
+    /// In the order of their numbers.
     pub fn iter(&self) -> impl Iterator<Item = &[T]> {
         (0..self.len()).map(|number| self.get(number))
     }
 
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.items.clear();
         self.starts.truncate(1);
     }
@@ -82,7 +91,7 @@ impl<T: Copy> Arena<T> {
 
 /// An [`Arena`] without repeats.
 #[derive(Debug)]
-pub(crate) struct Interner<T> {
+pub struct Interner<T> {
     arena: Arena<T>,
     /// Each number is beside half of its hash, so that growing reads no sequence.
     numbers: HashTable<(u32, u32)>,
@@ -100,9 +109,9 @@ impl<T> Default for Interner<T> {
 }
 
 impl<T: Copy + Ord + Hash> Interner<T> {
+    /// The sequence's number, which is the next one if it is new.
     #[inline]
     pub fn intern(&mut self, sequence: &[T]) -> u32 {
-        let spread = |half: u32| u64::from(half) << 32 | u64::from(half);
         let half = self.hasher.hash_one(sequence) as u32;
         let is_same = |&(other, number): &_| other == half && self.arena.get(number) == sequence;
         match self
@@ -114,12 +123,38 @@ impl<T: Copy + Ord + Hash> Interner<T> {
         }
     }
 
+    /// The sequence's number, if it has one.
+    pub fn find(&self, sequence: &[T]) -> Option<u32> {
+        let half = self.hasher.hash_one(sequence) as u32;
+        let is_same = |&(other, number): &_| other == half && self.arena.get(number) == sequence;
+        self.numbers.find(spread(half), is_same).map(|it| it.1)
+    }
+
+    /// Frees what it has set aside for growing.
+    pub fn shrink_to_fit(&mut self) {
+        self.arena.items.shrink_to_fit();
+        self.arena.starts.shrink_to_fit();
+    }
+
+    /// Of the memory that it takes, once it has been shrunk.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self.items())
+            + size_of_val(&self.arena.starts[..])
+            + self.numbers.allocation_size()
+    }
+
     /// The numbers, in the order of their sequences.
     pub fn sorted(&self) -> Vec<u32> {
         let mut numbers = Vec::from_iter(0..self.len());
         numbers.sort_unstable_by_key(|&number| self.get(number));
         numbers
     }
+}
+
+/// A whole hash, from half of one.
+#[inline]
+fn spread(half: u32) -> u64 {
+    u64::from(half) << 32 | u64::from(half)
 }
 
 impl<T> std::ops::Deref for Interner<T> {

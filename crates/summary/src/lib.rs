@@ -48,6 +48,7 @@ mod truth;
 pub use builder::Summarizer;
 pub use duration::DurationBucket;
 pub use field::{Field, FieldValue};
+pub use interner::{Arena, Interner};
 pub use key::Lookup;
 pub use read::{Term, TermCell, TermCounts, TermLabel};
 pub use resolution::Resolution;

@@ -85,6 +85,8 @@ pub fn config() -> Config {
         large_queries: None,
         large_query_cpu: Duration::from_secs(1),
         cache_bytes: 64 << 20,
+        window_bytes: 0,
+        window_above_rows: 0,
         spill_dir,
         fan_out_above_bytes: 16 << 20,
         peer_timeout,

@@ -24,3 +24,4 @@ mod summaries;
 mod tiny_files;
 mod traces;
 mod undecodable;
+mod window;

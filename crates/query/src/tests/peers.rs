@@ -77,7 +77,11 @@ impl Fixture {
                 next,
             )
         });
-        let routes = Engine::new(self.catalog.clone(), store, config())
+        let config = Config {
+            window_bytes: 1 << 30,
+            ..config()
+        };
+        let routes = Engine::new(self.catalog.clone(), store, config)
             .peer_routes(runtime)
             .layer(behave);
         tokio::spawn(self.catalog.peers().serve(listener, routes));

@@ -12,11 +12,11 @@ use super::{
 
 const IDS: u64 = 20_000;
 
-fn pick(fixture: &mut Fixture, options: &[&str]) -> String {
+pub fn pick(fixture: &mut Fixture, options: &[&str]) -> String {
     (*options.choose(&mut fixture.random).unwrap()).to_owned()
 }
 
-fn time(fixture: &mut Fixture) -> String {
+pub fn time(fixture: &mut Fixture) -> String {
     let unit = *[1, SECOND, MINUTE, HOUR]
         .choose(&mut fixture.random)
         .unwrap();
@@ -228,7 +228,7 @@ fn query(fixture: &mut Fixture) -> String {
 }
 
 /// Changes how the rows are stored, and not which there are.
-async fn disturb(fixture: &mut Fixture) {
+pub async fn disturb(fixture: &mut Fixture) {
     let signal = *Signal::ALL.choose(&mut fixture.random).unwrap();
     let kind = *[
         Kind::Data,
@@ -275,7 +275,7 @@ async fn disturb(fixture: &mut Fixture) {
 }
 
 /// Returns whether the query matched anything.
-async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bool {
+pub async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bool {
     // What these two mean in PostgreSQL, in DataFusion's own words.
     let zoned = "time AT TIME ZONE 'Asia/Kolkata'";
     let restated = sql
@@ -299,7 +299,7 @@ async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bool {
     !expected.is_empty() && expected != ["0"]
 }
 
-async fn check(mut fixture: Fixture) {
+pub async fn check(mut fixture: Fixture) {
     for signal in Signal::ALL {
         fixture.flush(signal, 50_000, 0..120, IDS).await;
         for _ in 0..12 {
@@ -395,7 +395,7 @@ async fn answers_shared_among_nodes_equal_full_scans() {
 }
 
 /// `STRATUM_QUERY_SEEDS` sets how many data sets are tried.
-async fn for_each_seed<F: Future<Output = ()> + Send + 'static>(check: impl Fn(u64) -> F) {
+pub async fn for_each_seed<F: Future<Output = ()> + Send + 'static>(check: impl Fn(u64) -> F) {
     let seeds = std::env::var("STRATUM_QUERY_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
     for round in (0..seeds).collect::<Vec<u64>>().chunks(8) {
         round

@@ -1,8 +1,9 @@
 //! The first half of a `GROUP BY`, done inside the scan, where it need not always read the rows.
 //!
-//! It yields partial states, which the second half adds up. They come from three places:
+//! It yields partial states, which the second half adds up. They come from four places:
 //!
 //! - `rollups` or `summaries`, for the periods that the plan gives them;
+//! - `blocks`, for the newest files, which the window holds;
 //! - `cache`, for a morsel that a request of the same shape has aggregated before;
 //! - `partial`, which aggregates a morsel's rows: by their dictionary codes where it can
 //!   (`weighted`), and else by DataFusion's operator (`operators`).
@@ -10,6 +11,7 @@
 //! Invariant: each row goes into exactly one state.
 
 mod abbreviate;
+mod blocks;
 mod cache;
 mod deduplicate;
 mod distinct;
@@ -23,6 +25,15 @@ mod summaries;
 mod weighted;
 mod widened;
 
+pub(crate) use self::{
+    blocks::BlockAggregator,
+    deduplicate::deduplicated,
+    operators::Operators,
+    partial::Aggregation,
+    percentile::counts_of_values,
+    rollups::{RollupScan, cells_in},
+    summaries::{SummaryScan, Unsettled},
+};
 pub use self::{
     cache::AggregateCache,
     distinct::count_function,
@@ -30,14 +41,6 @@ pub use self::{
     operators::state_schema,
     percentile::percentile_function,
     widened::{WIDE_INTEGER, average_function, sum_function},
-};
-pub(crate) use self::{
-    deduplicate::deduplicated,
-    operators::Operators,
-    partial::Aggregation,
-    percentile::counts_of_values,
-    rollups::{RollupScan, cells_in},
-    summaries::{SummaryScan, Unsettled},
 };
 
 /// Nodes work on one query together only if they agree in this. Raise it when a partial state

@@ -33,7 +33,7 @@ pub(crate) struct Aggregation {
     /// The keys, then the arguments of the measures.
     pub input: Projection,
     measures: Vec<Measure>,
-    operators: Operators,
+    pub(super) operators: Operators,
     /// If it reads times only to put them into these. Then also the input's other columns.
     buckets: Option<Buckets>,
     timeless: Vec<Column>,

@@ -53,7 +53,7 @@ pub(super) fn add(
         &[],
         &mut Vec::from_iter(groups.iter().map(total)),
     );
-    if service.templates.len() > 0 {
+    if !service.templates.is_empty() {
         let text = TextTerms::of(service);
         let lengths = service
             .rows

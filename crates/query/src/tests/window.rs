@@ -1,0 +1,232 @@
+//! Answers from the window equal those of plain scans, whatever its homes hold or do.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use rand::{Rng, seq::IndexedRandom};
+use stratum_model::{Kind, MINUTE, SECOND, Signal, TimeRange};
+
+use super::{
+    fixture::{Fixture, config},
+    peers::Conduct::*,
+    random::{check, compare, disturb, for_each_seed, pick, time},
+    records::{SERVICES, id_text, record},
+};
+use crate::Config;
+
+const IDS: u64 = 20_000;
+const COUNT: &str =
+    "SELECT service, count(*) FROM logs WHERE has_token(body, 'card') GROUP BY 1 ORDER BY 1";
+
+fn with_window(window_bytes: usize) -> Config {
+    Config {
+        window_bytes,
+        ..config()
+    }
+}
+
+/// One that blocks can decide.
+fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
+    if depth > 0 && fixture.random.random_bool(0.7) {
+        let [one, other] = [(); 2].map(|()| predicate(fixture, signal, depth - 1));
+        let forms = [
+            format!("({one} AND {other})"),
+            format!("({one} OR {other})"),
+            format!("(NOT ({one}))"),
+            format!("(({one}) IS NOT TRUE)"),
+        ];
+        return forms.choose(&mut fixture.random).unwrap().clone();
+    }
+    let service = pick(fixture, &SERVICES);
+    let words = [
+        "timeout",
+        "card",
+        "declined",
+        "RÉUSSI",
+        "ok",
+        "read_timeout",
+    ];
+    let [word, next] = [(); 2].map(|()| pick(fixture, &words));
+    let mut tests = vec![
+        format!("service = '{service}'"),
+        format!("host = '{service}-1'"),
+        format!("host > '{service}'"),
+        format!("time < {}", time(fixture)),
+        "TRY_CAST(attributes['code'] AS BIGINT) >= 404".to_owned(),
+        "coalesce(attributes['version'], resource['version']) = '1.1'".to_owned(),
+        "coalesce(attributes['code'], resource['version']) IN ('1.1', '500')".to_owned(),
+    ];
+    tests.extend(match signal {
+        Signal::Logs => [
+            "level IN ('WARN', 'ERROR')".to_owned(),
+            format!("has_token(body, '{word}')"),
+            format!("has_token(body, '{word} {next}')"),
+        ],
+        Signal::Spans => {
+            ["status = 'ERROR'", "duration_ns > 70000", "name = 'query'"].map(Into::into)
+        }
+    });
+    tests.choose(&mut fixture.random).unwrap().clone()
+}
+
+fn query(fixture: &mut Fixture) -> String {
+    let signal = *Signal::ALL.choose(&mut fixture.random).unwrap();
+    let (from, filter) = (time(fixture), predicate(fixture, signal, 3));
+    let rows = format!("{} WHERE time >= {from} AND {filter}", signal.name());
+    let bin = "date_bin(INTERVAL '7 minutes', time)";
+    let keys = [
+        "service",
+        "host",
+        "attributes['code']",
+        "attributes['ref']",
+        bin,
+        bin,
+    ];
+    let [key, other] = [(); 2].map(|()| pick(fixture, &keys));
+    let (order, limit) = (
+        pick(fixture, &["ASC", "DESC"]),
+        pick(fixture, &["1", "300"]),
+    );
+    let mut queries = vec![
+        format!("SELECT count(*) FROM {rows}"),
+        format!("SELECT {key}, count(*) FROM {rows} GROUP BY 1 ORDER BY 1"),
+        format!(
+            "SELECT {key} AS a, {other} AS b, count(host) FROM {rows} GROUP BY 1, 2 ORDER BY 1, 2"
+        ),
+        format!("SELECT time, span_id FROM {rows} ORDER BY time {order}, span_id LIMIT {limit}"),
+    ];
+    if signal == Signal::Spans {
+        let p90 = "approx_percentile_cont(duration_ns, 0.9)";
+        queries.extend([
+            format!("SELECT {key}, count(*), {p90} FROM {rows} GROUP BY 1 ORDER BY 1"),
+            format!("SELECT {key}, sum(duration_ns), {p90} FROM {rows} GROUP BY 1 ORDER BY 1"),
+            format!("SELECT duration_ns, span_id FROM {rows} ORDER BY 1 DESC, 2 LIMIT {limit}"),
+        ]);
+    }
+    queries.choose(&mut fixture.random).unwrap().clone()
+}
+
+async fn flushed_logs() -> Fixture {
+    let mut fixture = Fixture::new(1).await;
+    for minute in 0..60 {
+        fixture
+            .flush(Signal::Logs, 300, minute..minute + 1, IDS)
+            .await;
+    }
+    fixture
+}
+
+/// How many files the window answers for, and how many requests the bucket gets.
+async fn cost(fixture: &Fixture, sql: &str) -> (usize, u64) {
+    let answer = fixture
+        .sql(&format!("EXPLAIN ANALYZE {sql}"))
+        .await
+        .unwrap();
+    let plan = super::fixture::lines(&answer.value.batches).concat();
+    let count = plan.split_once("files_in_window=").map_or("0", |it| it.1);
+    let count = count.split(|it: char| !it.is_ascii_digit()).next().unwrap();
+    (count.parse().unwrap(), answer.stats.requests)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_answer_equals_a_full_scan_however_little_the_window_holds() {
+    for (seed, window_bytes) in [(70, 1 << 30), (71, 1 << 20)] {
+        let mut fixture = Fixture::new(seed).await;
+        fixture.fan_out_with([], with_window(window_bytes));
+        check(fixture).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_from_fickle_homes_equal_full_scans_through_merges() {
+    for_each_seed(|seed| async move {
+        let mut fixture = Fixture::new(seed + 7_000).await;
+        let fickle = &[
+            Sound, Sound, IsBusy, Sound, IsMisled, Sound, Sound, Sound, EndsEarly,
+        ];
+        let peers = [fixture.peer(&[Sound]).await, fixture.peer(fickle).await];
+        fixture.fan_out_with(&peers, with_window(1 << 30));
+        for (signal, file) in itertools::iproduct!(Signal::ALL, 0..12) {
+            // One is larger than a block.
+            let rows = [70_000, 1, 40].get(file as usize).unwrap_or(&2000);
+            fixture.flush(signal, *rows, 10 * file..200, IDS).await;
+        }
+        let (plain, mut with_rows) = (fixture.plain(), 0);
+        for round in 0..75 {
+            if round % 10 == 9 {
+                disturb(&mut fixture).await;
+            }
+            let sql = query(&mut fixture);
+            with_rows += usize::from(compare(&fixture, &plain, &sql).await);
+        }
+        assert!(with_rows > 30, "only {with_rows} queries matched anything");
+        assert_eq!(peers[0].failed.load(Relaxed), 0, "a home refused a task");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_question_about_known_fields_reads_nothing() {
+    let mut fixture = flushed_logs().await;
+    fixture.fan_out_with([], with_window(1 << 30));
+    assert_eq!(cost(&fixture, COUNT).await.0, 60);
+    let other = COUNT.replace("'card'", "'card declined'");
+    assert_eq!(cost(&fixture, &other).await, (60, 0));
+
+    let absent = |id| {
+        format!(
+            "SELECT time FROM logs WHERE attributes['ref'] = '{}'",
+            id_text(id)
+        )
+    };
+    cost(&fixture, &absent(2 * IDS)).await;
+    assert_eq!(cost(&fixture, &absent(3 * IDS)).await, (60, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_files_are_built_ahead_of_queries_and_dropped_when_nobody_asks() {
+    let mut fixture = flushed_logs().await;
+    fixture.fan_out_with([], with_window(1 << 30));
+    cost(&fixture, COUNT).await;
+    fixture.flush(Signal::Logs, 300, 60..61, IDS).await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    assert_eq!(cost(&fixture, COUNT).await, (61, 0));
+
+    tokio::time::sleep(Duration::from_mins(6)).await;
+    assert_eq!(fixture.engine.resources().window.bytes(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recent_edge_of_summarized_files_comes_from_the_window() {
+    let mut fixture = Fixture::new(2).await;
+    fixture.fan_out_with([], with_window(1 << 30));
+    // Ahead of the clock, so that they are recent however slowly the test runs.
+    let times = TimeRange::window(fixture.catalog.clock().unwrap().now + 9 * MINUTE, MINUTE);
+    let records = (0..5000).map(|_| record(&mut fixture.random, Signal::Logs, times, IDS));
+    let records = records.collect();
+    fixture.commit(Signal::Logs, records).await;
+    (fixture.summarizes, fixture.rows_per_second) = (true, Some(1e6));
+    fixture
+        .merge(fixture.entries(Signal::Logs, Kind::Data).await, false)
+        .await;
+
+    let edge = fixture.time(times.min + 13 * SECOND + 5 - fixture.start);
+    let sql = COUNT.replace("WHERE", &format!("WHERE time >= {edge} AND"));
+    assert!(compare(&fixture, &fixture.plain(), &sql).await);
+    assert_eq!(cost(&fixture, &sql).await.0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_files_of_a_lost_home_go_to_the_next() {
+    let mut fixture = flushed_logs().await;
+    let peers = [
+        fixture.peer(&[IsKilled]).await,
+        fixture.peer(&[IsPaused]).await,
+    ];
+    let config = Config {
+        peer_timeout: Duration::from_millis(100),
+        ..with_window(1 << 30)
+    };
+    fixture.fan_out_with(&peers, config);
+    assert!(compare(&fixture, &fixture.plain(), COUNT).await);
+    assert_eq!(cost(&fixture, COUNT).await.0, 60);
+}

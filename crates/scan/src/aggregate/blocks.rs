@@ -1,0 +1,326 @@
+//! Aggregates the selected rows of the window's blocks.
+//!
+//! Rows are counted by their time bucket and the codes of their fields, over all the blocks together.
+//! Keys and measures are then worked out once for each such *cell*, as for a rollup's. A bucket is a
+//! range of a block's rows, so where no field varies, its rows are counted without being visited.
+//!
+//! Requests that need each row's exact time or duration go through DataFusion's operator instead.
+
+use std::{ops::Range, sync::Arc};
+
+use ahash::AHashMap;
+use arrow::{
+    array::{
+        Array, ArrayRef, Int64Array, RecordBatch, RecordBatchOptions, TimestampNanosecondArray,
+    },
+    compute::interleave,
+};
+use datafusion::{
+    execution::memory_pool::MemoryReservation,
+    physical_plan::{aggregates::AggregateMode, collect},
+};
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use stratum_format::{Column, Fixed};
+use stratum_model::{Nanos, TimeRange};
+use stratum_plan::{Measure, Output, Scalar};
+use stratum_summary::DurationBucket;
+use stratum_window::{Dictionary, Field, Selection};
+
+use super::{Aggregation, percentile, weighted::Weighted};
+use crate::{Columns, Result, Scan, buckets::Buckets, compacted, window::Gathered};
+
+/// Their codes fit one number.
+const FIELDS_MAX: usize = 4;
+/// More cells are handed on as states, to keep the table in the processor's cache.
+const CELLS_MAX: usize = 1 << 17;
+const BYTES_PER_CELL: usize = 128;
+/// So many rows are gathered for one run of the operator.
+const GATHERED_ROWS_MAX: usize = 1 << 17;
+const RECENT_CELLS: usize = 4096;
+
+const TIME: Column = Column::Fixed(Fixed::Time);
+const DURATION: Column = Column::Fixed(Fixed::Duration);
+
+pub(crate) struct BlockAggregator<'a> {
+    scan: &'a Scan,
+    aggregation: &'a Aggregation,
+    /// `None` if the request cannot be counted by cells.
+    tally: Option<Tally>,
+    /// For the operator.
+    gathered: Vec<RecordBatch>,
+    gathered_rows: usize,
+    states: Vec<RecordBatch>,
+    /// For the states, and for the tally.
+    memory: [MemoryReservation; 2],
+}
+
+struct Tally {
+    buckets: Option<Buckets>,
+    fields: Vec<Column>,
+    has_percentiles: bool,
+    /// Each combination of the fields' dictionaries that has been met.
+    dictionaries: Vec<Vec<Arc<Dictionary>>>,
+    cells: Cells,
+    /// A direct-mapped cache of `cells`: some codes, the run of rows that had them, and their cell.
+    recent: Box<[(u64, u32, u32); RECENT_CELLS]>,
+    runs: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Key {
+    /// The start of the bucket.
+    time: Nanos,
+    dictionaries: usize,
+    /// Sixteen bits for each field, the last lowest.
+    codes: u64,
+}
+
+#[derive(Default)]
+struct Cells {
+    numbers: AHashMap<Key, u32>,
+    keys: Vec<Key>,
+    rows: Vec<i64>,
+    /// Of each row, for percentiles.
+    durations: Vec<Vec<DurationBucket>>,
+    duration_count: usize,
+}
+
+impl<'a> BlockAggregator<'a> {
+    pub fn new(scan: &'a Scan, aggregation: &'a Aggregation) -> Self {
+        Self {
+            scan,
+            aggregation,
+            tally: Tally::new(&scan.request.output, &aggregation.input.columns),
+            gathered: Vec::new(),
+            gathered_rows: 0,
+            states: Vec::new(),
+            memory: ["states", "tally"].map(|purpose| scan.query.reserve(purpose)),
+        }
+    }
+
+    pub async fn add(&mut self, mut rows: Gathered<'_>) -> Result<()> {
+        if matches!(rows.selection, Selection::None) {
+            return Ok(());
+        }
+        if let Some(tally) = self.tally.as_mut().filter(|it| it.takes(&rows)) {
+            tally.add(&rows);
+            let (cells, durations) = (tally.cells.keys.len(), tally.cells.duration_count);
+            let bytes = cells * BYTES_PER_CELL + 2 * durations * size_of::<DurationBucket>();
+            if bytes > self.memory[1].size() {
+                self.memory[1].try_resize(2 * bytes)?;
+            }
+            return if cells > CELLS_MAX {
+                self.flush_tally()
+            } else {
+                Ok(())
+            };
+        }
+        let formulas = self.aggregation.input.formulas.iter();
+        let interrupt = &self.scan.query.interrupt;
+        let columns = formulas
+            .map(|it| it.evaluate(&mut rows, interrupt))
+            .try_collect()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let schema = self.aggregation.operators.input.clone();
+        (self.gathered).push(RecordBatch::try_new_with_options(
+            schema, columns, &options,
+        )?);
+        self.gathered_rows += rows.len();
+        if self.gathered_rows > GATHERED_ROWS_MAX {
+            self.flush_gathered().await?;
+        }
+        Ok(())
+    }
+
+    /// The partial states of all that was added.
+    pub async fn finish(mut self) -> Result<Vec<RecordBatch>> {
+        self.flush_tally()?;
+        self.flush_gathered().await?;
+        Ok(self.states)
+    }
+
+    fn flush_tally(&mut self) -> Result<()> {
+        let Some(tally) = self.tally.as_mut().filter(|it| !it.cells.keys.is_empty()) else {
+            return Ok(());
+        };
+        let states = (self.aggregation).states(&mut tally.take()?, &self.scan.query.interrupt)?;
+        self.keep(&states)
+    }
+
+    async fn flush_gathered(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.gathered_rows) == 0 {
+            return Ok(());
+        }
+        let rows = stream::iter(std::mem::take(&mut self.gathered)).map(Ok);
+        let operator = (self.aggregation.operators).over(rows.boxed(), AggregateMode::Partial)?;
+        let states = Box::pin(collect(operator, self.scan.query.operators.clone())).await?;
+        self.keep(&self.aggregation.concat(&states)?)
+    }
+
+    fn keep(&mut self, states: &RecordBatch) -> Result<()> {
+        // Or its keys would hold on to whole dictionaries.
+        let states = compacted(states)?;
+        self.memory[0].try_grow(states.get_array_memory_size())?;
+        self.states.push(states);
+        Ok(())
+    }
+}
+
+impl Tally {
+    /// `columns` are those that the output reads.
+    fn new(output: &Output, columns: &[Column]) -> Option<Self> {
+        let (buckets, measures) = (Buckets::of(output), output.parts().1);
+        let is_of_durations = |it: &&Measure| matches!(it, Measure::Percentile(Scalar::Float(of), _) if of.is(Fixed::Duration));
+        let percentiles = measures.iter().filter(is_of_durations).count();
+        let read = output.scalars().flat_map(Scalar::columns);
+        let mut fields = columns.to_vec();
+        fields.retain(|column| ![TIME, DURATION].contains(column));
+        let suits = measures.iter().all(Measure::takes_weights)
+            && fields.len() <= FIELDS_MAX
+            && (buckets.is_some() || !columns.contains(&TIME))
+            && read.filter(|column| *column == DURATION).count() == percentiles;
+        suits.then(|| Self {
+            buckets,
+            fields,
+            has_percentiles: percentiles > 0,
+            dictionaries: Vec::new(),
+            cells: Cells::default(),
+            recent: Box::new([(0, 0, 0); RECENT_CELLS]),
+            runs: 0,
+        })
+    }
+
+    fn takes(&self, rows: &Gathered) -> bool {
+        !self.has_percentiles || rows.block.durations().buckets.is_some()
+    }
+
+    fn add(&mut self, rows: &Gathered) {
+        let fields = Vec::from_iter(self.fields.iter().map(|it| rows.block.field(it)));
+        let (dictionaries, order) = (self.number_of_dictionaries(&fields), rows.block.order());
+        let mut end = rows.range.start;
+        while let Some(first) = rows.first_from(end) {
+            let bucket =
+                (self.buckets).map_or(TimeRange::ALL, |it| it.around(order.times()[first]));
+            end = match self.buckets {
+                Some(_) => order.end_of_run(first + 1, bucket.max).min(rows.range.end),
+                None => rows.range.end,
+            };
+            let key = Key {
+                time: bucket.min,
+                dictionaries,
+                codes: codes_of(&fields, first),
+            };
+            match fields[..] {
+                _ if !self.has_percentiles && fields.iter().all(|it| it.is_constant()) => {
+                    let cell = self.cells.number(key) as usize;
+                    self.cells.rows[cell] += rows.count_in(first..end) as i64;
+                }
+                [field] => self.add_run(rows, first..end, key, |row| field.code(row).into()),
+                _ => self.add_run(rows, first..end, key, |row| codes_of(&fields, row)),
+            }
+        }
+    }
+
+    /// Rows whose keys differ from `key` only in their codes.
+    fn add_run(
+        &mut self,
+        rows: &Gathered,
+        run: Range<usize>,
+        key: Key,
+        codes_of: impl Fn(usize) -> u64,
+    ) {
+        self.runs += 1;
+        let (cells, recent, this_run) = (&mut self.cells, &mut *self.recent, self.runs);
+        let mut cell_of = |cells: &mut Cells, row| {
+            let codes = codes_of(row);
+            let hash = codes ^ (codes >> 16).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
+            let known = &mut recent[hash as usize % RECENT_CELLS];
+            if (known.0, known.1) != (codes, this_run) {
+                *known = (codes, this_run, cells.number(Key { codes, ..key }));
+            }
+            known.2 as usize
+        };
+        let durations = self.has_percentiles.then(|| rows.block.durations());
+        let durations = durations.and_then(|it| it.buckets.as_deref());
+        rows.for_each_in(run, |row| {
+            let cell = cell_of(cells, row);
+            cells.rows[cell] += 1;
+            if let Some(durations) = durations {
+                cells.durations[cell].push(durations[row]);
+                cells.duration_count += 1;
+            }
+        });
+    }
+
+    fn number_of_dictionaries(&mut self, fields: &[&Field]) -> usize {
+        let own = || fields.iter().map(|field| field.dictionary());
+        let is_same = |known: &Vec<_>| known.iter().zip(own()).all(|(a, b)| Arc::ptr_eq(a, b));
+        self.dictionaries
+            .iter()
+            .rposition(is_same)
+            .unwrap_or_else(|| {
+                self.dictionaries.push(own().cloned().collect());
+                self.dictionaries.len() - 1
+            })
+    }
+
+    /// A row for each cell. It is then empty.
+    fn take(&mut self) -> Result<Weighted> {
+        let cells = std::mem::take(&mut self.cells);
+        let dictionaries = std::mem::take(&mut self.dictionaries);
+        let times = TimestampNanosecondArray::from_iter_values(cells.keys.iter().map(|it| it.time));
+        let mut columns = vec![(TIME, Arc::new(times.with_timezone("UTC")) as ArrayRef)];
+        for (place, column) in self.fields.iter().enumerate() {
+            let values = Vec::from_iter(dictionaries.iter().map(|it| it[place].values()));
+            let values = Vec::from_iter(values.iter().map(|it| it as &dyn Array));
+            let shift = 16 * (self.fields.len() - 1 - place);
+            let value_of = |key: &Key| (key.dictionaries, usize::from((key.codes >> shift) as u16));
+            let places = Vec::from_iter(cells.keys.iter().map(value_of));
+            columns.push((column.clone(), interleave(&values, &places)?));
+        }
+        // Only percentiles read it, and they take the histograms instead.
+        columns.push((DURATION, Arc::new(Int64Array::new_null(cells.keys.len()))));
+        let mut rows = Weighted::new(columns, cells.rows);
+        if self.has_percentiles {
+            let mut counts = vec![0; DurationBucket::all().count()];
+            let each = cells.durations.iter().map(|it| histogram(it, &mut counts));
+            let histograms = each.collect_vec();
+            let histograms = histograms.iter().map(|it| it.iter().copied());
+            rows.durations = Some(percentile::states_of_counts(histograms));
+        }
+        Ok(rows)
+    }
+}
+
+impl Cells {
+    #[inline(never)]
+    fn number(&mut self, key: Key) -> u32 {
+        *self.numbers.entry(key).or_insert_with(|| {
+            self.keys.push(key);
+            self.rows.push(0);
+            self.durations.push(Vec::new());
+            self.keys.len() as u32 - 1
+        })
+    }
+}
+
+#[inline]
+fn codes_of(fields: &[&Field], row: usize) -> u64 {
+    (fields.iter()).fold(0, |codes, field| codes << 16 | u64::from(field.code(row)))
+}
+
+/// The middle of each bucket that occurs, and how often it does. `counts` is all zeros, before and after.
+fn histogram(durations: &[DurationBucket], counts: &mut [i64]) -> Vec<(f64, i64)> {
+    let mut distinct = Vec::new();
+    for &bucket in durations {
+        let count = &mut counts[bucket.number()];
+        distinct.extend((*count == 0).then_some(bucket));
+        *count += 1;
+    }
+    let counted = |bucket: DurationBucket| {
+        let middle = bucket.middle().expect("a block's buckets are not negative");
+        (middle as f64, std::mem::take(&mut counts[bucket.number()]))
+    };
+    distinct.into_iter().map(counted).collect()
+}

@@ -1,0 +1,306 @@
+//! The blocks that this node holds: building each once, within a budget of memory.
+//!
+//! A build belongs to no query. It goes on if the query that began it is given up, since the next one
+//! will need the same blocks.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use ahash::AHashMap;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stratum_catalog::Catalog;
+use stratum_format::Footer;
+use stratum_model::{Entry, ObjectName, TimeRanges};
+use stratum_store::Reads;
+use stratum_window::{Block, Dictionaries, Part, Usage};
+use tokio::{
+    runtime::Handle,
+    sync::{OnceCell, Semaphore, watch},
+    time::Instant,
+};
+
+use super::follow::Demand;
+use crate::{
+    Account, QueryError, Resources, Result,
+    footer_cache::{is_tiny, read_data},
+};
+
+/// A file that nobody has wanted for this long has left the catalog, and gives way to new ones.
+const IDLE: Duration = Duration::from_secs(2);
+/// A block that could not be built is left to scans for this long.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// What building holds for a moment, beside the text of the bodies.
+const WORKING_BYTES_PER_ROW: usize = 48;
+/// Bodies are held both as they are and masked.
+const WORKING_COPIES_OF_TEXT: usize = 2;
+
+/// This node's share of the window.
+pub struct Window {
+    pub(super) catalog: Catalog,
+    /// Files with fewer rows together are scanned.
+    pub(super) rows_min: u64,
+    pub(super) bytes_max: usize,
+    pub(super) usage: Usage,
+    pub(super) demand: Mutex<Demand>,
+    /// Each with when it was last wanted.
+    files: Mutex<AHashMap<ObjectName, (Instant, Arc<Resident>)>>,
+    /// For what builds have fetched and not yet decoded, in KiB.
+    fetching: Semaphore,
+    runtime: Handle,
+}
+
+/// A file that is, or is about to be, in the window.
+pub(super) struct Resident {
+    entry: Arc<Entry>,
+    dictionaries: Arc<Dictionaries>,
+    opened: OnceCell<Opened>,
+}
+
+pub(super) struct Opened {
+    pub footer: Arc<Footer>,
+    pub slots: Vec<Arc<Slot>>,
+}
+
+/// The place of one block.
+pub(super) struct Slot {
+    pub groups: Range<usize>,
+    pub times: TimeRanges,
+    state: watch::Sender<State>,
+}
+
+struct State {
+    block: Arc<Block>,
+    is_building: bool,
+    failed_at: Option<Instant>,
+}
+
+/// What is wanted of a file's blocks, and at whose cost.
+pub(super) struct Wanted<'a> {
+    pub resources: &'a Arc<Resources>,
+    /// In order.
+    pub parts: &'a [Part],
+    pub is_summarized: bool,
+    pub reads: &'a Reads,
+}
+
+/// Tells a slot's waiters that its build has ended, however it ends.
+struct Building {
+    slot: Arc<Slot>,
+    has_succeeded: bool,
+}
+
+impl Window {
+    /// It holds up to `bytes_max`, and serves the scans whose newest files have at least `rows_min`
+    /// rows. It builds on the current runtime.
+    pub fn new(catalog: Catalog, bytes_max: usize, rows_min: u64) -> Self {
+        Self {
+            catalog,
+            rows_min,
+            bytes_max,
+            usage: Usage::default(),
+            demand: Mutex::default(),
+            files: Mutex::default(),
+            fetching: Semaphore::new(fetching_kib_max(bytes_max)),
+            runtime: Handle::current(),
+        }
+    }
+
+    /// Of the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.usage.bytes()
+    }
+
+    /// Drops every block. Those that queries are reading go when they finish.
+    pub fn empty(&self) {
+        *self.demand.lock() = Demand::default();
+        self.drop_idle(Duration::ZERO);
+    }
+
+    /// Drops the files that nobody has wanted for this long.
+    pub(super) fn drop_idle(&self, idle: Duration) {
+        let now = Instant::now();
+        // Freed once the lock is released.
+        let _dropped = Vec::from_iter(self.files.lock().extract_if(|_, it| now - it.0 >= idle));
+    }
+
+    /// Notes that the file is wanted `now`. `None` if it is new, and the window is full.
+    pub(super) fn resident(
+        &self,
+        file: &Arc<Entry>,
+        dictionaries: &Arc<Dictionaries>,
+        now: Instant,
+    ) -> Option<Arc<Resident>> {
+        let mut files = self.files.lock();
+        if let Some((wanted_at, resident)) = files.get_mut(&file.object) {
+            *wanted_at = now;
+            return Some(resident.clone());
+        } else if self.bytes() >= self.bytes_max {
+            return None;
+        }
+        let resident = Arc::new(Resident {
+            entry: file.clone(),
+            dictionaries: dictionaries.clone(),
+            opened: OnceCell::new(),
+        });
+        files.insert(file.object.clone(), (now, resident.clone()));
+        Some(resident)
+    }
+
+    /// Summarized files serve only the queries with an edge in them, so they leave a quarter free.
+    fn make_room(&self, bytes: usize, is_summarized: bool) -> Result<()> {
+        let bytes_max = self.bytes_max - usize::from(is_summarized) * self.bytes_max / 4;
+        let fits = || self.bytes() + bytes <= bytes_max;
+        if !fits() {
+            self.drop_idle(IDLE);
+        }
+        fits().then_some(()).ok_or_else(QueryError::crowded)
+    }
+}
+
+fn fetching_kib_max(bytes_max: usize) -> usize {
+    (bytes_max / 16).div_ceil(1024)
+}
+
+impl Resident {
+    pub async fn open(&self, resources: &Resources, reads: &Reads) -> Result<&Opened> {
+        if let Some(opened) = self.opened.get() {
+            return Ok(opened);
+        }
+        let open = async || {
+            let footer = resources.footers.data(&self.entry, reads).await?;
+            let blocks = Block::all_of(&footer, &resources.window.usage);
+            let slots = blocks.into_iter().map(Slot::new).collect();
+            Ok(Opened { footer, slots })
+        };
+        Box::pin(self.opened.get_or_try_init(open)).await
+    }
+
+    /// The blocks of `slots`, with all the parts that are wanted. `None` if one cannot be built now.
+    pub async fn blocks(
+        self: &Arc<Self>,
+        slots: &[&Arc<Slot>],
+        wanted: &Wanted<'_>,
+    ) -> Option<Vec<Arc<Block>>> {
+        let ready = |slot: &&Arc<Slot>| slot.state.borrow().with(wanted.parts);
+        if let Some(blocks) = slots.iter().map(ready).collect() {
+            return Some(blocks);
+        }
+        let each = Vec::from_iter(slots.iter().map(|slot| self.block(slot, wanted)));
+        join_all(each).await.into_iter().collect()
+    }
+
+    async fn block(self: &Arc<Self>, slot: &Arc<Slot>, wanted: &Wanted<'_>) -> Option<Arc<Block>> {
+        let mut changes = slot.state.subscribe();
+        loop {
+            let is_settled = |it: &State| !it.is_building || it.with(wanted.parts).is_some();
+            match &*changes.wait_for(is_settled).await.ok()? {
+                state if let Some(block) = state.with(wanted.parts) => return Some(block),
+                state if state.failed_at.is_some_and(|it| it.elapsed() < RETRY_AFTER) => {
+                    return None;
+                }
+                _ => {}
+            }
+            if (slot.state).send_if_modified(|it| !std::mem::replace(&mut it.is_building, true)) {
+                self.start_building(slot, wanted);
+            }
+        }
+    }
+
+    fn start_building(self: &Arc<Self>, slot: &Arc<Slot>, wanted: &Wanted) {
+        let building = Building {
+            slot: slot.clone(),
+            has_succeeded: false,
+        };
+        let (file, resources) = (self.clone(), wanted.resources.clone());
+        let (parts, is_summarized) = (wanted.parts.to_vec(), wanted.is_summarized);
+        let reads = wanted.reads.with_own_priority();
+        wanted.resources.window.runtime.spawn(async move {
+            let account = resources.scheduler.open_account();
+            let payer = account.clone();
+            let build = async move {
+                let wanted = Wanted {
+                    resources: &resources,
+                    parts: &parts,
+                    is_summarized,
+                    reads: &reads,
+                };
+                file.build(building, &wanted, &payer).await
+            };
+            let outcome = match account.run(build).await {
+                Ok(()) => "built",
+                Err(QueryError::Overloaded(_)) => "no_room",
+                Err(_) => "failed",
+            };
+            metrics::counter!("stratum_window_builds_total", "outcome" => outcome).increment(1);
+        });
+    }
+
+    async fn build(
+        &self,
+        mut building: Building,
+        wanted: &Wanted<'_>,
+        account: &Arc<Account>,
+    ) -> Result<()> {
+        let (Resources { window, store, .. }, file) = (&**wanted.resources, &self.entry);
+        let mut block = building.slot.state.borrow().block.clone();
+        let parts = Vec::from_iter(wanted.parts.iter().filter(|it| !block.has(it)).cloned());
+        let text_bytes = file.group_bytes as usize * block.groups().len();
+        let working_bytes = block.row_count() * WORKING_BYTES_PER_ROW
+            + usize::from(parts.contains(&Part::Words)) * WORKING_COPIES_OF_TEXT * text_bytes;
+        window.make_room(working_bytes, wanted.is_summarized)?;
+
+        let extents = block.extents(&parts);
+        let kib = extents.iter().map(|it| it.length as usize).sum::<usize>() / 1024;
+        let kib = kib.min(fetching_kib_max(window.bytes_max)) as u32;
+        let _fetching = window.fetching.acquire_many(kib).await;
+        // The builds that it waited for may have filled the window.
+        window.make_room(working_bytes, wanted.is_summarized)?;
+        let bytes = match is_tiny(file) {
+            true => read_data(store, file, &extents, wanted.reads).await?,
+            false => (store.read_uncached(&file.object, &extents, wanted.reads)).await?,
+        };
+        let fetched = Vec::from_iter(extents.into_iter().zip(bytes));
+
+        // The cheap parts come first, and their queries need not wait for the others.
+        let mut permit = account.cpu_permit().await;
+        for part in &parts {
+            permit.pause().await;
+            window.make_room(working_bytes, wanted.is_summarized)?;
+            let _working = window.usage.charge(working_bytes);
+            block = block.with(part, &fetched, &self.dictionaries)?.into();
+            (building.slot.state).send_modify(|it| it.block = block.clone());
+        }
+        building.has_succeeded = true;
+        Ok(())
+    }
+}
+
+impl Slot {
+    fn new(block: Block) -> Arc<Self> {
+        Arc::new(Self {
+            groups: block.groups(),
+            times: block.times(),
+            state: watch::Sender::new(State {
+                block: block.into(),
+                is_building: false,
+                failed_at: None,
+            }),
+        })
+    }
+}
+
+impl State {
+    /// Its block, if that has all of `parts`.
+    fn with(&self, parts: &[Part]) -> Option<Arc<Block>> {
+        (parts.iter().all(|part| self.block.has(part))).then(|| self.block.clone())
+    }
+}
+
+impl Drop for Building {
+    fn drop(&mut self) {
+        self.slot.state.send_modify(|state| {
+            state.is_building = false;
+            state.failed_at = (!self.has_succeeded).then(Instant::now);
+        });
+    }
+}

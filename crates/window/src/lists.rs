@@ -1,0 +1,57 @@
+//! Many lists in one allocation, and a search that is quick near the start of one.
+
+/// A list for each number from 0, in compressed sparse row form.
+pub(crate) struct Lists<T> {
+    items: Vec<T>,
+    /// One more than there are lists.
+    starts: Vec<u32>,
+}
+
+impl<T: Copy + Default> Lists<T> {
+    /// Puts each item into the list that it comes with, in the order in which they come.
+    pub fn new(lists: usize, pairs: impl Iterator<Item = (u32, T)> + Clone) -> Self {
+        let mut starts = vec![0u32; lists + 1];
+        (pairs.clone()).for_each(|(list, _)| starts[list as usize + 1] += 1);
+        (0..lists).for_each(|list| starts[list + 1] += starts[list]);
+        let mut items = vec![T::default(); starts[lists] as usize];
+        let mut next = starts.clone();
+        pairs.for_each(|(list, item)| {
+            let place = &mut next[list as usize];
+            items[*place as usize] = item;
+            *place += 1;
+        });
+        Self { items, starts }
+    }
+
+    #[inline]
+    pub fn get(&self, list: usize) -> &[T] {
+        &self.items[self.starts[list] as usize..self.starts[list + 1] as usize]
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.items[..]) + size_of_val(&self.starts[..])
+    }
+}
+
+/// As `partition_point`, by exponential search: its cost follows the answer, not the length.
+#[inline]
+pub(crate) fn gallop<T>(sorted: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let mut end = 1;
+    while end <= sorted.len() && is_before(&sorted[end - 1]) {
+        end *= 2;
+    }
+    end / 2 + sorted[end / 2..(end - 1).min(sorted.len())].partition_point(is_before)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn galloping_finds_every_partition_point() {
+        for length in 0..20 {
+            let sorted = Vec::from_iter(0..length);
+            for point in 0..=length {
+                assert_eq!(super::gallop(&sorted, |&it| it < point), point);
+            }
+        }
+    }
+}
