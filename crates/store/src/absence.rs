@@ -1,8 +1,8 @@
 //! Only the bucket's own word shows that an object is absent.
 //!
 //! A gateway that has no route to the bucket may answer every request with a 404. So a 404 counts only
-//! if it says `NoSuchKey`, and is otherwise an outage. The reply to a HEAD says nothing, so a GET must
-//! bear it out.
+//! if it says `NoSuchKey` or `BlobNotFound`, and is otherwise an outage. The reply to a HEAD says nothing,
+//! so a GET must bear it out.
 //!
 //! A gateway may also show a page of its own, with a 200. That would pass for an empty listing, so a
 //! listing counts only if it reads as one, and so does the reply to a deletion. A PUT's reply counts only
@@ -18,10 +18,11 @@ use object_store::{
 };
 
 use crate::{
-    error::{NO_BUCKET, without_echo},
+    error::{says_no_bucket, without_echo},
     foreign::lists,
 };
 
+const LISTING_TAGS: [&str; 3] = ["<ListBucket", "<IsTruncated", "<EnumerationResults"];
 const QUOTED_CHARS_MAX: usize = 300;
 
 /// Turns every 404 that is not about an object, and every page, into an error of the connection.
@@ -47,7 +48,7 @@ impl HttpService for Check404<HttpClient> {
             return unless_a_page(response, |text| text.contains("<Delete")).await;
         }
         if is_listing && response.status().is_success() {
-            let is_own = |text: &str| text.contains("<ListBucket") || text.contains("<IsTruncated");
+            let is_own = |text: &str| LISTING_TAGS.iter().any(|it| text.contains(it));
             return unless_a_page(response, is_own).await;
         }
         if is_upload && response.status().is_success() {
@@ -59,10 +60,10 @@ impl HttpService for Check404<HttpClient> {
         let (parts, body) = response.into_parts();
         let body = body.bytes().await?;
         let text = without_echo(&String::from_utf8_lossy(&body));
-        if text.contains("<Code>NoSuchKey<") {
+        if text.contains("<Code>NoSuchKey<") || text.contains("<Code>BlobNotFound<") {
             return Ok(HttpResponse::from_parts(parts, body.into()));
         }
-        let kind = match text.contains(NO_BUCKET) {
+        let kind = match says_no_bucket(&text) {
             true => HttpErrorKind::Unknown,
             false => HttpErrorKind::Request,
         };

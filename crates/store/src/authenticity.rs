@@ -8,23 +8,26 @@
 //! types or of an object that was copied in, is known once a listing has borne one reply out. A listing
 //! cannot be mistaken for a page (`absence`). Until then such a reply is an outage.
 
-use std::{collections::HashSet, fmt};
+use std::{collections::HashSet, fmt, sync::Arc};
 
 use async_trait::async_trait;
 use chrono::TimeDelta;
-use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future, stream::BoxStream};
 use object_store::{
     Attribute, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    aws::AmazonS3,
     client::{HttpError, HttpErrorKind},
-    list::{PaginatedListOptions, PaginatedListStore},
+    list::PaginatedListOptions,
     path::Path,
     prefix::PrefixStore,
 };
 use parking_lot::Mutex;
 
-use crate::error::{is_unanswered, without_echo};
+use crate::{
+    error::{is_unanswered, without_echo},
+    etag_spelling::EtagSpelling,
+    providers::{Client, Provider},
+};
 
 /// An MD5 in hexadecimal.
 const USUAL_TAG_LENGTH: usize = 32;
@@ -71,10 +74,12 @@ fn bare(tag: Option<&str>) -> &str {
 /// Passes on only what the bucket itself has said of an object.
 #[derive(Debug)]
 pub(crate) struct Authentic {
-    objects: PrefixStore<AmazonS3>,
+    objects: PrefixStore<Arc<dyn ObjectStore>>,
     /// Only it can list one name, which takes the `prefix`.
-    bucket: AmazonS3,
+    bucket: Arc<dyn Client>,
     prefix: Path,
+    provider: Provider,
+    spelling: Arc<EtagSpelling>,
     /// Only the bucket's own replies add to it, and its forms are few.
     known: Mutex<HashSet<Form>>,
     /// So that a burst of replies of one form makes one listing.
@@ -82,7 +87,12 @@ pub(crate) struct Authentic {
 }
 
 impl Authentic {
-    pub fn new(bucket: AmazonS3, prefix: Path) -> Self {
+    pub fn new(
+        bucket: Arc<dyn Client>,
+        provider: Provider,
+        prefix: Path,
+        spelling: Arc<EtagSpelling>,
+    ) -> Self {
         let usual = Form {
             content_type: None,
             tag_length: USUAL_TAG_LENGTH,
@@ -91,6 +101,8 @@ impl Authentic {
             objects: PrefixStore::new(bucket.clone(), prefix.clone()),
             bucket,
             prefix,
+            provider,
+            spelling,
             known: Mutex::new([usual].into()),
             turn: Default::default(),
         }
@@ -141,7 +153,12 @@ impl Authentic {
     /// It lists that one name, since its caller waits no longer than for a reply's first byte.
     async fn is_borne_out(&self, path: &Path, statement: &Statement<'_>) -> Result<bool> {
         let key = Path::from_iter(self.prefix.parts().chain(path.parts()));
-        let page = (self.bucket).list_paginated(Some(key.as_ref()), Default::default());
+        let mut start = key.to_string();
+        // Azure's client leaves out a name that is the whole prefix.
+        if self.provider == Provider::Azure {
+            start.pop();
+        }
+        let page = (self.bucket).list_paginated(Some(&start), Default::default());
         let mut objects = page.await?.result.objects.into_iter();
         let Some(listed) = objects.find(|it| it.location == key) else {
             return Ok(false);
@@ -160,7 +177,7 @@ impl Authentic {
 fn outage(path: &Path, doubt: &str) -> Error {
     let error = format!("the reply for {path} may be a gateway's page: {doubt}");
     Error::Generic {
-        store: "S3",
+        store: "bucket",
         source: HttpError::new_boxed(HttpErrorKind::Request, error.into()).into(),
     }
 }
@@ -210,7 +227,10 @@ impl ObjectStore for Authentic {
 
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
         let bytes = body.content_length() as u64;
-        let reply = self.objects.put_opts(path, body, how).await?;
+        let reply = match self.provider {
+            Provider::S3 => self.spelling.put(&self.objects, path, body, how).await?,
+            Provider::Gcs | Provider::Azure => self.objects.put_opts(path, body, how).await?,
+        };
         let statement = Statement {
             content_type: None,
             tag: reply.e_tag.as_deref(),
@@ -244,7 +264,14 @@ impl ObjectStore for Authentic {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list_with_offset(prefix, offset)
+        // Azure's older versions, and its emulator, ignore the offset.
+        let (listing, offset) = (
+            self.objects.list_with_offset(prefix, offset),
+            offset.clone(),
+        );
+        listing
+            .try_filter(move |it| future::ready(it.location > offset))
+            .boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

@@ -3,9 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
+    ObjectStore,
+    aws::AmazonS3Builder,
+    azure::MicrosoftAzureBuilder,
     client::{HttpConnector, ReqwestConnector, SpawnedReqwestConnector},
+    gcp::GoogleCloudStorageBuilder,
     path::Path,
 };
 use tokio::runtime::Handle;
@@ -13,12 +15,14 @@ use tokio::runtime::Handle;
 use crate::{
     absence::Check404,
     authenticity::Authentic,
-    credentials::RenewedAhead,
     date::{LastDate, NoteDate},
     error::{Result, StoreError},
+    etag_spelling::EtagSpelling,
     folder::{Folder, Root},
     foreign::SkipForeignKeys,
+    providers::{Builder, ENDPOINT_VARIABLES, Provider},
     transfer::Transfers,
+    write_rate::PaceWrites,
 };
 
 pub(crate) struct Backend {
@@ -30,19 +34,30 @@ pub(crate) struct Backend {
     /// Of the replies to `control`.
     pub last_date: LastDate,
     pub folder: Option<Arc<Root>>,
-    /// The same as `data`, for what only S3 can be asked.
-    pub s3: Option<Arc<Authentic>>,
+    pub provider: Provider,
+    pub remote: Option<Remote>,
     /// How long a first attempt may stay silent before it is given up.
     pub timeout: Duration,
     pub gets_in_flight_max: usize,
 }
 
+/// What only a bucket behind HTTP has.
+pub(crate) struct Remote {
+    pub builder: Builder,
+    pub prefix: Path,
+    /// The same as [`Backend::data`].
+    pub client: Arc<Authentic>,
+    pub spelling: Arc<EtagSpelling>,
+}
+
 impl Backend {
     pub fn open(url: &str, idle_connections_max: usize) -> Result<Self> {
-        if holds_password(url)
-            || std::env::var("AWS_ENDPOINT_URL").is_ok_and(|endpoint| holds_password(&endpoint))
-        {
-            let cure = "take them out of --store and AWS_ENDPOINT_URL, and use AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+        let is_tainted = |name: &&str| std::env::var(name).is_ok_and(|it| holds_password(&it));
+        let endpoint = ENDPOINT_VARIABLES.into_iter().find(is_tainted);
+        if let Some(place) = holds_password(url).then_some("--store").or(endpoint) {
+            let cure = format!(
+                "take them out of {place}, and use variables such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            );
             return Err(StoreError::Config(format!(
                 "credentials in a URL would end up in logs: {cure}"
             )));
@@ -51,6 +66,12 @@ impl Backend {
             Some(("s3", location)) => {
                 Self::s3(AmazonS3Builder::from_env(), location, idle_connections_max)
             }
+            Some(("gs", location)) => Self::remote(location, idle_connections_max, |bucket| {
+                Builder::gcs(GoogleCloudStorageBuilder::from_env(), bucket)
+            }),
+            Some(("az", location)) => Self::remote(location, idle_connections_max, |container| {
+                Builder::azure(MicrosoftAzureBuilder::from_env(), container)
+            }),
             Some(("file", folder)) => Self::folder(folder),
             None if url.is_empty() => {
                 Err("set --store or STRATUM_STORE to s3://bucket/prefix, or to a folder that lasts".into())
@@ -61,7 +82,7 @@ impl Backend {
             }
             None => Self::folder(url),
             Some(_) => Err(
-                "give a folder or s3://bucket/prefix, and the endpoint in AWS_ENDPOINT_URL".into(),
+                "give a folder, gs://bucket/prefix, az://container/prefix, or s3://bucket/prefix and the endpoint in AWS_ENDPOINT_URL".into(),
             ),
         }
         .map_err(|error| StoreError::Config(format!("cannot open the store {url}: {error}")))
@@ -74,7 +95,8 @@ impl Backend {
             control: objects,
             last_date: LastDate::default(),
             folder: None,
-            s3: None,
+            provider: Provider::default(),
+            remote: None,
             // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer
             // than the old one.
             timeout: Duration::from_millis(750),
@@ -102,75 +124,61 @@ impl Backend {
         location: &str,
         idle_connections_max: usize,
     ) -> Result<Self, Box<dyn std::error::Error>> {
+        Self::remote(location, idle_connections_max, |bucket| {
+            Builder::s3(builder, bucket)
+        })
+    }
+
+    fn remote(
+        location: &str,
+        idle_connections_max: usize,
+        builder_of: impl FnOnce(&str) -> object_store::Result<Builder>,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         if bucket.is_empty() {
             return Err("it names no bucket".into());
         }
         let prefix = Path::parse(prefix)?;
-        let build = |builder: AmazonS3Builder, max_retries| {
-            let backoff = BackoffConfig {
-                init_backoff: Duration::from_millis(20),
-                ..Default::default()
-            };
-            let retry = RetryConfig {
-                backoff,
-                max_retries,
-                retry_timeout: Duration::from_secs(5),
-            };
-            builder.with_retry(retry).build()
+        let builder = builder_of(bucket)?;
+        let (provider, spelling) = (builder.provider(), Arc::<EtagSpelling>::default());
+        let authentic = |client| {
+            Arc::new(Authentic::new(
+                client,
+                provider,
+                prefix.clone(),
+                spelling.clone(),
+            ))
         };
-        let client =
-            |builder: AmazonS3Builder, max_retries| -> object_store::Result<Arc<Authentic>> {
-                let bucket = build(builder, max_retries)?;
-                Ok(Arc::new(Authentic::new(bucket, prefix.clone())))
-            };
-        let builder = verifying_uploads(builder)
-            .with_bucket_name(bucket)
-            .with_allow_http(true);
-        let credentials = build(builder.clone(), 3)?.credentials().clone();
-        let builder = builder.with_credentials(Arc::new(RenewedAhead::new(credentials)));
         // A connection is served by the runtime that opened it, and a lease must not meet one of a
         // busier runtime.
         let last_date = LastDate::default();
         let transfers = |connector, is_for_data| {
-            Check404(Transfers {
+            SkipForeignKeys(Check404(PaceWrites(Transfers {
                 connector,
                 is_for_data,
-            })
+            })))
         };
         let connector: Arc<dyn HttpConnector> = match Handle::try_current() {
             Ok(runtime) => Arc::new(SpawnedReqwestConnector::new(runtime)),
             Err(_) => Arc::new(ReqwestConnector::default()),
         };
-        let listings = SkipForeignKeys(transfers(connector, false));
-        let dated = NoteDate(listings, last_date.clone());
-        let control = client(builder.clone().with_http_connector(dated), 3)?;
+        let dated = NoteDate(transfers(connector, false), last_date.clone());
+        let control = authentic(builder.client(dated, 3, usize::MAX)?);
         let for_data = transfers(Arc::new(ReqwestConnector::default()), true);
-        let builder = builder
-            .with_http_connector(SkipForeignKeys(for_data))
-            .with_config(
-                AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
-                idle_connections_max.to_string(),
-            );
-        let data = client(builder, 0)?;
+        let data = authentic(builder.client(for_data, 0, idle_connections_max)?);
         Ok(Self {
-            name: format!("s3://{location}"),
+            name: format!("{}://{location}", provider.scheme()),
             control,
             last_date,
-            s3: Some(data.clone()),
+            provider,
+            remote: Some(Remote {
+                builder,
+                prefix,
+                client: data.clone(),
+                spelling,
+            }),
             ..Self::of(data)
         })
-    }
-}
-
-/// Has every PUT carry the SHA-256 of its body, so that the bucket refuses one that changed on its
-/// way. It goes in the signature, which all S3-compatible stores check, while many ignore checksum
-/// headers. Those serve where requests are not signed.
-fn verifying_uploads(builder: AmazonS3Builder) -> AmazonS3Builder {
-    let skips_signature = builder.get_config_value(&AmazonS3ConfigKey::SkipSignature);
-    match skips_signature.as_deref() {
-        None | Some("false") => builder.with_unsigned_payload(false),
-        Some(_) => builder.with_checksum_algorithm(Checksum::SHA256),
     }
 }
 
@@ -218,22 +226,50 @@ mod tests {
             let endpoint = format!("http://{}", listener.local_addr().unwrap());
             let backend = Backend::s3(builder.with_endpoint(endpoint), "bucket", 4).unwrap();
             for client in [backend.data, backend.control] {
-                let refuse = async {
-                    let (mut connection, mut request) =
-                        (listener.accept().await.unwrap().0, Vec::new());
-                    while !request.ends_with(b"\r\n\r\nabc") {
-                        assert!(connection.read_buf(&mut request).await.unwrap() > 0);
-                    }
-                    let reply = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
-                    connection.write_all(reply).await.unwrap();
-                    String::from_utf8(request).unwrap()
-                };
-                let path = Path::from("object");
-                let (put, request) = tokio::join!(client.put(&path, "abc".into()), refuse);
+                let request = refused_upload(&*client, &listener).await;
                 assert!(request.contains(header), "{request}");
-                assert!(StoreError::from(put.unwrap_err()).is_retryable());
             }
         }
+    }
+
+    #[tokio::test]
+    async fn an_upload_to_gcs_or_azure_carries_its_md5() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let gcs = GoogleCloudStorageBuilder::new()
+            .with_base_url(&endpoint)
+            .with_bearer_token("a");
+        let azure = MicrosoftAzureBuilder::new()
+            .with_endpoint(endpoint)
+            .with_account("a")
+            .with_access_key("YQ==");
+        for builder in [Builder::gcs(gcs, "bucket"), Builder::azure(azure, "bucket")] {
+            let client = Backend::remote("bucket", 4, |_| builder).unwrap().data;
+            let request = refused_upload(&*client, &listener).await;
+            assert!(
+                request.contains("content-md5: kAFQmDzST7DWlj99KOF/cg=="),
+                "{request}"
+            );
+            assert_eq!(request.matches("authorization: ").count(), 1, "{request}");
+        }
+    }
+
+    /// The request that uploads "abc". It is refused, as if its digest were wrong.
+    async fn refused_upload(client: &dyn ObjectStore, listener: &TcpListener) -> String {
+        let refuse = async {
+            let (mut connection, mut request) = (listener.accept().await.unwrap().0, Vec::new());
+            while !request.ends_with(b"\r\n\r\nabc") {
+                assert!(connection.read_buf(&mut request).await.unwrap() > 0);
+            }
+            let reply =
+                b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+            connection.write_all(reply).await.unwrap();
+            String::from_utf8(request).unwrap()
+        };
+        let path = Path::from("object");
+        let (put, request) = tokio::join!(client.put(&path, "abc".into()), refuse);
+        assert!(StoreError::from(put.unwrap_err()).is_retryable());
+        request
     }
 
     /// Whether a bucket answers the listing with this query.
@@ -395,6 +431,28 @@ mod tests {
             }
         });
         Backend::s3(builder, "bucket", 4).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_bare_tag_is_never_sent_for_a_lease_where_it_would_be_ignored() {
+        let backend = served_by(|_, request| match request.split(' ').next()? {
+            "PUT" if request.contains("if-match: \"") => Some((412, "")),
+            "PUT" | "HEAD" => Some((200, "")),
+            "POST" => Some((200, "<DeleteResult/>")),
+            _ => None,
+        });
+        let version = Provider::S3.version_of(TAG.replace("etag: ", ""));
+        let (client, mode) = (
+            backend.await.control,
+            object_store::PutMode::Update(version),
+        );
+        let put = client
+            .put_opts(&"lease".into(), "".into(), mode.into())
+            .await;
+        assert!(
+            matches!(put, Err(object_store::Error::Precondition { .. })),
+            "{put:?}"
+        );
     }
 
     #[tokio::test]

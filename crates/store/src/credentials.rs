@@ -1,6 +1,6 @@
 //! Keeps requests from waiting for the endpoint that gives out credentials.
 //!
-//! The S3 client renews temporary credentials five minutes before they expire, and meanwhile holds up
+//! A client renews temporary credentials a few minutes before they expire, and meanwhile holds up
 //! or fails every request. So a request takes those that the client gave lately, while one task asks it
 //! again. An endpoint that fails or hangs then does no harm until they are about to expire.
 
@@ -11,59 +11,65 @@ use std::{
 };
 
 use async_trait::async_trait;
-use object_store::{
-    CredentialProvider, Result,
-    aws::{AwsCredential, AwsCredentialProvider},
-};
+use object_store::{CredentialProvider, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::without_echo;
 
-/// What the client gives has five minutes left, unless the endpoint had nothing better.
-const USABLE_FOR: Duration = Duration::from_secs(280);
+/// Credentials are not used when they may have less than this left.
+const MARGIN: Duration = Duration::from_secs(20);
 const ASK_PERIOD: Duration = Duration::from_secs(1);
 
-pub(crate) struct RenewedAhead {
-    source: Arc<Source>,
+type Provider<C> = Arc<dyn CredentialProvider<Credential = C>>;
+
+pub(crate) struct RenewedAhead<C> {
+    source: Arc<Source<C>>,
     asking: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
-struct Source {
-    provider: AwsCredentialProvider,
+struct Source<C> {
+    provider: Provider<C>,
+    usable_for: Duration,
     /// With the time by both clocks, since only the wall clock shows a suspension.
-    last: Mutex<Option<(Arc<AwsCredential>, Instant, SystemTime)>>,
+    last: Mutex<Option<(Arc<C>, Instant, SystemTime)>>,
 }
 
-impl RenewedAhead {
-    pub fn new(provider: AwsCredentialProvider) -> Self {
+impl<C> RenewedAhead<C> {
+    /// What `provider` gives has at least `lead` left, unless the endpoint had nothing better.
+    pub fn new(provider: Provider<C>, lead: Duration) -> Arc<Self> {
         let (last, asking) = Default::default();
-        let source = Arc::new(Source { provider, last });
-        Self { source, asking }
+        let usable_for = lead - MARGIN;
+        let source = Arc::new(Source {
+            provider,
+            usable_for,
+            last,
+        });
+        Arc::new(Self { source, asking })
     }
 }
 
-impl Source {
-    async fn ask(&self) -> Result<Arc<AwsCredential>> {
+impl<C> Source<C> {
+    async fn ask(&self) -> Result<Arc<C>> {
         let (asked, wall_clock) = (Instant::now(), SystemTime::now());
         let given = self.provider.get_credential().await?;
         *self.last.lock() = Some((given.clone(), asked, wall_clock));
         Ok(given)
     }
 
-    fn usable(&self) -> Option<Arc<AwsCredential>> {
+    fn usable(&self) -> Option<Arc<C>> {
         let (given, asked, wall_clock) = self.last.lock().clone()?;
         let age = (asked.elapsed()).max(wall_clock.elapsed().unwrap_or_default());
-        (age < USABLE_FOR).then_some(given)
+        (age < self.usable_for).then_some(given)
     }
 }
 
 #[async_trait]
-impl CredentialProvider for RenewedAhead {
-    type Credential = AwsCredential;
+impl<C: Send + Sync + 'static> CredentialProvider for RenewedAhead<C> {
+    type Credential = C;
 
-    async fn get_credential(&self) -> Result<Arc<AwsCredential>> {
+    async fn get_credential(&self) -> Result<Arc<C>> {
         let Some(usable) = self.source.usable() else {
             return self.source.ask().await;
         };
@@ -82,7 +88,7 @@ impl CredentialProvider for RenewedAhead {
     }
 }
 
-impl fmt::Debug for RenewedAhead {
+impl<C> fmt::Debug for RenewedAhead<C> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("RenewedAhead")
     }
@@ -91,6 +97,7 @@ impl fmt::Debug for RenewedAhead {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use object_store::aws::AwsCredential;
 
     use super::*;
 
@@ -122,7 +129,7 @@ mod tests {
     async fn an_endpoint_that_fails_or_hangs_stops_nothing_while_the_credentials_last() {
         for fault in [Some(""), None] {
             let endpoint = Arc::new(Endpoint(Mutex::new(Some("first"))));
-            let renewed = RenewedAhead::new(endpoint.clone());
+            let renewed = RenewedAhead::new(endpoint.clone(), Duration::from_mins(5));
             let key_after = async |seconds| {
                 sleep(Duration::from_secs(seconds)).await;
                 let given = renewed.get_credential().now_or_never()?.ok()?;

@@ -3,7 +3,6 @@
 use stratum_model::ObjectName;
 
 pub(crate) const NO_CONDITIONS: &str = "does not honour conditional PUTs";
-pub(crate) const NO_BUCKET: &str = "<Code>NoSuchBucket<";
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -48,13 +47,14 @@ impl From<object_store::Error> for StoreError {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
         let cause = without_echo(&error.to_string());
         match error {
-            _ if matches!(error, NotFound { .. }) || cause.contains(NO_BUCKET) => {
+            _ if matches!(error, NotFound { .. }) || says_no_bucket(&cause) => {
                 Self::Config(format!(
-                    "the bucket does not exist: create it, or correct --store and AWS_ENDPOINT_URL ({cause})"
+                    "the bucket does not exist: create it, or correct --store and the endpoint ({cause})"
                 ))
             }
             PermissionDenied { .. } | Unauthenticated { .. } => Self::Config(format!(
-                "the object store denied access: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they \
+                "the object store denied access: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY \
+                 (GOOGLE_* for gs://, AZURE_* for az://), and that they \
                  may get, put, list and delete under the prefix ({cause})"
             )),
             _ if says_slow_down(&cause) => Self::SlowDown(cause),
@@ -76,6 +76,10 @@ pub fn is_unanswered(error: &object_store::Error) -> bool {
     let error: &(dyn std::error::Error + 'static) = error;
     std::iter::successors(Some(error), |it| it.source())
         .any(|it| it.is::<object_store::client::HttpError>())
+}
+
+pub(crate) fn says_no_bucket(reply: &str) -> bool {
+    reply.contains("<Code>NoSuchBucket<") || reply.contains("<Code>ContainerNotFound<")
 }
 
 /// The client gives a reply's status and code only as text. A 503 with another code is an outage.

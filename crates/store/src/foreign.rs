@@ -36,11 +36,17 @@ impl HttpService for SkipForeignKeys<HttpClient> {
 
 pub(crate) fn lists(request: &HttpRequest) -> bool {
     let query = request.uri().query().unwrap_or_default();
-    query.split('&').any(|it| it == "list-type=2")
+    query
+        .split('&')
+        .any(|it| matches!(it, "list-type=2" | "comp=list"))
 }
 
 fn without_foreign_keys(page: &str) -> String {
     let is_object = |key: &str| !key.ends_with('/') && is_path(key);
+    if page.contains("<EnumerationResults") {
+        let page = retain(page, "Blob", "Name", is_object);
+        return retain(&page, "BlobPrefix", "Name", is_path);
+    }
     let page = retain(page, "Contents", "Key", is_object);
     retain(&page, "CommonPrefixes", "Prefix", is_path)
 }

@@ -13,9 +13,12 @@ mod backend;
 mod bucket;
 mod budget;
 mod cache;
+mod content_md5;
 mod credentials;
 mod date;
+mod doctor;
 mod error;
+mod etag_spelling;
 pub mod faulty;
 mod folder;
 mod folder_disk;
@@ -31,18 +34,20 @@ mod join;
 mod losses;
 mod outage;
 mod probe;
+mod providers;
 mod reader;
 mod reads;
 mod retry;
 mod throttle;
 mod transfer;
 mod wait_clock;
+mod write_rate;
 
 use std::{fmt, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use object_store::{ObjectStore, memory::InMemory};
+use object_store::{ObjectStore, UpdateVersion, memory::InMemory};
 use stratum_model::{Extent, Kind, Nanos, ObjectName};
 
 use crate::{
@@ -53,6 +58,7 @@ use crate::{
 };
 pub use crate::{
     cache::CacheConfig,
+    doctor::{Finding, Verdict},
     error::{Result, StoreError, is_unanswered, without_echo},
     reads::Reads,
     wait_clock::WaitClock,
@@ -68,8 +74,8 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens a folder, creating it if need be, or `s3://bucket/prefix`. Sends no request: see
-    /// [`Store::check`].
+    /// Opens a folder, creating it if need be, or `s3://`, `gs://` or `az://bucket/prefix`. Sends no
+    /// request: see [`Store::check`].
     ///
     /// GETs run on the runtime that this is called on, so a reader on a busy runtime does not cause
     /// false timeouts.
@@ -150,6 +156,21 @@ impl Store {
     /// Makes sure that the bucket can be written, and that it honours conditional PUTs.
     pub async fn check(&self) -> Result<()> {
         probe::check(&self.bucket.backend).await
+    }
+
+    /// Checks all that can be known of whether a store can live here.
+    pub async fn examine(&self) -> Vec<Finding> {
+        doctor::examine(&self.bucket.backend).await
+    }
+
+    /// The one text by which this store knows a version of an object: its ETag, or its generation.
+    pub fn tag_of(&self, version: UpdateVersion) -> String {
+        self.bucket.backend.provider.tag_of(version)
+    }
+
+    /// The reverse of [`Store::tag_of`], for a conditional PUT.
+    pub fn version_of(&self, tag: String) -> UpdateVersion {
+        self.bucket.backend.provider.version_of(tag)
     }
 
     /// The bucket's clock, at the cost of a PUT and a HEAD. Never ahead of it; S3 rounds it down to

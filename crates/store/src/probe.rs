@@ -1,6 +1,8 @@
 //! Questions about the bucket itself: what time it has, and whether it can be trusted with a
 //! catalog.
 
+use std::time::Duration;
+
 use futures::future::{join, join_all};
 use object_store::{Error, ObjectStoreExt, PutMode, PutResult, path::Path};
 use stratum_model::Nanos;
@@ -11,7 +13,9 @@ use crate::{
     retry::{retry, within},
 };
 
+const CURE: &str = "upgrade it, or use another store. Name a bucket of GCS with gs://, and on Ceph, turn versioning off";
 const RACERS: usize = 4;
+const RACE_OVER: Duration = Duration::from_millis(100);
 
 pub(crate) async fn now(backend: &Backend) -> Result<Nanos> {
     // All nodes share the object. If another one overwrites it meanwhile, its time is only the more
@@ -48,18 +52,25 @@ async fn check_once(backend: &Backend) -> Result<()> {
 }
 
 async fn check_listings(backend: &Backend) -> Result<()> {
-    match &backend.s3 {
-        Some(bucket) if bucket.lists_only_folders().await => Err(StoreError::Config(format!(
-            "{} cannot list objects by part of a name or from an offset, as S3 Express cannot: use \
+    match &backend.remote {
+        Some(bucket) if bucket.client.lists_only_folders().await => {
+            Err(StoreError::Config(format!(
+                "{} cannot list objects by part of a name or from an offset, as S3 Express cannot: use \
              a general purpose bucket",
-            backend.name
-        ))),
+                backend.name
+            )))
+        }
         _ => Ok(()),
     }
 }
 
+/// A name that nothing else uses.
+pub(crate) fn scratch_path() -> Path {
+    format!("probe/{:016x}", rand::random::<u64>()).into()
+}
+
 async fn check_conditions(backend: &Backend) -> Result<()> {
-    let path = Path::from(format!("probe/{:016x}", rand::random::<u64>()));
+    let path = scratch_path();
     let mut outcome = race(backend, &path, PutMode::Create).await;
     if let (Ok(created), None) = (&outcome, &backend.folder) {
         outcome = race(backend, &path, PutMode::Update(created.clone().into())).await;
@@ -81,10 +92,23 @@ async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult
         )
     };
     let (mut winners, mut refused, mut fault) = (Vec::new(), false, None);
-    for outcome in join_all((0..RACERS).map(put)).await {
+    let mut outcomes = join_all((0..RACERS).map(put)).await;
+    // Ceph tells the losers of a close race 500, and S3 may tell every racer 409. A lone PUT is clearer.
+    let refusals = outcomes
+        .iter()
+        .filter(|it| it.as_ref().is_err_and(is_refusal))
+        .count();
+    if refusals == RACERS || refusals == 0 && outcomes.iter().flatten().count() == 1 {
+        tokio::time::sleep(RACE_OVER).await;
+        outcomes.push(put(RACERS).await);
+    }
+    for outcome in outcomes {
         match outcome {
             Ok(result) => winners.push(result),
-            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => refused = true,
+            Err(error) if is_refusal(&error) => refused = true,
+            Err(error) if error.to_string().contains("status code: 501") => {
+                return Err(no_conditions(backend));
+            }
             Err(Error::NotImplemented { .. } | Error::NotSupported { .. }) => {
                 return Err(no_conditions(backend));
             }
@@ -94,6 +118,10 @@ async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult
     match (winners.pop(), fault) {
         (Some(winner), _) if winners.is_empty() && refused => Ok(winner),
         (_, Some(fault)) if winners.is_empty() => Err(fault),
+        (None, _) if is_current(backend, path, &mode).await => Err(StoreError::Config(format!(
+            "{} refuses a conditional PUT whose If-Match is right, so no node could keep the lease: {CURE}",
+            backend.name
+        ))),
         (None, _) => Err(StoreError::Unavailable(
             "every conditional PUT was refused".into(),
         )),
@@ -101,10 +129,22 @@ async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult
     }
 }
 
+fn is_refusal(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::AlreadyExists { .. } | Error::Precondition { .. }
+    )
+}
+
+/// Whether `mode` replaces the version that the object has.
+async fn is_current(backend: &Backend, path: &Path, mode: &PutMode) -> bool {
+    matches!((mode, backend.data.head(path).await), (PutMode::Update(wanted), Ok(found)) if wanted.e_tag == found.e_tag)
+}
+
 fn no_conditions(backend: &Backend) -> StoreError {
     StoreError::Config(format!(
         "{} {NO_CONDITIONS} (If-None-Match and If-Match), so two nodes could overwrite each other's \
-         commits: upgrade it, or use a store that does",
+         commits: {CURE}",
         backend.name
     ))
 }

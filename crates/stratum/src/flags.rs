@@ -41,7 +41,8 @@ impl NodeRole {
 
 #[derive(Debug, clap::Parser)]
 pub struct Flags {
-    /// A folder, or s3://bucket/prefix with the usual AWS_* variables
+    /// A folder, s3://bucket/prefix, gs://bucket/prefix or az://container/prefix, with the usual
+    /// AWS_*, GOOGLE_* or AZURE_* variables
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     pub store: String,
     /// What this node does, as a comma list

@@ -24,7 +24,7 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
-use self::commands::{backup, key, recover, retention, upgrade, verify};
+use self::commands::{backup, doctor, key, recover, retention, upgrade, verify};
 
 /// A store for logs and traces that lives in an object-storage bucket.
 #[derive(Parser)]
@@ -32,6 +32,8 @@ use self::commands::{backup, key, recover, retention, upgrade, verify};
 enum Command {
     /// Runs a node. Nodes given the same --store are one cluster.
     Serve(Box<flags::Flags>),
+    /// Checks a bucket before it is trusted, and exits with 0 if a store can live there.
+    Doctor(doctor::Args),
     /// Changes how long an existing store keeps records. What has expired can be brought back only
     /// within the store's --grace.
     Retention(retention::Args),
@@ -76,6 +78,7 @@ fn main() -> ExitCode {
         Command::SqlWorker => {
             stratum_worker::serve(runtimes::lower_for_large_sql).map_err(Into::into)
         }
+        Command::Doctor(args) => doctor::run(args),
         Command::Key(command) => key::run(command),
         Command::Retention(args) => {
             log_errors();

@@ -92,7 +92,8 @@ impl Bucket for StoreBucket {
             Err(Error::NotFound { .. }) => return Ok(None),
             found => found.map_err(CatalogError::unavailable)?,
         };
-        let tag = Tag(found.meta.e_tag.clone().unwrap_or_default());
+        let ObjectMeta { e_tag, version, .. } = found.meta.clone();
+        let tag = Tag(self.store.tag_of(UpdateVersion { e_tag, version }));
         Ok(Some((
             found.bytes().await.map_err(CatalogError::unavailable)?,
             tag,
@@ -103,10 +104,7 @@ impl Bucket for StoreBucket {
         let mode = match condition {
             Condition::Always => PutMode::Overwrite,
             Condition::Absent => PutMode::Create,
-            Condition::Unchanged(Tag(tag)) => PutMode::Update(UpdateVersion {
-                e_tag: Some(tag),
-                version: None,
-            }),
+            Condition::Unchanged(Tag(tag)) => PutMode::Update(self.store.version_of(tag)),
         };
         match self
             .store
@@ -114,7 +112,7 @@ impl Bucket for StoreBucket {
             .put_opts(&path.into(), bytes.into(), mode.into())
             .await
         {
-            Ok(put) => Ok(Some(Tag(put.e_tag.unwrap_or_default()))),
+            Ok(put) => Ok(Some(Tag(self.store.tag_of(put.into())))),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(None),
             Err(error) => Err(CatalogError::unavailable(error)),
         }

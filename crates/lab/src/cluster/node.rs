@@ -143,10 +143,11 @@ impl Node {
             .arg(format!("--store={}", self.store.url))
             .stdin(Stdio::null());
         // The caller's own settings must not reach the node, least of all real credentials.
+        const SETTINGS: [&str; 5] = ["STRATUM_", "AWS_", "GOOGLE_", "SERVICE_ACCOUNT", "AZURE_"];
         for (name, _) in std::env::vars_os() {
             if name
                 .to_str()
-                .is_some_and(|name| name.starts_with("STRATUM_") || name.starts_with("AWS_"))
+                .is_some_and(|name| SETTINGS.iter().any(|it| name.starts_with(it)))
             {
                 command.env_remove(name);
             }

@@ -7,6 +7,7 @@ use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
 use super::request::Operation;
+use super::vendors::Vendor;
 
 /// The default is a perfect store: no waiting, no limits, no faults.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub struct Conditions {
     /// beyond it are answered 503 SlowDown. A quarter of a second's may come at once.
     pub requests_per_second: Option<u32>,
     pub faults: Faults,
+    pub vendor: Vendor,
 }
 
 impl Conditions {
@@ -40,6 +42,7 @@ impl Conditions {
             bytes_per_second: Some(90_000_000),
             gets_per_second_per_prefix: Some(5_500),
             requests_per_second: None,
+            vendor: Vendor::Amazon,
             faults: Faults {
                 errors: 0.0005,
                 resets: 0.0005,

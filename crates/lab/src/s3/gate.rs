@@ -14,13 +14,13 @@ use hyper::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use s3s::Body;
 use s3s::dto::StreamingBlob;
-use s3s::service::S3Service;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::conditions::{Conditions, Fault, Outage};
 use super::counters::Counters;
 use super::request::{Operation, locate};
+use super::vendors::Imitation;
 
 /// A longer reply leaves in steps of this size, at the request's bandwidth.
 const STEP_BYTES: usize = 256 << 10;
@@ -28,7 +28,7 @@ const STEP_BYTES: usize = 256 << 10;
 const BODY_BYTES_MAX: u64 = 5 << 30;
 
 pub(super) struct Gate {
-    s3: S3Service,
+    s3: Imitation,
     pub conditions: watch::Sender<Conditions>,
     pub counters: Mutex<Counters>,
     rates: Mutex<Rates>,
@@ -42,7 +42,7 @@ struct Fate {
 }
 
 impl Gate {
-    pub fn new(s3: S3Service, conditions: Conditions) -> Self {
+    pub fn new(s3: Imitation, conditions: Conditions) -> Self {
         let rates = Mutex::new(Rates {
             since: Instant::now(),
             gets: HashMap::new(),
@@ -89,12 +89,13 @@ impl Gate {
         for name in &self.conditions.borrow().faults.ignored_headers {
             head.headers.remove(name);
         }
-        let s3 = self.s3.clone();
+        let (s3, vendor) = (self.s3.clone(), self.conditions.borrow().vendor);
         // Halfway, so that a write shows before its reply arrives, and a read may be out of date
         // when it does.
         let apply = async move {
             wait_until(received + fate.latency / 2).await;
-            s3.call(Request::from_parts(head, body.into())).await
+            s3.call(vendor, Request::from_parts(head, body.into()))
+                .await
         };
         // A write that has arrived is applied even if its client hangs up, which cancels this
         // future.
@@ -296,7 +297,7 @@ fn paced(body: Body, bandwidth: Bandwidth, cut_at: Option<u64>) -> Body {
     StreamingBlob::wrap(steps).into()
 }
 
-fn error_reply(status: StatusCode, code: &str) -> Response<Body> {
+pub(super) fn error_reply(status: StatusCode, code: &str) -> Response<Body> {
     let mut response = Response::new(
         format!("<Error><Code>{code}</Code><Message>Injected.</Message></Error>").into(),
     );

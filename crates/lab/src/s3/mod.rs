@@ -16,6 +16,7 @@ mod request;
 pub mod router;
 #[cfg(test)]
 mod tests;
+mod vendors;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -32,6 +33,7 @@ pub use conditions::{Conditions, Faults, Latency, Outage};
 pub use control::{Control, ObjectInfo};
 pub use counters::{Counters, Tally};
 pub use request::{Family, Operation};
+pub use vendors::Vendor;
 
 use gate::Gate;
 use objects::Objects;
@@ -46,6 +48,9 @@ pub struct Args {
     /// No latency, no errors and no SlowDown.
     #[arg(long)]
     fast: bool,
+    /// Depart from S3 as this vendor does.
+    #[arg(long, value_enum, default_value_t)]
+    imitate: Vendor,
     /// Threads that serve requests.
     #[arg(long, default_value_t = Config::default().threads)]
     threads: usize,
@@ -60,7 +65,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let server = Server::start(Config {
         listen: args.listen,
         dir: args.dir,
-        conditions,
+        conditions: Conditions {
+            vendor: args.imitate,
+            ..conditions
+        },
         threads: args.threads,
     })?;
     println!(
@@ -132,7 +140,7 @@ impl Server {
     pub fn start(config: Config) -> anyhow::Result<Self> {
         let objects = Arc::new(Objects::open(config.dir).context("opening the objects' folder")?);
         let gate = Arc::new(Gate::new(
-            protocol::service(objects.clone()),
+            vendors::Imitation::new(objects.clone()),
             config.conditions,
         ));
         let socket = listening::bind(config.listen)?;

@@ -3,6 +3,7 @@
 
 pub mod backup;
 mod direct;
+pub mod doctor;
 pub mod key;
 pub mod recover;
 pub mod retention;

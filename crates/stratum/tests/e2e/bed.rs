@@ -194,3 +194,14 @@ pub async fn metric(bed: &Bed, name: &str) -> u64 {
     }
     sum
 }
+
+pub async fn leader_other_than(cluster: &Cluster, former: Option<usize>) -> usize {
+    let is_new = |leader: &Option<usize>| leader.is_some() && *leader != former;
+    eventually(
+        "there is a new leader",
+        async || cluster.leader().await,
+        is_new,
+    )
+    .await
+    .unwrap()
+}

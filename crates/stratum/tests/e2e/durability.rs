@@ -8,7 +8,7 @@ use serde_json::json;
 use stratum_lab::client::{Answer, Export, Failure, Fleet, Query};
 use stratum_lab::s3::{self, Family, Faults, Outage};
 
-use crate::bed::{Bed, eventually, node};
+use crate::bed::{Bed, eventually, leader_other_than, node};
 use crate::records::{CENSUS, DAY, census_of, log, logs_of, now, numbered};
 
 #[tokio::test]
@@ -131,10 +131,10 @@ async fn another_node_takes_over_from_a_dead_or_paused_leader() {
         .collect();
     bed.store(&exports[0]).await;
 
-    let dead = leader_other_than(&bed, None).await;
+    let dead = leader_other_than(&bed.cluster, None).await;
     bed.cluster.nodes[dead].kill();
     bed.store(&exports[1]).await;
-    let paused = leader_other_than(&bed, Some(dead)).await;
+    let paused = leader_other_than(&bed.cluster, Some(dead)).await;
     assert_eq!(bed.rows(CENSUS).await, census_of(200));
 
     bed.cluster.nodes[paused].pause();
@@ -157,17 +157,6 @@ async fn another_node_takes_over_from_a_dead_or_paused_leader() {
         .await;
         assert_eq!(json!(answer.unwrap().rows), census_of(400));
     }
-}
-
-async fn leader_other_than(bed: &Bed, former: Option<usize>) -> usize {
-    let is_new = |leader: &Option<usize>| leader.is_some() && *leader != former;
-    eventually(
-        "there is a new leader",
-        async || bed.cluster.leader().await,
-        is_new,
-    )
-    .await
-    .unwrap()
 }
 
 #[tokio::test]

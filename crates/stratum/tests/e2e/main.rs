@@ -48,6 +48,7 @@ mod search_readings;
 mod shippers;
 mod sickness;
 mod sql;
+mod stores;
 mod suspects;
 mod throttling;
 mod tokens;
