@@ -1,4 +1,4 @@
-# Not yet built with Docker: see "Containers" in docs/guide.md.
+# Builds the image from source. Not yet built with Docker: see "The image" in docs/install.md.
 
 FROM node:22-bookworm-slim AS page
 WORKDIR /src/web

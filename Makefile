@@ -15,7 +15,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 
-.PHONY: build dist archive ui test test-ui fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql logrotate
+.PHONY: build dist unpacked archive deb image ui test test-ui test-chart fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql logrotate buildah systemd
 
 build: toolchain
 	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
@@ -25,17 +25,26 @@ build: toolchain
 # Unlike `build`, it fails rather than leave the web UI out.
 dist: toolchain ui
 	cargo build --release --locked --workspace --bin stratum
-	@$(MAKE) --no-print-directory archive
+	@$(MAKE) --no-print-directory archive $(if $(shell command -v dpkg),deb image)
 
+# Each of these packs a binary that is already built.
 BINARY ?= target/release/stratum
 OUT ?= target/dist
-archive:
+unpacked:
 	rm -rf "$(OUT)/$(ARCHIVE)" && mkdir -p "$(OUT)/$(ARCHIVE)"
 	strip -o "$(OUT)/$(ARCHIVE)/stratum" "$(BINARY)"
-	cp -R README.md CHANGELOG.md LICENSE docs deploy "$(OUT)/$(ARCHIVE)"
-	cd "$(OUT)" && tar -czf $(ARCHIVE).tar.gz $(ARCHIVE) && rm -r $(ARCHIVE)
+	cp -RL README.md CHANGELOG.md LICENSE docs deploy "$(OUT)/$(ARCHIVE)"
 
-test: linters deny tools ui chromium postgresql logrotate
+archive: unpacked
+	cd "$(OUT)" && tar -czf $(ARCHIVE).tar.gz $(ARCHIVE)
+
+deb: unpacked
+	packaging/make-deb "$(OUT)/$(ARCHIVE)" $(VERSION) "$(OUT)"
+
+image: buildah unpacked
+	packaging/make-image "$(OUT)/$(ARCHIVE)" $(VERSION) "$(OUT)/$(ARCHIVE).oci.tar"
+
+test: linters deny tools ui chromium postgresql logrotate buildah systemd
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
@@ -43,6 +52,15 @@ test: linters deny tools ui chromium postgresql logrotate
 
 test-ui: ui chromium build
 	cd web && npm run --silent check && npm run --silent e2e
+
+# Apart from `test`, since only conda-forge packages an API server.
+test-chart: toolchain .tools/kubernetes/bin/helm
+	cargo test --release --locked --workspace --test e2e packages::chart -- --ignored
+
+.tools/kubernetes/bin/helm:
+	@command -v micromamba >/dev/null || $(call missing,micromamba to install Kubernetes' API server and Helm)
+	micromamba create --yes --quiet --prefix $(abspath .tools/kubernetes) --channel conda-forge \
+		kubernetes-server=1.34 etcd=3.4 kubernetes-helm=4.2
 
 # See docs/formats.md.
 sample: toolchain
@@ -139,6 +157,13 @@ postgresql:
 logrotate:
 	@PATH="$$PATH:/usr/sbin" command -v logrotate >/dev/null \
 		|| $(call missing,logrotate for the tests of following files. On Debian: apt-get install logrotate)
+
+buildah:
+	@command -v buildah >/dev/null || $(call missing,buildah to make the image. On Debian: apt-get install buildah)
+
+systemd:
+	@command -v systemd-analyze >/dev/null \
+		|| $(call missing,systemd's tools for the test of the .deb. On Debian: apt-get install systemd)
 
 chromium:
 	@command -v "$${CHROMIUM:-chromium}" >/dev/null \

@@ -298,7 +298,9 @@ mod tests {
     fn the_containers_set_only_variables_that_exist() {
         let files = concat!(
             include_str!("../../../Dockerfile"),
-            include_str!("../../../deploy/kubernetes.yaml")
+            include_str!("../../../packaging/Containerfile"),
+            include_str!("../../../packaging/deb/etc/stratum/stratum.env"),
+            include_str!("../../../deploy/chart/templates/_helpers.tpl")
         );
         let words = files.split(|letter: char| !letter.is_ascii_uppercase() && letter != '_');
         for variable in words.filter(|word| {

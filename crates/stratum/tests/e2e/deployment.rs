@@ -173,7 +173,12 @@ async fn a_store_that_ignores_either_condition_is_refused_at_start() {
 /// Either would otherwise name a folder inside the container.
 #[test]
 fn the_images_own_store_and_a_url_that_lost_a_slash_are_refused() {
-    assert!(include_str!("../../../../Dockerfile").contains("ENV STRATUM_STORE=\"\""));
+    for image in [
+        include_str!("../../../../Dockerfile"),
+        include_str!("../../../../packaging/Containerfile"),
+    ] {
+        assert!(image.contains("ENV STRATUM_STORE=\"\""));
+    }
     for store in ["", "s3:/bucket/prefix"] {
         let folder = tempfile::tempdir().unwrap();
         let mut serve = std::process::Command::new("timeout");

@@ -1,0 +1,43 @@
+{{- define "stratum.labels" -}}
+app.kubernetes.io/name: stratum
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{/* Takes the root, and the name of a role or "shipper". */}}
+{{- define "stratum.componentLabels" -}}
+{{ include "stratum.labels" (first .) }}
+app.kubernetes.io/component: {{ last . }}
+{{- end }}
+
+{{- define "stratum.image" -}}
+{{ printf "%s:%s" .Values.image.repository (.Values.image.tag | default .Chart.AppVersion) | quote }}
+{{- end }}
+
+{{- define "stratum.scheme" -}}
+{{ ternary "https" "http" .Values.tls }}
+{{- end }}
+
+{{- define "stratum.containerSecurity" -}}
+{ allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
+{{- end }}
+
+{{/* Takes the root, and the settings of a role. Its own variables override these. */}}
+{{- define "stratum.env" -}}
+{{- $values := (first .).Values -}}
+STRATUM_STORE: {{ $values.store | quote }}
+STRATUM_RETENTION: {{ $values.retention | quote }}
+# Every address, of IPv4 and IPv6.
+STRATUM_HTTP: "[::]:4318"
+STRATUM_GRPC: "[::]:4317"
+STRATUM_PEER: "[::]:4319"
+STRATUM_ADVERTISE: "$(POD_IP):4319"
+STRATUM_MEMORY: {{ div (mul (last .).memoryMiB 7) 8 }}MiB
+STRATUM_CACHE_SIZE: {{ (last .).cacheGiB }}GiB
+STRATUM_KEYS: /etc/stratum/keys.toml
+{{- if $values.tls }}
+STRATUM_TLS_CERT: /etc/stratum/tls.crt
+STRATUM_TLS_KEY: /etc/stratum/tls.key
+{{- else }}
+STRATUM_NO_TLS: "true"
+{{- end }}
+{{- end }}
