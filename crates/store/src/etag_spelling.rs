@@ -17,7 +17,7 @@ use object_store::{
 };
 use tokio::sync::OnceCell;
 
-use crate::probe::scratch_path;
+use crate::probe::{RACE_OVER, scratch_path};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Spelling {
@@ -79,26 +79,45 @@ impl EtagSpelling {
 }
 
 async fn probe(objects: &dyn ObjectStore) -> Result<Spelling> {
-    let path = &scratch_path();
+    let path = scratch_path();
+    let spelling = probe_at(objects, &path).await;
+    objects.delete(&path).await.ok();
+    spelling
+}
+
+async fn probe_at(objects: &dyn ObjectStore, path: &Path) -> Result<Spelling> {
     let own = objects
         .put(path, "first".into())
         .await?
         .e_tag
         .unwrap_or_default();
-    let is_taken = |mode: PutMode| async move {
-        match objects.put_opts(path, "second".into(), mode.into()).await {
-            Ok(_) => Ok(true),
+    if is_taken(objects, path, &"0".repeat(32)).await? {
+        return Ok(Spelling::AsGiven);
+    }
+    // Its reply does not tell, since a PUT that is repeated is refused because of its first attempt.
+    is_taken(objects, path, &own).await?;
+    Ok(match objects.get(path).await?.bytes().await? == "second" {
+        true => Spelling::Bare,
+        false => Spelling::AsGiven,
+    })
+}
+
+/// Just after a write, Ceph may say 500 where it means 412.
+async fn is_taken(objects: &dyn ObjectStore, path: &Path, tag: &str) -> Result<bool> {
+    let put = || async {
+        match objects
+            .put_opts(path, "second".into(), if_bare_match(tag).into())
+            .await
+        {
             Err(Error::Precondition { .. }) => Ok(false),
-            Err(error) => Err(error),
+            reply => reply.map(|_| true),
         }
     };
-    let wrong = is_taken(if_bare_match(&"0".repeat(32))).await;
-    let right = is_taken(if_bare_match(&own)).await;
-    objects.delete(path).await.ok();
-    Ok(match (wrong?, right?) {
-        (false, true) => Spelling::Bare,
-        _ => Spelling::AsGiven,
-    })
+    if let Ok(is_taken) = put().await {
+        return Ok(is_taken);
+    }
+    tokio::time::sleep(RACE_OVER).await;
+    put().await
 }
 
 fn if_bare_match(tag: &str) -> PutMode {

@@ -15,7 +15,8 @@ use crate::{
 
 const CURE: &str = "upgrade it, or use another store. Name a bucket of GCS with gs://, and on Ceph, turn versioning off";
 const RACERS: usize = 4;
-const RACE_OVER: Duration = Duration::from_millis(100);
+/// After this, a PUT no longer races with one that has been answered.
+pub(crate) const RACE_OVER: Duration = Duration::from_millis(100);
 
 pub(crate) async fn now(backend: &Backend) -> Result<Nanos> {
     // All nodes share the object. If another one overwrites it meanwhile, its time is only the more
@@ -102,6 +103,7 @@ async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult
         tokio::time::sleep(RACE_OVER).await;
         outcomes.push(put(RACERS).await);
     }
+    let is_mismatch = matches!(outcomes.last(), Some(Err(Error::Precondition { .. })));
     for outcome in outcomes {
         match outcome {
             Ok(result) => winners.push(result),
@@ -118,10 +120,12 @@ async fn race(backend: &Backend, path: &Path, mode: PutMode) -> Result<PutResult
     match (winners.pop(), fault) {
         (Some(winner), _) if winners.is_empty() && refused => Ok(winner),
         (_, Some(fault)) if winners.is_empty() => Err(fault),
-        (None, _) if is_current(backend, path, &mode).await => Err(StoreError::Config(format!(
-            "{} refuses a conditional PUT whose If-Match is right, so no node could keep the lease: {CURE}",
-            backend.name
-        ))),
+        (None, _) if is_mismatch && is_current(backend, path, &mode).await => {
+            Err(StoreError::Config(format!(
+                "{} refuses a conditional PUT whose If-Match is right, so no node could keep the lease: {CURE}",
+                backend.name
+            )))
+        }
         (None, _) => Err(StoreError::Unavailable(
             "every conditional PUT was refused".into(),
         )),

@@ -187,7 +187,8 @@ async fn its_containers_as_processes_ship_and_find_a_line() {
     let sql =
         "SELECT concat_ws('/', host, resource['k8s.namespace.name'], service, body) FROM logs";
     query.args(["sql", sql, "--key", &key, "--url", &nodes[3].1.url()]);
-    let is_found = |said: &String| said.contains("machine-1/shop/cart/it is empty");
+    let is_found =
+        |said: &String| said.starts_with("machine-1/shop/cart/") && said.ends_with("it is empty\n");
     eventually(
         "the line is found",
         async || output_of(&mut query),
