@@ -125,6 +125,9 @@ async fn deal_faults(place: &Place, cluster: &mut Cluster, load: &Load) {
     cluster.nodes[paused].pause();
     // In a folder the leader holds a lock, and keeps it while it is paused.
     if place.url.contains("://") {
+        // The paused one will wake believing that it leads, and without these.
+        let third = Fleet::new([cluster.nodes[3 - killed - paused].client().clone()]);
+        third.send(&load.batch(load.acked.get())).await.unwrap();
         leader_other_than(cluster, Some(paused)).await;
     }
     cluster.nodes[paused].resume();
