@@ -70,6 +70,8 @@ pub trait Bucket: Send + Sync {
     /// `None` if the condition did not hold, which this write's own hidden first attempt may have
     /// caused.
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>>;
+    /// Uploads a data file. To do so again, with the same bytes, is harmless.
+    async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()>;
     async fn has(&self, object: &ObjectName) -> Result<bool>;
     /// The same, of a control object.
     async fn has_path(&self, path: &str) -> Result<bool>;

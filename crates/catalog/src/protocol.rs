@@ -302,8 +302,29 @@ pub struct Operation {
     pub is_first_attempt: bool,
     /// As in its [`Call`], since the level may be raised while it waits to be decided.
     pub level_max: u32,
+    /// A commit's file, if that has not been uploaded.
+    pub file: Option<CarriedFile>,
 }
-message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max });
+message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max, 190 file });
+
+impl Operation {
+    /// The file that the leader is to upload, with its name.
+    pub fn carried_file(&self) -> Option<(&ObjectName, &CarriedFile)> {
+        match &self.change {
+            Change::Commit { entry, .. } => Some((&entry.as_ref()?.object, self.file.as_ref()?)),
+            _ => None,
+        }
+    }
+}
+
+/// A small data file that travels inside its commit. See `leader::carried_files`.
+#[derive(Clone, Debug)]
+pub struct CarriedFile {
+    pub content: Bytes,
+    /// Whether a sender is losing records while it waits for the ack.
+    pub is_urgent: bool,
+}
+message!(CarriedFile { 1 content, 2 is_urgent });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId {

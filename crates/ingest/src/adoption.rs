@@ -90,7 +90,9 @@ async fn adopt(catalog: &Catalog, store: &Store, file: &ObjectName) -> Result<bo
                 .collect()
         };
         let ids = Arc::new(Ids::from_fn(is_new));
-        catalog.commit_unless(rest, ids, false, || false).await?
+        catalog
+            .commit_unless(rest, None, ids, false, || false)
+            .await?
     } else {
         return Ok(false);
     };

@@ -7,7 +7,7 @@ use stratum_format::Rows;
 use stratum_model::{Signal, Tenant};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, error::SendError, unbounded_channel},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tracing::{Instrument, Span};
@@ -16,6 +16,7 @@ use crate::{
     flush::{Flusher, Member},
     linger::Linger,
     memory::Budget,
+    urgency::Urgency,
 };
 
 /// Keeps a commit's list of ids, and the catalog's look-ups for it, short.
@@ -50,6 +51,7 @@ impl Batcher {
             .iter()
             .map(Rows::memory_bytes)
             .sum::<usize>();
+        self.linger.count_request();
         let key = (tenant, member.request.signal);
         let mut open = self.open.lock();
         let joined = match open.remove(&key) {
@@ -94,20 +96,35 @@ impl Batcher {
     async fn gather(&self, first: Member, mut arrivals: UnboundedReceiver<Member>) -> Vec<Member> {
         let mut members = vec![first];
         let cluster_rate = self.flusher.catalog.commits_per_second();
-        let mut linger = self.linger.for_new_batch(cluster_rate);
+        let (began, mut waits) = (Instant::now(), self.linger.for_new_batch(cluster_rate));
         let pressure = &self.flusher.pressure;
-        if pressure.calls_for_degraded_flush(Instant::now()) {
-            linger = linger.max(LINGER_IN_OVERLOAD);
+        if pressure.calls_for_degraded_flush(began) {
+            waits.usual = waits.usual.max(LINGER_IN_OVERLOAD);
+            waits.urgent = waits.usual;
         }
-        metrics::gauge!("stratum_ingest_linger_seconds").set(linger);
+        metrics::gauge!("stratum_ingest_linger_seconds").set(waits.usual);
+        let receive = async {
+            let mut wait = waits.usual;
+            loop {
+                if members
+                    .last()
+                    .is_some_and(|it| it.request.urgency == Urgency::Dropping)
+                {
+                    wait = waits.urgent;
+                }
+                match timeout_at(began + wait, arrivals.recv()).await {
+                    Ok(Some(member)) => members.push(member),
+                    Ok(None) | Err(_) => break,
+                }
+            }
+        };
         tokio::select! {
-            () = receive_all(&mut arrivals, &mut members) => {}
-            () = tokio::time::sleep(linger) => {}
+            () = receive => {}
             () = self.draining.cancelled() => {}
             () = self.crowded_out() => {}
         }
         arrivals.close();
-        receive_all(&mut arrivals, &mut members).await;
+        while arrivals.recv_many(&mut members, REQUESTS_MAX).await > 0 {}
         members
     }
 
@@ -117,8 +134,4 @@ impl Batcher {
         tokio::time::sleep(LINGER_IN_OVERLOAD).await;
         self.budget.scarcity().await;
     }
-}
-
-async fn receive_all(arrivals: &mut UnboundedReceiver<Member>, members: &mut Vec<Member>) {
-    while arrivals.recv_many(members, REQUESTS_MAX).await > 0 {}
 }

@@ -6,6 +6,7 @@
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
 //!    Before the upload the leader confirms the time, if any request relies on it (`time_check`).
+//!    A small file that a busy sender waits for is left to the leader, which saves a round trip or two.
 //! 3. Commit the file with the new ids, or the ids alone if no row is left. Then answer.
 //!
 //! A client that has hung up, or has been refused, will probably send its request again. If that has
@@ -29,7 +30,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use stratum_catalog::{Catalog, CommitOutcome, Holder, Level, Revision};
+use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revision};
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
@@ -49,6 +50,7 @@ use crate::{
     retry_check::{Claim, RetryChecker},
     stalls::Stalls,
     time_check::TimeCheck,
+    urgency::Urgency,
 };
 
 /// No round begins later than this: by then clients have given up, and will send their requests
@@ -291,14 +293,20 @@ impl Flusher {
             flush.unacknowledged.push(object.clone());
         }
         let outcome = match file {
-            Some(file) => match self.upload(object.clone(), file).await {
-                Ok(entry) => {
+            Some(file) => match self.upload(object.clone(), file, &members).await {
+                Ok((entry, carried)) => {
                     if let Some(stalls) = &flush.stalls {
                         stalls.settle().await;
                     }
                     let is_adoptable = stands_alone && entry.bytes <= adoption::FILE_BYTES_MAX;
-                    self.commit(entry, is_adoptable, flush, &members, selection.ids)
-                        .await
+                    self.commit(
+                        (entry, carried),
+                        is_adoptable,
+                        flush,
+                        &members,
+                        selection.ids,
+                    )
+                    .await
                 }
                 Err(error) => Err(error),
             },
@@ -370,20 +378,34 @@ impl Flusher {
             .await?
     }
 
-    async fn upload(&self, object: ObjectName, file: EncodedFile) -> Result<Entry, WriteError> {
+    /// Also returns the file, if it is to go with its commit instead.
+    async fn upload(
+        &self,
+        object: ObjectName,
+        file: EncodedFile,
+        members: &[Member],
+    ) -> Result<(Entry, Option<CarriedFile>), WriteError> {
         (self.catalog.check_name(&object).await).map_err(WriteError::unavailable)?;
         let entry = file.entry(object);
+        let urgency = members.iter().map(|it| it.request.urgency).max();
+        let file = CarriedFile {
+            content: file.bytes,
+            is_urgent: urgency == Some(Urgency::Dropping),
+        };
+        if urgency > Some(Urgency::Idle) && self.catalog.should_carry(&file) {
+            return Ok((entry, Some(file)));
+        }
         self.store
-            .put(&entry.object, file.bytes)
+            .put(&entry.object, file.content)
             .instrument(span!("upload", bytes = entry.bytes))
             .await
             .map_err(WriteError::unavailable)?;
-        Ok(entry)
+        Ok((entry, None))
     }
 
     async fn commit(
         &self,
-        entry: Entry,
+        (entry, carried): (Entry, Option<CarriedFile>),
         is_adoptable: bool,
         flush: &mut Flush,
         members: &[Member],
@@ -396,10 +418,12 @@ impl Flusher {
             return Ok(CommitOutcome::Withdrawn);
         }
         let (signal, rows, bytes) = (entry.signal.name(), entry.rows, entry.bytes);
+        let upload = (carried.as_ref()).map_or(Span::none(), |_| span!("upload", bytes = bytes));
         let outcome = self
             .catalog
-            .commit_unless(entry, ids, is_adoptable, is_unwanted)
-            .instrument(span!("commit"))
+            .commit_unless(entry, carried, ids, is_adoptable, is_unwanted)
+            .instrument(upload.in_scope(|| span!("commit")))
+            .instrument(upload)
             .await
             .map_err(WriteError::unavailable)?;
         if let CommitOutcome::Committed(_) = outcome {

@@ -6,7 +6,7 @@ use stratum_dedup::{Identity, IdentityBuilder, RowIds, TooManyIds};
 use stratum_format::{Additions, Likeness, Rows, RowsBuilder};
 use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, TimeRange};
 
-use crate::{Reservation, WriteError, cpu_limit::CpuLimit};
+use crate::{Reservation, WriteError, cpu_limit::CpuLimit, urgency::Urgency};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
@@ -26,6 +26,7 @@ pub struct Intake {
     identity: IdentityBuilder,
     /// Whether `identity` has yet to be told that its block has ended.
     has_block_ended: bool,
+    ended_blocks: usize,
     rejections: Rejections,
     newest_too_old: Option<Nanos>,
     unstamped_logs: Nanos,
@@ -67,6 +68,7 @@ pub(crate) struct Request {
     pub newest_too_old: Option<Nanos>,
     /// Within which its rows were given ids of their own.
     pub times_of_row_ids: Option<TimeRange>,
+    pub urgency: Urgency,
     _memory: Reservation,
 }
 
@@ -82,6 +84,7 @@ impl Intake {
             clock,
             identity,
             has_block_ended: false,
+            ended_blocks: 0,
             rejections: Rejections::default(),
             newest_too_old: None,
             unstamped_logs: 0,
@@ -109,6 +112,7 @@ impl Intake {
     pub fn end_block(&mut self) {
         (self.builder_has_resource, self.builder_has_scope) = (false, false);
         self.has_block_ended = true;
+        self.ended_blocks += 1;
     }
 
     /// A block gets its ids as late as can be, so that the last one, which may be the whole request,
@@ -223,6 +227,7 @@ impl Intake {
             clock,
             newest_too_old,
             unstamped_logs,
+            ended_blocks,
             ..
         } = self;
         let mut identity = identity.finish().map_err(too_many_ids)?;
@@ -242,6 +247,7 @@ impl Intake {
         resize_blocking(&mut memory, bytes)?;
         let is_relied_on = unstamped_logs > 0 || rejections.count(Rejection::TooNew) > 0;
         Ok(Request {
+            urgency: Urgency::of(parts.iter().map(Rows::len).sum(), ended_blocks),
             signal,
             identity,
             rejections,

@@ -28,6 +28,7 @@ mod retry_check;
 mod slow_retry_checks;
 mod stalls;
 mod time_check;
+mod urgency;
 
 pub use ack::Ack;
 pub use adoption::{adopt_uploads, adoptable};

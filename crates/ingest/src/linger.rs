@@ -12,6 +12,10 @@
 //!    its many ingesters or tenants, makes the PUTs that a fixed interval would. (Only on a node
 //!    that refuses most writes may a batch wait longer: see `pressure`.)
 //!
+//! Two kinds of batch get more than the budget. Waiting saves no PUT unless another request comes, so
+//! there is little of it while the cluster's requests are few. And a full batch from an SDK has a larger
+//! budget, since its sender may be dropping records (`urgency`).
+//!
 //! journal/acks.md has the measurements, and the alternatives.
 
 use std::time::Duration;
@@ -23,6 +27,11 @@ use tokio::time::Instant;
 /// The whole cluster's budget, in flushes for each flush interval: 11 a second by default. One
 /// client that never pauses makes 7 on S3. Each costs about $25 a month there, with its commit.
 const FLUSHES_PER_INTERVAL: f64 = 4.4;
+/// Batches wait in earnest only if the cluster's requests are this many times the budget.
+const REQUESTS_PER_FLUSH_MIN: f64 = 2.0;
+/// How many times the budget urgent requests may bring the cluster to. That is five SDKs which never
+/// pause, or three beside other traffic that has spent the budget.
+const URGENT_BUDGETS: f64 = 5.0;
 /// At two thirds of the budget the wait is 4% of the interval. Much steeper, and the rate would
 /// swing, since a node hears of it up to a second late.
 const STEEPNESS: i32 = 8;
@@ -34,9 +43,23 @@ const SHARE_MIN: f64 = 0.01;
 pub(crate) struct Linger {
     flush_interval: Duration,
     started: Instant,
-    /// This node's own batches. The leader's figure comes late, and falls while the bucket is too
-    /// slow for any commit, which is the worst time to send it more.
-    own_rate: Mutex<MovingRate>,
+    own: Mutex<OwnRates>,
+}
+
+/// This node's. The leader's figure comes late, and falls while the bucket is too slow for any commit,
+/// which is the worst time to send it more.
+#[derive(Default)]
+struct OwnRates {
+    batches: MovingRate,
+    requests: MovingRate,
+}
+
+/// How long a batch waits, from its first request.
+#[derive(Clone, Copy)]
+pub(crate) struct Waits {
+    pub usual: Duration,
+    /// Once it has an urgent request.
+    pub urgent: Duration,
 }
 
 impl Linger {
@@ -44,22 +67,33 @@ impl Linger {
         Self {
             flush_interval,
             started: Instant::now(),
-            own_rate: Mutex::default(),
+            own: Mutex::default(),
         }
     }
 
+    pub fn count_request(&self) {
+        self.own.lock().requests.count(self.started.elapsed());
+    }
+
     /// Counts a new batch, and returns how long it waits.
-    pub fn for_new_batch(&self, cluster_flushes_per_second: f64) -> Duration {
-        let (mut own_rate, now) = (self.own_rate.lock(), self.started.elapsed());
-        let rate = own_rate.per_second(now).max(cluster_flushes_per_second);
-        own_rate.count(now);
-        wait(rate, self.flush_interval)
+    pub fn for_new_batch(&self, cluster_flushes_per_second: f64) -> Waits {
+        let (mut own, now) = (self.own.lock(), self.started.elapsed());
+        let flushes = own.batches.per_second(now).max(cluster_flushes_per_second);
+        own.batches.count(now);
+        // Other nodes' batches are taken to be like this one's.
+        let requests_per_flush = own.requests.per_second(now) / own.batches.per_second(now);
+        let worth = requests_per_flush.clamp(1.0, REQUESTS_PER_FLUSH_MIN) / REQUESTS_PER_FLUSH_MIN;
+        Waits {
+            usual: wait(flushes * worth, self.flush_interval)
+                .max(self.flush_interval.mul_f64(SHARE_MIN)),
+            urgent: wait(flushes / URGENT_BUDGETS, self.flush_interval),
+        }
     }
 }
 
 fn wait(flushes_per_second: f64, flush_interval: Duration) -> Duration {
     let budget_used = flushes_per_second * flush_interval.as_secs_f64() / FLUSHES_PER_INTERVAL;
-    flush_interval.mul_f64(budget_used.powi(STEEPNESS).clamp(SHARE_MIN, 1.0))
+    flush_interval.mul_f64(budget_used.powi(STEEPNESS).min(1.0))
 }
 
 #[cfg(test)]
@@ -85,10 +119,12 @@ mod tests {
                 heard = leader.per_second(now);
             }
             let batch = random.random_range(0..open_until.len());
-            if random.random_bool(requests_per_second * STEP.as_secs_f64())
-                && open_until[batch] <= now
-            {
-                let wait = lingers[batch / 2].for_new_batch(heard);
+            let has_request = random.random_bool(requests_per_second * STEP.as_secs_f64());
+            if has_request {
+                lingers[batch / 2].count_request();
+            }
+            if has_request && open_until[batch] <= now {
+                let wait = lingers[batch / 2].for_new_batch(heard).usual;
                 open_until[batch] = now + wait;
                 leader.count(now);
                 if now.as_secs() >= 60 {
@@ -106,7 +142,8 @@ mod tests {
         // wait.
         for (nodes, requests, flushes, longest) in [
             (2, 3.0, 2..=3, 4..=4),
-            (2, 10.0, 7..=9, 20..=250),
+            (2, 10.0, 9..=10, 4..=20),
+            (2, 20.0, 11..=14, 100..=400),
             (1, 140.0, 9..=10, 100..=300),
             (2, 140.0, 9..=10, 300..=400),
             // Forty batches are always open, as with a fixed interval.
@@ -124,9 +161,22 @@ mod tests {
     async fn a_node_keeps_to_the_budget_while_nothing_is_committed() {
         let (linger, started, mut flushes) = (Linger::new(INTERVAL), Instant::now(), 0);
         while started.elapsed() < Duration::from_secs(100) {
-            tokio::time::sleep(linger.for_new_batch(0.0)).await;
+            (0..3).for_each(|_| linger.count_request());
+            tokio::time::sleep(linger.for_new_batch(0.0).usual).await;
             flushes += 1;
         }
         assert!(flushes < 1_100, "{flushes}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_urgent_request_waits_only_far_beyond_the_budget() {
+        let millis = |flushes_per_second| {
+            let waits = Linger::new(INTERVAL).for_new_batch(flushes_per_second);
+            (waits.usual.as_millis(), waits.urgent.as_millis())
+        };
+        assert_eq!(
+            [5.0, 30.0, 60.0].map(millis),
+            [(4, 0), (400, 3), (400, 400)]
+        );
     }
 }

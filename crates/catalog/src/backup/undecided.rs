@@ -95,6 +95,7 @@ impl Undecided {
                     },
                     is_first_attempt: true,
                     level_max: Level::NEWEST.number(),
+                    file: None,
                 });
                 continue;
             }

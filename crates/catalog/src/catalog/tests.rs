@@ -23,6 +23,7 @@ use crate::{
     Catalog, CatalogError, CommitOutcome, Config, Settings, Snapshot, SwapOutcome, Totals,
 };
 
+mod carried_files;
 mod folder;
 mod intake;
 mod large_commits;
@@ -591,7 +592,8 @@ async fn a_commit_that_is_withdrawn_too_late_is_told_that_it_was_applied() {
         was_asked.set(true);
         true
     };
-    let outcome = catalog.commit_unless(entry(&catalog, 0), Arc::default(), true, is_unwanted);
+    let outcome =
+        catalog.commit_unless(entry(&catalog, 0), None, Arc::default(), true, is_unwanted);
     assert!(matches!(outcome.await, Ok(CommitOutcome::Committed(_))));
     assert!(was_asked.get());
     assert_eq!(live(&catalog).await.len(), 1);

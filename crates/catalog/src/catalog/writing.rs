@@ -13,10 +13,15 @@ use super::handle::{ATTEMPT_TIMEOUT, Catalog, DEADLINE};
 use crate::{
     error::{CatalogError, Result},
     node::{Contact, Link},
-    protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
+    protocol::{CarriedFile, Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::file_unique,
     state::{Level, Revision},
 };
+
+/// About 2,000 records.
+const CARRIED_BYTES_MAX: usize = 128 << 10;
+/// In a cluster that commits more files a second, so many bytes would be a burden to the leader.
+const CARRYING_RATE_MAX: f64 = 64.0;
 
 /// Proof that a commit is durable. Only this module makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,17 +93,30 @@ impl Catalog {
             .map_or(0.0, |heard| heard.heartbeat.commits_per_second)
     }
 
+    /// Whether this `file` would be committed sooner if it went to the leader, and not to the bucket.
+    pub fn should_carry(&self, file: &CarriedFile) -> bool {
+        // A leader does not look for its own uploads.
+        (file.is_urgent || !self.link.leads())
+            && file.content.len() <= CARRIED_BYTES_MAX
+            && self.link.context.bucket.folder().is_none()
+            && self.commits_per_second() < CARRYING_RATE_MAX
+            && self.level() >= Level::CARRIED_FILES
+    }
+
     /// Adds an uploaded file and the ids of its rows, unless any of those is stored already. It must be
     /// one that a new leader would adopt: see [`Self::undecided_uploads`].
     pub async fn commit(&self, entry: Entry, ids: Arc<Ids>) -> Result<CommitOutcome> {
-        self.commit_unless(entry, ids, true, || false).await
+        self.commit_unless(entry, None, ids, true, || false).await
     }
 
     /// As [`Self::commit`], for any file. No attempt is repeated once the commit `is_unwanted`. The leader is
     /// then asked to withdraw it, and tells whether an earlier attempt was applied.
+    ///
+    /// A `file` that has not been uploaded goes with the first attempt. If that fails, it is uploaded from here.
     pub async fn commit_unless(
         &self,
         entry: Entry,
+        file: Option<CarriedFile>,
         ids: Arc<Ids>,
         is_adoptable: bool,
         is_unwanted: impl Fn() -> bool,
@@ -116,7 +134,7 @@ impl Catalog {
             ids,
             is_adoptable,
         };
-        let outcome = self.apply_or(id, commit, withdrawal);
+        let outcome = self.apply_or(id, commit, file, withdrawal);
         CommitOutcome::of(outcome.await?)
     }
 
@@ -229,7 +247,7 @@ impl Catalog {
     }
 
     async fn apply(&self, id: OperationId, change: Change) -> Result<Outcome> {
-        self.apply_or(id, change, || None).await
+        self.apply_or(id, change, None, || None).await
     }
 
     /// After each attempt that fails, `replacement` may give another change to send under the `id`.
@@ -237,17 +255,20 @@ impl Catalog {
         &self,
         id: OperationId,
         mut change: Change,
+        mut file: Option<CarriedFile>,
         replacement: impl Fn() -> Option<Change>,
     ) -> Result<Outcome> {
         let host = &self.link.context.host;
         let (mut is_first_attempt, began) = (true, host.now());
         loop {
-            let request = Request::Apply(Arc::new(Operation {
+            let operation = Arc::new(Operation {
                 id,
                 change: change.clone(),
                 is_first_attempt,
                 level_max: Level::NEWEST.number(),
-            }));
+                file: file.take(),
+            });
+            let request = Request::Apply(operation.clone());
             let term = self.latest().map(|it| it.heartbeat.term);
             match self.link.call(&request, ATTEMPT_TIMEOUT).await {
                 Ok(Reply::Outcome(Outcome::Forgotten, _)) if is_first_attempt => {
@@ -270,7 +291,14 @@ impl Catalog {
                 Err(error) if host.since(began) >= DEADLINE || self.stop.is_cancelled() => {
                     return Err(error);
                 }
-                Err(_) => self.link.pause().await,
+                Err(_) => match operation.carried_file() {
+                    Some((object, file)) => {
+                        self.check_name(object).await?;
+                        let bucket = &self.link.context.bucket;
+                        bucket.put(object, file.content.clone()).await?;
+                    }
+                    None => self.link.pause().await,
+                },
             }
             change = replacement().unwrap_or(change);
             is_first_attempt = false;

@@ -13,6 +13,7 @@ use stratum_dedup::{Lookup, NextPack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
+    carried_files::CarriedFiles,
     collector::Garbage,
     id_room::Admitted,
     ids::StoredIds,
@@ -36,6 +37,8 @@ pub struct Prepared {
     lookup: Option<Lookup>,
     pub outcome: oneshot::Sender<Outcome>,
     _held: Option<(OperationLock, OwnedSemaphorePermit, Option<Admitted>)>,
+    /// For the file that the operation carries.
+    log_room: Option<OwnedSemaphorePermit>,
 }
 
 impl Prepared {
@@ -46,6 +49,7 @@ impl Prepared {
             lookup: None,
             outcome: oneshot::channel().0,
             _held: None,
+            log_room: None,
         }
     }
 
@@ -62,6 +66,7 @@ pub struct Intake {
     metadata_db: Arc<dyn MetadataDb>,
     ids: Arc<StoredIds>,
     garbage: Arc<Garbage>,
+    carried_files: Arc<CarriedFiles>,
     locks: OperationLocks,
     room: Arc<Semaphore>,
     queue: mpsc::Sender<Prepared>,
@@ -72,6 +77,7 @@ impl Intake {
         metadata_db: Arc<dyn MetadataDb>,
         ids: Arc<StoredIds>,
         garbage: Arc<Garbage>,
+        carried_files: Arc<CarriedFiles>,
     ) -> (Self, mpsc::Receiver<Prepared>) {
         let (queue, prepared) = mpsc::channel(OPERATIONS_IN_FLIGHT_MAX);
         let room = Arc::new(Semaphore::new(OPERATIONS_IN_FLIGHT_MAX));
@@ -80,6 +86,7 @@ impl Intake {
                 metadata_db,
                 ids,
                 garbage,
+                carried_files,
                 locks: OperationLocks::default(),
                 room,
                 queue,
@@ -125,11 +132,12 @@ impl Intake {
         };
 
         let (outcome, decided) = oneshot::channel();
-        let prepared = Prepared {
+        let mut prepared = Prepared {
             operation,
             lookup,
             outcome,
             _held: Some((locked, permit, admitted)),
+            log_room: None,
         };
         // A look-up never loses an id that it has found, so the sequencer is sure to refuse this.
         let is_repeat = prepared.has_stored_id(&NextPack::default());
@@ -146,9 +154,24 @@ impl Intake {
             if let Some(reply) = objection.take_output().flatten() {
                 return Ok(reply);
             }
+            if self.take_file(&mut prepared).await.is_err() {
+                return Ok(Reply::Overloaded);
+            }
         }
         // If the sequencer has stopped, the sender is dropped unused, which says so.
         self.queue.send(prepared).await.ok();
         Ok((decided.await).map_or(Reply::NotLeader, |it| Reply::Outcome(it, None)))
+    }
+
+    /// Afterwards an operation carries a file only if that is to be logged.
+    async fn take_file(&self, prepared: &mut Prepared) -> Result<()> {
+        if let Some((object, file)) = prepared.operation.carried_file() {
+            prepared.log_room = self.carried_files.room_to_log(file);
+            if prepared.log_room.is_none() {
+                self.carried_files.upload_first(object, file).await?;
+                Arc::make_mut(&mut prepared.operation).file = None;
+            }
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The leader. An operation passes through `service`, `intake`, `sequencer` and `transaction`, in
 //! that order.
 
+mod carried_files;
 mod claims;
 mod clocks;
 mod collector;
@@ -25,6 +26,7 @@ mod transaction;
 mod undecided;
 mod watermark;
 
+pub use carried_files::LoggedFiles;
 pub use clocks::SUSPENSION_IGNORED;
 pub use collector::{DAMAGED_FOLDER, UNKNOWN_PATH};
 pub use commit_copy::{CommitCopy, CopyName};

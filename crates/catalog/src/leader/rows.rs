@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `a` | the manifest of the ids that have been archived under `ids/` |
 //! | `ab` | what the recovery that began this metadata DB had seen |
+//! | `af` | the files that were uploaded beside the last version, if there are any |
 //! | `d`, version | the ids that this version added, packed |
 //! | `e`, position | a record |
 //! | `h` | the head |
@@ -27,6 +28,7 @@ use crate::{
 
 pub const ID_MANIFEST_KEY: Bytes = Bytes::from_static(b"a");
 pub const BASELINE_KEY: Bytes = Bytes::from_static(b"ab");
+pub const LOGGED_FILES_KEY: Bytes = Bytes::from_static(b"af");
 pub const HEAD_KEY: Bytes = Bytes::from_static(b"h");
 /// Rows before it are only read when a term begins.
 pub const FIRST_LOOKED_UP_KEY: Bytes = Bytes::from_static(b"o");

@@ -1,23 +1,28 @@
 //! The only writer of the metadata DB. Whatever arrives during one write goes into the next, as one
 //! version.
 //!
-//! Invariant: a version is durable, in the metadata DB and in its copy, before it is published, and
-//! published before any of its outcomes is told.
+//! Invariant: a version is durable, in the metadata DB and in its copy and with all its files, before it
+//! is published, and published before any of its outcomes is told.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::try_join5};
+use futures::{
+    FutureExt,
+    future::{try_join, try_join5},
+};
 use stratum_dedup::NextPack;
 use stratum_model::Version;
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{
+    carried_files::{CarriedFiles, LoggedFiles},
     clocks::Clocks,
     collector::Garbage,
     commit_copies::CommitCopies,
     ids::StoredIds,
     intake::Prepared,
     leadership::Leadership,
+    rows,
     transaction::{Tick, Transaction},
     watermark::Watermark,
 };
@@ -43,6 +48,9 @@ pub struct Sequencer {
     pub garbage: Arc<Garbage>,
     pub watermark: Arc<Watermark>,
     pub copies: Arc<CommitCopies>,
+    pub carried_files: Arc<CarriedFiles>,
+    /// Whether the last version did.
+    pub has_logged_files: bool,
     pub settings: Settings,
     pub has_more_to_expire: bool,
     /// Whether the next step must write a version, though nothing has changed.
@@ -119,11 +127,18 @@ impl Sequencer {
         if let Some((state, mut batch)) = transaction.finish() {
             let own = self.watermark.epochs.own(state.version());
             batch.extend(self.watermark.epochs.rows(own));
+            let logged = LoggedFiles::of(&applied);
+            let had_logged_files =
+                std::mem::replace(&mut self.has_logged_files, !logged.is_empty());
+            if had_logged_files || self.has_logged_files {
+                batch.insert(rows::LOGGED_FILES_KEY, logged.row());
+            }
             // The copy is about as large.
             let bytes: usize = batch.values().flatten().map(|row| row.len()).sum();
             let limit = WRITE_TIMEOUT + transfer_time(2 * bytes);
             let names = self.copies.names_for(state.head(), &applied);
             let copy = self.copies.write(&names, &state, applied);
+            let copy = try_join(copy, self.carried_files.upload_logged(&logged));
             // A recovery does not fence the old metadata DB, and a frozen machine trusts its old lease.
             let lease = self.leadership.until_seen_afresh().map(Ok);
             let last = self.copies.check_last_is_there(self.state.head());

@@ -7,11 +7,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join3};
 use stratum_model::{Nanos, SECOND, Version};
 use tokio::time::{sleep, timeout};
 
 use super::{
+    carried_files::{CarriedFiles, LoggedFiles},
     clocks::{Clocks, Reading},
     collector::{Collector, Garbage},
     commit_copies::CommitCopies,
@@ -86,8 +87,12 @@ pub async fn lead(
     let mut last_watermark = None;
     let serve = async {
         let recovery = load(&context, &*metadata_db, known, reading.time);
-        let recovery = try_join(recovery, ids.recover(&*metadata_db));
-        let ((state, epochs, copies, checkpoint), ()) =
+        let recovery = try_join3(
+            recovery,
+            ids.recover(&*metadata_db),
+            LoggedFiles::read(&*metadata_db),
+        );
+        let ((state, epochs, copies, checkpoint), (), logged) =
             within(RECOVERY_TIMEOUT, "reading the catalog", recovery).await?;
         let copies = CommitCopies::new(
             context.clone(),
@@ -100,6 +105,9 @@ pub async fn lead(
         let again = copies.to_apply_again(state.version());
         let again = within(OPEN_TIMEOUT, "reading the last commit", again).await?;
         leadership.until_valid().await?;
+        let redo = logged.redo(&*context.bucket);
+        within(OPEN_TIMEOUT, "uploading the last commit's files", redo).await?;
+        let carried_files = Arc::new(CarriedFiles::new(context.clone()));
         let watermark = Arc::new(Watermark::new(context.clone(), epochs));
         last_watermark = Some(watermark.clone());
 
@@ -128,6 +136,8 @@ pub async fn lead(
             garbage: garbage.clone(),
             watermark: watermark.clone(),
             copies: copies.clone(),
+            carried_files: carried_files.clone(),
+            has_logged_files: !logged.is_empty(),
             settings: context.settings,
             has_more_to_expire: false,
             // So that every file from now on is newer than a copy made while no node ran.
@@ -137,7 +147,12 @@ pub async fn lead(
         let again = again.into_iter().map(Prepared::again);
         sequencer.step(again.collect()).await?;
 
-        let (intake, queue) = Intake::new(metadata_db.clone(), ids.clone(), garbage.clone());
+        let (intake, queue) = Intake::new(
+            metadata_db.clone(),
+            ids.clone(),
+            garbage.clone(),
+            carried_files,
+        );
         announce(Arc::new(Leader::new(
             context.clone(),
             leadership.clone(),

@@ -17,7 +17,7 @@ use super::{contact::Heard, direct_reading::Reading, link::Link};
 use crate::{
     env::within,
     error::{CatalogError, Result},
-    leader::{CopyName, Known, RECOVERY_TIMEOUT, load, room},
+    leader::{CopyName, Known, LoggedFiles, RECOVERY_TIMEOUT, load, room},
     protocol::Heartbeat,
     state::State,
 };
@@ -121,7 +121,12 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
     if copies.is_empty() {
         copies = CopyName::list_from(&*context.bucket, Version(stored.0 - 1)).await?;
     }
-    let copied = copies.last().map_or(stored, |it| it.version);
+    let mut copied = copies.last().map_or(stored, |it| it.version);
+    // Or it may have refused one of that version's files.
+    let logged = LoggedFiles::read(&*metadata_db).await?;
+    if !logged.are_uploaded(&*context.bucket).await? {
+        copied = copied.min(Version(stored.0 - 1));
+    }
     let heard = Heard {
         heartbeat: Heartbeat {
             version: stored.min(copied),

@@ -182,7 +182,9 @@ impl Link {
             epoch: heartbeat.epoch,
         });
         let uploads = match &request {
-            Request::Apply(it) if self.context.config.checks_uploads => it.change.uploads(),
+            Request::Apply(it) if self.context.config.checks_uploads && it.file.is_none() => {
+                it.change.uploads()
+            }
             _ => Vec::new(),
         };
         Call {

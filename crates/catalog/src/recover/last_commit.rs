@@ -11,7 +11,7 @@ use stratum_model::{ObjectName, Version};
 use crate::{
     env::Bucket,
     error::Result,
-    leader::{CommitCopy, CopyName},
+    leader::{CommitCopy, CopyName, LoggedFiles},
     rebuild::{Checkpoint, FileInventory, LiveList, RecoveryWarning, missing_among},
 };
 
@@ -77,6 +77,16 @@ impl LastCommit {
             is_current,
             files,
         })
+    }
+
+    /// Uploads the files that only the copies hold, and returns whether there were any. Those of an old
+    /// copy may have been merged and deleted since.
+    pub async fn redo_logged_files(&self, bucket: &dyn Bucket) -> Result<bool> {
+        let mut has_uploaded = false;
+        for copy in self.copies.iter().filter(|_| self.is_current) {
+            has_uploaded |= LoggedFiles::of(&copy.operations).redo(bucket).await?;
+        }
+        Ok(has_uploaded)
     }
 
     /// Each copy, with the files that it and its earlier ones name, unless one of those is lost.

@@ -2,6 +2,7 @@
 //! the old one.
 //!
 //! 1. Take the lead, as a node would, and hold it to the end. If the store is a backup, restore that.
+//!    If a leader died between the copy of its last commit and a file that this holds, upload the file.
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
 //!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
 //! 3. Files that repeat some rows of another are written again without them.
@@ -92,6 +93,9 @@ pub(crate) async fn recover_in(
         restore(context, &leadership, Restorer::Recovery).await?;
         progress(Progress::Listing);
         let mut surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
+        if surviving.last_commit.redo_logged_files(bucket).await? {
+            surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
+        }
         surviving.open_files(files, in_doubt, progress).await?;
         let mut rebuilt = Rebuilt::from(&surviving, context, files, in_doubt).await?;
         let settings = known_settings.or(surviving.settings());

@@ -40,7 +40,7 @@ impl SimulatedBucket {
     }
 
     pub async fn upload(&self, upload: Upload, rows: Vec<Row>) -> Result<()> {
-        self.put(None, move |universe| {
+        self.send_write(None, move |universe| {
             let (mut oracle, object) = (universe.oracle.lock(), upload.entry.object.clone());
             oracle.uploaded(object.clone(), rows);
             oracle.evidence.uploads.insert(object, upload);
@@ -51,12 +51,12 @@ impl SimulatedBucket {
     }
 
     pub async fn download(&self, object: ObjectName) -> Result<Option<Vec<Row>>> {
-        self.request(move |universe| universe.oracle.lock().objects.get(&object).cloned())
+        self.request(move |universe| universe.oracle.lock().in_bucket(&object).cloned())
             .await
     }
 
     /// Of a control object at `path`, or of any other, which is always new.
-    async fn put<T: Send + 'static>(
+    async fn send_write<T: Send + 'static>(
         &self,
         path: Option<String>,
         serve: impl FnOnce(&Universe) -> T + Send + 'static,
@@ -156,7 +156,22 @@ impl Bucket for SimulatedBucket {
             let flakiness = universe.network.lock().flakiness;
             (!universe.chance(flakiness)).then_some(written)
         };
-        self.put(name, put).await
+        self.send_write(name, put).await
+    }
+
+    async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        assert_eq!(bytes, object.to_string(), "another file's bytes");
+        let object = object.clone();
+        self.send_write(None, move |universe| {
+            let mut oracle = universe.oracle.lock();
+            oracle.store_carried(&object);
+            if oracle.only_logged.remove(&object) {
+                universe.note("upload after its version");
+            }
+            drop(oracle);
+            universe.check_rebuild();
+        })
+        .await
     }
 
     async fn has(&self, object: &ObjectName) -> Result<bool> {
@@ -165,7 +180,7 @@ impl Bucket for SimulatedBucket {
             tokio::time::sleep(delay).await;
             return Err(crate::CatalogError::unavailable("slow down"));
         }
-        self.request(move |universe| universe.oracle.lock().objects.contains_key(&object))
+        self.request(move |universe| universe.oracle.lock().in_bucket(&object).is_some())
             .await
     }
 
@@ -180,7 +195,7 @@ impl Bucket for SimulatedBucket {
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
         let list = self.request(|universe| {
-            let mut objects = Vec::from_iter(universe.oracle.lock().objects.keys().cloned());
+            let mut objects = universe.oracle.lock().listing();
             if let Some(distort) = universe.stored.lock().distort_listing {
                 distort(&mut objects);
             }
@@ -301,7 +316,7 @@ impl SegmentStore for SimulatedBucket {
             assert!(is_allowed, "{name} was used twice");
             saw_segments(universe, &universe.stored.lock().id_segments);
         };
-        self.put(None, put).await.map_err(unavailable)
+        self.send_write(None, put).await.map_err(unavailable)
     }
 
     async fn get(

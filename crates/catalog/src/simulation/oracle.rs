@@ -19,7 +19,7 @@ use super::{
     row::Row,
 };
 use crate::{
-    Clock, Recovery,
+    Clock, Recovery, Upload,
     env::Batch,
     leader::rows,
     provenance::{Epoch, has_file},
@@ -69,6 +69,10 @@ pub struct Oracle {
     /// Whether a node may have heard of versions of a copy of the store.
     pub has_copies: bool,
     pub objects: BTreeMap<ObjectName, Vec<Row>>,
+    /// The files that have travelled with their commits. `None` in a story in which none does.
+    pub carried: Option<HashMap<ObjectName, (Upload, Vec<Row>)>>,
+    /// Those of `objects` that the metadata DB holds, and the bucket does not.
+    pub only_logged: BTreeSet<ObjectName>,
     /// Each with whether it can still describe itself.
     pub damaged: BTreeMap<ObjectName, bool>,
     pub evidence: Evidence,
@@ -102,6 +106,24 @@ impl Oracle {
             self.objects.insert(object, rows).is_none(),
             "a name was used twice"
         );
+    }
+
+    /// Returns whether it is new. Both its ingester and several leaders may store it.
+    pub fn store_carried(&mut self, object: &ObjectName) -> bool {
+        let (upload, rows) = self.carried.as_ref().expect("files are carried")[object].clone();
+        self.evidence.uploads.insert(object.clone(), upload);
+        self.objects.insert(object.clone(), rows).is_none()
+    }
+
+    pub fn in_bucket(&self, object: &ObjectName) -> Option<&Vec<Row>> {
+        (self.objects.get(object)).filter(|_| !self.only_logged.contains(object))
+    }
+
+    pub fn listing(&self) -> Vec<ObjectName> {
+        let objects = self.objects.keys().cloned();
+        objects
+            .filter(|it| !self.only_logged.contains(it))
+            .collect()
     }
 
     /// A node has named a file. With another tag it would never be collected, were it not committed.
@@ -161,10 +183,7 @@ impl Oracle {
     }
 
     pub fn newest_object(&self) -> Option<ObjectName> {
-        self.objects
-            .keys()
-            .max_by_key(|object| object.began)
-            .cloned()
+        self.listing().into_iter().max_by_key(|object| object.began)
     }
 
     pub fn deleted(&mut self, object: &ObjectName) {
@@ -222,6 +241,19 @@ impl Oracle {
             .filter(|(key, _)| key[0] == b'e')
             .filter_map(|(_, value)| value.as_ref());
         let records: Vec<Record> = records.map(|value| rows::decode(value).unwrap()).collect();
+        assert!(
+            self.only_logged.is_empty(),
+            "{version} follows a version that lacks a file"
+        );
+        if let Some(Some(row)) = batch.get(&rows::LOGGED_FILES_KEY) {
+            // A carried file's content is its name.
+            let logged = String::from_utf8_lossy(row);
+            for object in records.iter().map(|it| &it.entry.object) {
+                if logged.contains(&object.to_string()) && self.store_carried(object) {
+                    self.only_logged.insert(object.clone());
+                }
+            }
+        }
         let kept = |objects: &BTreeMap<_, Vec<Row>>, object| -> Vec<Row> {
             let rows = objects
                 .get(object)
@@ -360,6 +392,13 @@ impl Oracle {
             durable_at: Instant::now(),
         };
         (self.versions, self.recovered) = ([(version, truth)].into(), version);
+        for object in std::mem::take(&mut self.only_logged) {
+            assert!(
+                !self.live().contains_key(&object),
+                "recovered the missing {object}"
+            );
+            self.objects.remove(&object);
+        }
         self.refused.clear();
         self.read_until.clear();
         self.is_recovering = false;
@@ -474,6 +513,10 @@ impl Oracle {
             was_added,
             "the outcome for {object} was untrue"
         );
+        assert!(
+            !self.only_logged.contains(object),
+            "{object} was acknowledged before its upload"
+        );
         if !was_added {
             self.refused.insert(object.clone());
         }
@@ -512,7 +555,7 @@ impl Oracle {
         if Instant::now() < deadline && !self.clocks_may_stop {
             for entry in listed {
                 assert!(
-                    self.objects.contains_key(&entry.object),
+                    self.in_bucket(&entry.object).is_some(),
                     "snapshot {version} lists a deleted object"
                 );
                 let until = self

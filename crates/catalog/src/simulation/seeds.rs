@@ -96,6 +96,26 @@ fn the_invariants_hold_while_links_are_slow_and_the_bucket_is_full() {
 }
 
 #[test]
+fn the_invariants_hold_while_files_travel_with_their_commits() {
+    let play = |seed| {
+        let story = async move |universe: Arc<Universe>| {
+            universe.oracle.lock().carried = Some(Default::default());
+            match seed % 4 {
+                0 => faults::story(universe).await,
+                1 => accidents::story(universe).await,
+                2 => sickness::story(universe).await,
+                _ => salvage::story(universe).await,
+            }
+        };
+        (seed, simulate(seed, story))
+    };
+    let runs: Vec<_> = seeds_or(0..200).into_par_iter().map(play).collect();
+    assert_all_passed(&runs);
+    let is_late = |run: &Run| run.seen.contains(&"upload after its version");
+    assert!(runs.iter().any(|it| is_late(&it.1)));
+}
+
+#[test]
 fn the_invariants_hold_while_the_bucket_behaves_oddly() {
     for kills_connections in [false, true] {
         let story = |universe| odd_buckets::story(universe, kills_connections);

@@ -13,7 +13,9 @@ use stratum_model::{
 use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, row::Row, senders::Senders, universe::Universe};
-use crate::{Catalog, CatalogError, Clock, CommitOutcome, Result, Snapshot, SwapOutcome, Upload};
+use crate::{
+    CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Result, Snapshot, SwapOutcome, Upload,
+};
 
 /// A decoded request.
 type Request = (Identity, Vec<Row>);
@@ -184,12 +186,22 @@ impl Worker {
             return Ok((self.catalog.commit_ids(ids).await?, false));
         }
         let name = name.map_or_else(|| self.new_object(), Ok)?;
-        let entry = self.upload_as(name, rows, lineage).await?;
+        let may_carry = self.universe.oracle.lock().carried.is_some();
+        let file = may_carry.then(|| CarriedFile {
+            content: name.to_string().into(),
+            is_urgent: self.universe.chance(0.7),
+        });
+        let file = file.filter(|it| self.catalog.should_carry(it));
+        let entry = self.upload_as(name, rows, lineage, file.is_some()).await?;
         // Now and then the last request's client has gone by the time that an attempt fails.
         let is_unwanted = || entry.object.unique.is_multiple_of(3);
-        let outcome =
-            self.catalog
-                .commit_unless(entry.clone(), ids, file_ids.stands_alone(), is_unwanted);
+        let outcome = self.catalog.commit_unless(
+            entry.clone(),
+            file,
+            ids,
+            file_ids.stands_alone(),
+            is_unwanted,
+        );
         let outcome = outcome.await?;
         let is_added = matches!(outcome, CommitOutcome::Committed(_));
         self.universe.oracle.lock().told(&entry.object, is_added);
@@ -358,7 +370,8 @@ impl Worker {
     }
 
     pub async fn upload(&self, rows: Vec<Row>, lineage: Lineage) -> Result<Entry> {
-        self.upload_as(self.new_object()?, rows, lineage).await
+        self.upload_as(self.new_object()?, rows, lineage, false)
+            .await
     }
 
     async fn upload_as(
@@ -366,6 +379,7 @@ impl Worker {
         object: ObjectName,
         rows: Vec<Row>,
         lineage: Lineage,
+        is_carried: bool,
     ) -> Result<Entry> {
         let merges = u8::from(!lineage.inputs.is_empty());
         let entry = Entry {
@@ -393,7 +407,12 @@ impl Worker {
             entry: Arc::new(entry.clone()),
             lineage,
         };
-        self.bucket.upload(upload, rows).await?;
+        if is_carried {
+            let carried = &mut self.universe.oracle.lock().carried;
+            (carried.get_or_insert_default()).insert(entry.object.clone(), (upload, rows));
+        } else {
+            self.bucket.upload(upload, rows).await?;
+        }
         self.dawdle().await;
         Ok(entry)
     }

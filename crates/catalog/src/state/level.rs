@@ -28,6 +28,8 @@ impl Level {
     pub const COMMITS_WITH_DATA: Self = Self(1);
     /// Data files keep the order of logs of one time, in columns of their own.
     pub const ARRIVAL_ORDER: Self = Self(1);
+    /// A small file may travel inside its commit, and the last version may hold it in the bucket's stead.
+    pub const CARRIED_FILES: Self = Self(1);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
 

@@ -118,6 +118,10 @@ impl Bucket for StoreBucket {
         }
     }
 
+    async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        (self.store.put(object, bytes).await).map_err(CatalogError::unavailable)
+    }
+
     async fn has(&self, object: &ObjectName) -> Result<bool> {
         self.has_path(&object.to_string()).await
     }

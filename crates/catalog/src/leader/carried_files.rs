@@ -1,0 +1,183 @@
+//! Uploads the small files that travel inside their commits, for the sake of a quick ack.
+//!
+//! An ack waits for round trips to the bucket, one after the other:
+//!
+//! | who uploads the file | round trips |
+//! |---|---|
+//! | its ingester | 3: the PUT, the leader's look for it, the version |
+//! | the leader, before the version | 2 |
+//! | the leader, beside the version | 1 |
+//!
+//! In the last case a crash can leave a durable version whose file is not in the bucket. So the file
+//! is *logged*: the metadata DB's write and the commit's copy both hold its bytes, as a redo log
+//! would. The version is published once all three are durable, and the next one drops the row.
+//!
+//! Invariant: only the last durable version can lack a file, and then nobody has seen it. Whoever
+//! goes on from that version first does [`LoggedFiles::redo`]: a new leader from the row, and a recovery
+//! from the copy. Whoever only reads the metadata DB asks [`LoggedFiles::are_uploaded`].
+//!
+//! A logged file is written three times, and holds up its whole version if it is slow. So that is kept
+//! for urgent files, and for a bucket that has just taken one promptly. journal/acks.md has the figures.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use stratum_model::ObjectName;
+use stratum_wire::message;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
+
+use super::{context::Context, rows};
+use crate::{
+    env::{Bucket, MetadataDb, within},
+    error::{CatalogError, Result},
+    protocol::{CarriedFile, Operation},
+};
+
+/// Of one version. They add 6 ms to each of its writes.
+const LOGGED_BYTES_MAX: usize = 512 << 10;
+const UPLOADS_AT_ONCE_MAX: usize = 32;
+/// Well within an attempt at a commit. An ingester's own upload may take as long as its link needs.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// For how long an upload in time shows that the bucket is prompt.
+const SUCCESS_LIFETIME: Duration = Duration::from_secs(2);
+/// For how long after any other, ingesters are told at once to upload for themselves.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
+
+/// Decides when each carried file is uploaded.
+pub struct CarriedFiles {
+    context: Context,
+    /// In bytes.
+    log_room: Arc<Semaphore>,
+    uploads: Semaphore,
+    /// When the last upload ended, and whether it succeeded in time.
+    last_upload: Mutex<Option<(Instant, bool)>>,
+}
+
+/// The files of one version that are uploaded beside it.
+#[derive(Default)]
+pub struct LoggedFiles {
+    files: Vec<LoggedFile>,
+}
+message!(LoggedFiles { 1 files });
+
+struct LoggedFile {
+    object: ObjectName,
+    content: Bytes,
+}
+message!(LoggedFile { 1 object, 2 content });
+
+impl CarriedFiles {
+    pub fn new(context: Context) -> Self {
+        Self {
+            context,
+            log_room: Arc::new(Semaphore::new(LOGGED_BYTES_MAX)),
+            uploads: Semaphore::new(UPLOADS_AT_ONCE_MAX),
+            last_upload: Mutex::default(),
+        }
+    }
+
+    /// Returns the room for this `file` in the next version, if it is to be logged.
+    pub fn room_to_log(&self, file: &CarriedFile) -> Option<OwnedSemaphorePermit> {
+        let is_logged = file.is_urgent && self.last_upload_within(SUCCESS_LIFETIME) == Some(true);
+        let bytes = u32::try_from(file.content.len())
+            .ok()
+            .filter(|_| is_logged)?;
+        self.log_room.clone().try_acquire_many_owned(bytes).ok()
+    }
+
+    /// For a file that is not logged. After an error its ingester uploads it.
+    pub async fn upload_first(&self, object: &ObjectName, file: &CarriedFile) -> Result<()> {
+        let state = self.context.replica.get();
+        // It will be refused, and after a recovery no catalog could tell whose upload it is.
+        if state.is_some_and(|it| object.began < it.head().timeline.commit_floor) {
+            return Ok(());
+        }
+        let has_failed = self.last_upload_within(FAILURE_LIFETIME) == Some(false);
+        let Some(_permit) = self.uploads.try_acquire().ok().filter(|_| !has_failed) else {
+            return Err(CatalogError::unavailable("the leader uploads no more"));
+        };
+        let upload = self.context.bucket.put(object, file.content.clone());
+        self.timed(within(UPLOAD_TIMEOUT, "an upload", upload))
+            .await
+    }
+
+    /// Runs beside the writes that hold them.
+    pub async fn upload_logged(&self, logged: &LoggedFiles) -> Result<()> {
+        let (bucket, files) = (&self.context.bucket, logged.files.iter());
+        let uploads = files.map(|it| self.timed(bucket.put(&it.object, it.content.clone())));
+        try_join_all(uploads).await?;
+        metrics::counter!("stratum_catalog_logged_files_total")
+            .increment(logged.files.len() as u64);
+        Ok(())
+    }
+
+    async fn timed(&self, upload: impl Future<Output = Result<()>>) -> Result<()> {
+        let host = &self.context.host;
+        let (began, outcome) = (host.now(), upload.await);
+        let is_prompt = outcome.is_ok() && host.since(began) <= UPLOAD_TIMEOUT;
+        *self.last_upload.lock() = Some((host.now(), is_prompt));
+        outcome
+    }
+
+    fn last_upload_within(&self, age_max: Duration) -> Option<bool> {
+        let (ended, is_prompt) = (*self.last_upload.lock())?;
+        (self.context.host.since(ended) < age_max).then_some(is_prompt)
+    }
+}
+
+impl LoggedFiles {
+    /// Those that these applied `operations` still carry.
+    pub fn of(operations: &[Arc<Operation>]) -> Self {
+        let carried = operations.iter().filter_map(|it| it.carried_file());
+        let files = carried.map(|(object, file)| LoggedFile {
+            object: object.clone(),
+            content: file.content.clone(),
+        });
+        Self {
+            files: files.collect(),
+        }
+    }
+
+    /// Those of the metadata DB's last version.
+    pub async fn read(metadata_db: &dyn MetadataDb) -> Result<Self> {
+        let row = metadata_db.get(&rows::LOGGED_FILES_KEY).await?;
+        row.map_or_else(|| Ok(Self::default()), |it| rows::decode(&it))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
+    /// `None` deletes the row.
+    pub fn row(&self) -> Option<Bytes> {
+        (!self.is_empty()).then(|| rows::encode(self))
+    }
+
+    /// Whether the bucket has them all.
+    pub async fn are_uploaded(&self, bucket: &dyn Bucket) -> Result<bool> {
+        Ok(self.missing(bucket).await?.is_empty())
+    }
+
+    /// Uploads those that the bucket lacks, and returns whether there were any.
+    pub async fn redo(&self, bucket: &dyn Bucket) -> Result<bool> {
+        let missing = self.missing(bucket).await?;
+        let upload = |it: &&LoggedFile| {
+            tracing::warn!(object = %it.object, "uploading a file of the last commit from the log");
+            let (object, content) = (it.object.clone(), it.content.clone());
+            async move { bucket.put(&object, content).await }
+        };
+        try_join_all(missing.iter().map(upload)).await?;
+        Ok(!missing.is_empty())
+    }
+
+    async fn missing(&self, bucket: &dyn Bucket) -> Result<Vec<&LoggedFile>> {
+        let found = try_join_all(self.files.iter().map(|it| bucket.has(&it.object))).await?;
+        let files = self.files.iter().zip(found);
+        Ok(files.filter(|it| !it.1).map(|it| it.0).collect())
+    }
+}
