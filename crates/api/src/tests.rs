@@ -100,6 +100,7 @@ fn governed_node(
         spill_dir: std::env::temp_dir(),
         fan_out_above_bytes: 0,
         peer_timeout: Default::default(),
+        tier: None,
         workers,
         slow_query: Duration::MAX,
     };

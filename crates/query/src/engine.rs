@@ -21,6 +21,7 @@ use stratum_scan::{
 };
 use stratum_sql::{Host, Planner};
 use stratum_store::Store;
+use stratum_tier::Tier;
 use stratum_worker::{Invitation, Pool, Statement};
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -65,6 +66,8 @@ pub struct Config {
     pub window_bytes: usize,
     /// A scan uses the window if its newest files have this many rows.
     pub window_above_rows: u64,
+    /// `None` if this node keeps no copies of new objects, and asks for none.
+    pub tier: Option<stratum_tier::Config>,
     pub spill_dir: PathBuf,
     /// A scan shares with its peers only what it has to read beyond this.
     pub fan_out_above_bytes: usize,
@@ -147,6 +150,7 @@ struct Inner {
     catalog: Catalog,
     resources: Arc<Resources>,
     peers: Arc<QueryPeers>,
+    tier: Option<Arc<Tier>>,
     interest: Arc<Interest>,
     sql: SqlRunner,
     /// This and the next are shared among tenants, and their people. A tenant's searches, its SQL and
@@ -228,6 +232,12 @@ impl Engine {
             config.peer_timeout,
         );
         let (peers, interest) = (Arc::new(peers), Arc::<Interest>::default());
+        let start_tier = |it| Tier::start(catalog.clone(), store.clone(), peers.clone(), it);
+        let tier = config.tier.map(start_tier).map(Arc::new);
+        let store = match &tier {
+            Some(tier) => store.with_tier(tier.clone()),
+            None => store,
+        };
         let resources = Resources {
             footers: FooterCache::new(store.clone(), footer_bytes),
             store,
@@ -258,10 +268,12 @@ impl Engine {
                     catalog.clone(),
                     resources.clone(),
                     interest.clone(),
+                    peers.clone(),
                 ))),
                 _window: AbortOnDropHandle::new(tokio::spawn(Window::follow(resources.clone()))),
                 resources,
                 peers,
+                tier,
                 interest,
                 sql: match config.workers {
                     Some(workers) => SqlRunner::Workers(Pool::new(
@@ -328,6 +340,11 @@ impl Engine {
     pub fn peer_routes(&self, runtime: Handle) -> axum::Router {
         let tasks = RemoteTasks::new(self.0.resources.clone(), self.0.runtime_filter_bytes);
         let routes = tasks.routes(runtime.clone());
+        let routes = self
+            .0
+            .tier
+            .iter()
+            .fold(routes, |routes, tier| routes.merge(tier.peer_routes()));
         let SqlRunner::Workers(pool) = &self.0.sql else {
             return routes;
         };

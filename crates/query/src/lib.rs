@@ -26,6 +26,7 @@ pub use stratum_scan::{
     Batches, Coverage, FairPool, FairSemaphore, Holding, Interrupt, Owner, Pick, QueryError,
     SUM_OVERFLOW, Stats, bytes_of, equal_rows_at_end, passing, row_digest,
 };
+pub use stratum_tier::Config as TierConfig;
 pub use traces::{
     SpanCounts, Trace, TraceSearch, TraceSummary, service_of, shorten_largest, shown_service,
 };

@@ -2,12 +2,14 @@
 //! and filters.
 //!
 //! Every query in an incident reads the newest minutes, whose objects change every second. This is
-//! done only for tenants that have just been asked about, so an idle node reads nothing.
+//! done only for tenants that have just been asked about, and only by an object's home. Another
+//! node that needs the footer gets it from there, through the local tier.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use itertools::iproduct;
 use stratum_catalog::{Catalog, Snapshot};
+use stratum_cluster::{HERE, QueryPeers};
 use stratum_model::{Entry, Kind, MINUTE, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
 use stratum_scan::{Resources, Result};
 use stratum_store::Reads;
@@ -22,7 +24,12 @@ const PAUSE: Duration = Duration::from_millis(50);
 const OPENS_MAX: usize = 256;
 
 /// Runs until it is dropped. Failures are left for a query to meet and report.
-pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>, interest: Arc<Interest>) {
+pub(crate) async fn follow(
+    catalog: Catalog,
+    resources: Arc<Resources>,
+    interest: Arc<Interest>,
+    peers: Arc<QueryPeers>,
+) {
     let mut changes = catalog.changes();
     let (mut seen, mut opening) = (Seen::default(), JoinSet::new());
     while changes.changed().await.is_ok() {
@@ -38,8 +45,10 @@ pub(crate) async fn follow(catalog: Catalog, resources: Arc<Resources>, interest
                 interest.set_cheap_end(tenant, signal, newest::cheap_end(clock.now, &files));
             }
             while opening.try_join_next().is_some() {}
+            let homes = peers.homes();
             for entry in seen
                 .newcomers(&snapshot, &tenants, clock.now - NEWEST)
+                .filter(|entry| homes.first(entry.object.unique) == HERE)
                 .take(OPENS_MAX - opening.len())
             {
                 opening.spawn(open(resources.clone(), entry));

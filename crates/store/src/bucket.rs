@@ -148,7 +148,9 @@ impl Bucket {
         let fetched = self.fetch_range(object, range, reads).await;
         let is_prompt = began.elapsed() < LOSS_REPORTED_WITHIN;
         let is_loss = |it: &&StoreError| is_prompt || !matches!(it, StoreError::Missing(_));
-        if let Some(error) = fetched.as_ref().err().filter(is_loss) {
+        if reads.is_pinned()
+            && let Some(error) = fetched.as_ref().err().filter(is_loss)
+        {
             self.losses.report(error);
         }
         fetched
@@ -273,7 +275,8 @@ impl Bucket {
         let in_flight = self.backend.gets_in_flight_max - self.gets_in_flight.available_permits();
         // Only queries have an appetite.
         let is_light = (1..LIGHT_QUERY_BYTES_MAX).contains(&reads.appetite());
-        let is_eager = is_light && in_flight <= EAGER_GETS_IN_FLIGHT_MAX;
+        let is_eager =
+            is_light && !reads.hedges_sparingly() && in_flight <= EAGER_GETS_IN_FLIGHT_MAX;
         Some(if is_eager { &self.eager } else { &self.thrifty })
     }
 

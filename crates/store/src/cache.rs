@@ -18,7 +18,8 @@ use std::{
 use bytes::Bytes;
 use foyer::{
     BlockEngineConfig, Code, Device, DeviceBuilder, FsDeviceBuilder, HybridCache,
-    HybridCacheBuilder, HybridCachePolicy, RecoverMode, S3FifoConfig,
+    HybridCacheBuilder, HybridCachePolicy, HybridCacheProperties, Location, RecoverMode,
+    S3FifoConfig,
 };
 use stratum_model::{Digest, Extent, ObjectName};
 use tokio::sync::Semaphore;
@@ -68,7 +69,7 @@ impl ObjectKey {
         }
     }
 
-    /// For the one extent that is all of the object, of which only the length is known.
+    /// For extents that make up all of the object, of which only the lengths are known.
     pub fn of_whole(object: &ObjectName) -> Self {
         Self {
             is_whole: true,
@@ -203,9 +204,20 @@ impl Cache {
     }
 
     pub fn insert(&self, key: Key, bytes: Bytes) {
+        self.insert_in(Location::Default, key, bytes);
+    }
+
+    /// For bytes that are on some node's disk already.
+    pub fn insert_in_memory(&self, key: Key, bytes: Bytes) {
+        self.insert_in(Location::InMem, key, bytes);
+    }
+
+    fn insert_in(&self, location: Location, key: Key, bytes: Bytes) {
         if bytes.len() <= self.extent_bytes_max {
             self.inserted_bytes.fetch_add(bytes.len() as u64, Relaxed);
-            self.entries.insert(key, Cached(bytes));
+            let properties = HybridCacheProperties::default().with_location(location);
+            self.entries
+                .insert_with_properties(key, Cached(bytes), properties);
         }
     }
 

@@ -4,7 +4,7 @@
 //! wherever it came from.
 //!
 //! A read passes through `reader` (shared GETs), `cache`, `throttle` (small queries first), `join`
-//! (few GETs) and `bucket` (one patient request), which keeps to the `budget` of a bucket that has
+//! (few GETs), `tier` (copies on query nodes) and `bucket` (one patient request), which keeps to the `budget` of a bucket that has
 //! said to slow down. Nothing here knows what an object holds.
 
 mod absence;
@@ -39,6 +39,7 @@ mod reader;
 mod reads;
 mod retry;
 mod throttle;
+mod tier;
 mod transfer;
 mod wait_clock;
 mod write_rate;
@@ -61,6 +62,7 @@ pub use crate::{
     doctor::{Finding, Verdict},
     error::{Result, StoreError, is_unanswered, without_echo},
     reads::Reads,
+    tier::{Tier, TierRead},
     wait_clock::WaitClock,
 };
 pub use bucket::Stat;
@@ -124,6 +126,19 @@ impl Store {
             cache: Cache::open(&config).await?,
             ..self
         })
+    }
+
+    /// Reads then ask the `tier` before the bucket.
+    pub fn with_tier(self, tier: Arc<dyn Tier>) -> Self {
+        Self {
+            reader: Arc::new(self.reader.with_tier(tier)),
+            ..self
+        }
+    }
+
+    /// Whether the object is best read by its first home.
+    pub fn is_in_tier(&self, object: &ObjectName) -> bool {
+        self.reader.tier.as_ref().is_some_and(|it| it.holds(object))
     }
 
     /// The objects under the prefix, for the catalog and other control objects. Requests are not
@@ -267,6 +282,29 @@ impl Store {
     /// lost, and [report](Self::report_loss) that.
     pub async fn get(&self, object: &ObjectName, bytes: u64) -> Result<Bytes> {
         self.bucket.get_whole(object, bytes).await
+    }
+
+    /// As [`Store::get`], of `length` bytes from `offset`.
+    pub async fn get_part(
+        &self,
+        object: &ObjectName,
+        offset: u64,
+        length: u32,
+        reads: &Reads,
+    ) -> Result<Bytes> {
+        let (key, part) = (
+            ObjectKey::of_whole(object),
+            Extent {
+                offset,
+                length,
+                checksum: 0,
+            },
+        );
+        Ok(self
+            .reader
+            .read(object, key, &[part], None, reads)
+            .await?
+            .remove(0))
     }
 
     /// Asks the bucket, whatever is cached. As for [`Store::get`], a missing object is not reported.

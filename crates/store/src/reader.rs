@@ -1,20 +1,20 @@
 //! Reads extents: from memory, from the cache's disk, from a GET already under way, or from a new
-//! one.
+//! one. That asks the tier first, and the bucket too if the tier is late.
 //!
 //! A GET runs in a task of its own, which all its readers own together. It goes on while any of
 //! them waits, and stops when the last one leaves.
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{collections::HashMap, ops::Range, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt,
-    future::{BoxFuture, Shared, WeakShared, join_all, try_join, try_join_all},
+    FutureExt, TryFutureExt,
+    future::{self, BoxFuture, Shared, WeakShared, join_all, select, try_join, try_join_all},
 };
 use itertools::{Either, Itertools};
 use parking_lot::Mutex;
 use stratum_model::{Extent, ObjectName, checksum};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
     join::join,
     reads::Reads,
     throttle::Rank,
+    tier::{Tier, TierRead},
 };
 
 /// So that the throttle bounds the number of small GETs too.
@@ -32,12 +33,18 @@ const GET_LOAD_BYTES_MIN: u64 = 32 << 10;
 pub(crate) const SAME_REPLIES_FOR_DAMAGE: usize = 3;
 const WRONG_REPLIES_MAX: usize = 5;
 
-/// The outcome for each extent of one GET. One damaged extent does not fail a reader who wants only
-/// its neighbour.
-type Fetched = BoxFuture<'static, Result<Arc<[Result<Bytes>]>>>;
+type Fetched = BoxFuture<'static, Result<Delivery>>;
+
+#[derive(Clone)]
+struct Delivery {
+    /// For each extent of one GET. One that is damaged does not fail a reader who wants only its neighbour.
+    outcomes: Arc<[Result<Bytes>]>,
+    is_from_tier: bool,
+}
 
 pub(crate) struct Reader {
     bucket: Arc<Bucket>,
+    pub tier: Option<Arc<dyn Tier>>,
     runtime: Option<Handle>,
     /// For each extent on its way: the GET that brings it, and its place among that GET's extents.
     in_flight: Mutex<HashMap<Key, (WeakShared<Fetched>, usize)>>,
@@ -47,8 +54,17 @@ impl Reader {
     pub fn new(bucket: Arc<Bucket>) -> Self {
         Self {
             bucket,
+            tier: None,
             runtime: Handle::try_current().ok(),
             in_flight: Mutex::default(),
+        }
+    }
+
+    pub fn with_tier(&self, tier: Arc<dyn Tier>) -> Self {
+        Self {
+            tier: Some(tier),
+            runtime: self.runtime.clone(),
+            ..Self::new(self.bucket.clone())
         }
     }
 
@@ -183,15 +199,22 @@ impl Read<'_> {
                 .and_then(|cache| cache.in_memory(&self.key(index)));
             cached.map_or(Either::Right(index), |bytes| Either::Left((index, bytes)))
         });
-        count("bucket", indices.len());
         let sources = self.join_or_start(&indices);
         let arrivals = indices
             .into_iter()
             .zip(sources)
             .map(|(index, (get, place))| async move {
-                Ok::<_, StoreError>((index, get.await?[place].clone()?))
+                let Delivery {
+                    outcomes,
+                    is_from_tier,
+                } = get.await?;
+                Ok::<_, StoreError>(((index, outcomes[place].clone()?), is_from_tier))
             });
-        found.extend(self.reads.fetching().time(try_join_all(arrivals)).await?);
+        let arrived = self.reads.fetching().time(try_join_all(arrivals)).await?;
+        let from_tier = arrived.iter().filter(|it| it.1).count();
+        count("tier", from_tier);
+        count("bucket", arrived.len() - from_tier);
+        found.extend(arrived.into_iter().map(|it| it.0));
         Ok(found)
     }
 
@@ -271,7 +294,51 @@ struct Get {
 }
 
 impl Get {
-    async fn run(self) -> Result<Arc<[Result<Bytes>]>> {
+    async fn run(self) -> Result<Delivery> {
+        // Boxed, since it is large and may not be needed.
+        let from_bucket = || {
+            Box::pin(self.ask_bucket()).map_ok(|outcomes| Delivery {
+                outcomes,
+                is_from_tier: false,
+            })
+        };
+        let ask = |tier: &Arc<dyn Tier>| tier.read(&self.object, &self.extents, &self.reads);
+        let Some(TierRead { patience, bytes }) = self.reader.tier.as_ref().and_then(ask) else {
+            return from_bucket().await;
+        };
+        let mut from_tier = pin!(async { self.accept_from_tier(bytes.await?) });
+        match timeout(patience, &mut from_tier).await {
+            Ok(Some(delivery)) => Ok(delivery),
+            Ok(None) => from_bucket().await,
+            Err(_) => {
+                metrics::counter!("stratum_tier_late_reads_total").increment(1);
+                match select(from_tier, from_bucket()).await {
+                    future::Either::Left((Some(delivery), _)) => Ok(delivery),
+                    future::Either::Left((None, from_bucket)) => from_bucket.await,
+                    future::Either::Right((delivery, _)) => delivery,
+                }
+            }
+        }
+    }
+
+    fn accept_from_tier(&self, found: Vec<Bytes>) -> Option<Delivery> {
+        if found.len() != self.extents.len() {
+            return None;
+        }
+        let keyed = self.extents.iter().map(|&it| self.key.at(it)).zip(&found);
+        if !keyed.clone().all(|(key, bytes)| key.matches(bytes)) {
+            return None;
+        }
+        if let Some(cache) = &self.cache {
+            keyed.for_each(|(key, bytes)| cache.insert_in_memory(key, bytes.clone()));
+        }
+        Some(Delivery {
+            outcomes: found.into_iter().map(Ok).collect(),
+            is_from_tier: true,
+        })
+    }
+
+    async fn ask_bucket(&self) -> Result<Arc<[Result<Bytes>]>> {
         let mut outcomes = vec![Err(StoreError::Damaged(self.object.clone())); self.extents.len()];
         let wanted: u64 = self.extents.iter().map(|it| u64::from(it.length)).sum();
         let is_brief =
@@ -346,5 +413,8 @@ impl Drop for Get {
 }
 
 fn count(source: &'static str, extents: usize) {
-    metrics::counter!("stratum_store_extents_total", "source" => source).increment(extents as u64);
+    if extents > 0 {
+        metrics::counter!("stratum_store_extents_total", "source" => source)
+            .increment(extents as u64);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use crate::WaitClock;
@@ -19,6 +19,8 @@ struct Counts {
     bytes: AtomicU64,
     throttled: WaitClock,
     fetching: WaitClock,
+    is_unpinned: bool,
+    hedges_sparingly: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -41,6 +43,29 @@ impl Default for Priority {
 }
 
 impl Reads {
+    /// For reads that no snapshot covers. An object that they find missing may have been rightly deleted,
+    /// so it is not reported as lost.
+    pub fn unpinned() -> Self {
+        let counts = Counts {
+            is_unpinned: true,
+            ..Counts::default()
+        };
+        Self(counts.into(), Arc::default())
+    }
+
+    /// Nobody waits for its GETs, however few they are.
+    pub fn hedge_sparingly(&self) {
+        self.0.hedges_sparingly.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        !self.0.is_unpinned
+    }
+
+    pub(crate) fn hedges_sparingly(&self) -> bool {
+        self.0.hedges_sparingly.load(Relaxed)
+    }
+
     pub fn requests(&self) -> u64 {
         self.0.requests.load(Relaxed)
     }

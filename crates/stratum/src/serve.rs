@@ -10,7 +10,7 @@ use stratum_catalog::{Catalog, CatalogError, Level};
 use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
 use stratum_memory::Governor;
-use stratum_query::Engine;
+use stratum_query::{Engine, TierConfig};
 use stratum_store::{CacheConfig, Store, StoreError};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -42,6 +42,9 @@ const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
 /// more.
 const PEER_TIMEOUT: Duration = Duration::from_millis(750);
+const TIER_BYTES_MIN: u64 = 16 << 20;
+/// Of `--memory`. Each takes a kilobyte or two on its home, and a fifth of that on every other node.
+const BYTES_PER_TIER_OBJECT: u64 = 256 << 10;
 /// For a machine that does not tell its size.
 const MEMORY_BYTES_FALLBACK: u64 = 4 << 30;
 
@@ -339,6 +342,25 @@ impl Server {
         }
     }
 
+    /// Of the cache's disk, two thirds hold new objects whole. A folder is as near as a copy would be.
+    fn tier_config(&self, store: &Store, shares: Shares) -> Option<TierConfig> {
+        let bytes = self.flags.cache_size.as_u64().saturating_sub(shares.cache) / 3 * 2;
+        let Background {
+            transfers,
+            large_queries,
+            ..
+        } = &self.background;
+        (bytes >= TIER_BYTES_MIN && store.folder().is_none()).then(|| TierConfig {
+            dir: self.scratch_dir.clone(),
+            bytes,
+            objects_max: (machine::open_files_max() / 8)
+                .min(self.memory_bytes / BYTES_PER_TIER_OBJECT),
+            buffer_bytes: (self.memory_bytes / 128).min(256 << 20) as u32,
+            transfers: transfers.clone(),
+            warming: large_queries.as_ref().unwrap_or(transfers).clone(),
+        })
+    }
+
     async fn engine(
         &self,
         catalog: &Catalog,
@@ -349,9 +371,12 @@ impl Server {
         // Partial results are small and save far more than their bytes, but a quarter is enough for
         // them.
         let results = self.flags.cache_size.as_u64().min(shares.cache) / 4;
+        let tier = self.tier_config(store, shares);
         let cache = CacheConfig {
             dir: dir.clone(),
-            bytes: self.flags.cache_size.as_u64() - results,
+            bytes: self.flags.cache_size.as_u64()
+                - results
+                - tier.as_ref().map_or(0, |it| it.bytes),
             memory_bytes_max: shares.cache - results,
         };
         // The cache reads its disk on the runtime that opened it, which starts a thread for each
@@ -371,6 +396,7 @@ impl Server {
             cache_bytes: results as usize,
             window_bytes: shares.window as usize,
             window_above_rows: self.flags.window_above,
+            tier,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,
             peer_timeout: PEER_TIMEOUT,

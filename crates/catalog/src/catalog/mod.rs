@@ -3,6 +3,7 @@
 mod abandoning;
 mod claiming;
 mod clock;
+mod following;
 mod handle;
 mod health;
 mod holding;

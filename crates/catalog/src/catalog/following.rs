@@ -1,0 +1,24 @@
+//! What this node's replica holds, for work that keeps up with it. No leader is asked, so it may be stale.
+
+use std::sync::Arc;
+
+use stratum_model::{Entry, Version};
+
+use super::Catalog;
+use crate::state::{Position, Snapshot};
+
+impl Catalog {
+    /// The newest that this node has. Nothing keeps its objects from being deleted.
+    pub fn local_snapshot(&self) -> Option<Snapshot> {
+        Some(self.link.context.replica.get()?.snapshot().into_stale())
+    }
+
+    /// That snapshot's version, if it is newer than `version`, and those of its entries that are.
+    pub fn added_after(&self, version: Version) -> Option<(Version, Vec<Arc<Entry>>)> {
+        let replica = &self.link.context.replica;
+        let state = (replica.version()? > version).then(|| replica.get())??;
+        let records = state.records_from(Position::after(version));
+        let live = records.filter(|record| record.removed.is_none());
+        Some((state.version(), live.map(|it| it.entry.clone()).collect()))
+    }
+}

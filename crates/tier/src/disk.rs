@@ -1,0 +1,242 @@
+//! This node's copies: fetching them, and reading them.
+//!
+//! Each is a file with no name, which is closed, and so deleted, when its last reader has left. Nothing
+//! is synced, and nothing is found again after a restart. Most copies are read from the page cache, and
+//! many are replaced before the kernel has written them.
+
+use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use stratum_model::{Entry, Extent};
+use stratum_store::{Reads, Store, StoreError};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, SetOnce},
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Config, placement::Room};
+
+/// An object is fetched in about so many parts at once, since one GET brings only 90 MB/s.
+const PARTS: u64 = 8;
+const PART_BYTES_MIN: u64 = 1 << 20;
+const PART_BYTES_MAX: u64 = 4 << 20;
+/// A new object of so few parts is here about as soon as any of its bytes could be, so a reader waits.
+const AWAITED_BYTES_MAX: u64 = PARTS * 2 * PART_BYTES_MIN;
+/// For up to this long after it was first seen.
+const FILL_TIME_USUAL: Duration = Duration::from_millis(150);
+/// In flight for objects that are not new. That is about 100 MB/s, and a tenth of a core.
+const WARMING_BYTES_MAX: u32 = 8 << 20;
+/// So that the buffers bound the number of small GETs too.
+const PART_CHARGE_MIN: u32 = 256 << 10;
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// Of `Config::buffer_bytes`, for each thread that reads the disk. It keeps some of the allocator's pages.
+const BYTES_PER_READER: u32 = 2 << 20;
+
+pub(crate) struct Disk {
+    pub config: Config,
+    pub room: Room,
+    store: Store,
+    free_kibibytes: Arc<Semaphore>,
+    /// By [`Urgency`].
+    lanes: [Lane; 2],
+    readers: Arc<Semaphore>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Urgency {
+    New,
+    Warming,
+}
+
+/// What may be on its way to the disk at once.
+struct Lane {
+    objects: Semaphore,
+    bytes: Arc<Semaphore>,
+}
+
+/// An object whose home is this node. Dropping it stops its fetch.
+pub(crate) struct Local {
+    copy: Arc<SetOnce<LocalFile>>,
+    /// Until when it is worth waiting for.
+    expected: Instant,
+    filling: AbortOnDropHandle<()>,
+}
+
+struct LocalFile {
+    file: File,
+    room: OwnedSemaphorePermit,
+}
+
+enum FillError {
+    Bucket(StoreError),
+    Disk(io::Error),
+}
+
+impl Disk {
+    pub fn new(store: Store, config: Config) -> Arc<Self> {
+        let buffer_bytes = config.buffer_bytes.max(PART_BYTES_MAX as u32);
+        let lane = |bytes: u32| Lane {
+            objects: Semaphore::new((bytes / PART_CHARGE_MIN) as usize),
+            bytes: Semaphore::new(bytes as usize).into(),
+        };
+        Arc::new(Self {
+            room: Room {
+                bytes: config.bytes,
+                objects_max: config.objects_max,
+            },
+            free_kibibytes: Semaphore::new((config.bytes >> 10) as usize).into(),
+            lanes: [buffer_bytes, buffer_bytes.min(WARMING_BYTES_MAX)].map(lane),
+            readers: Semaphore::new((buffer_bytes / BYTES_PER_READER) as usize).into(),
+            store,
+            config,
+        })
+    }
+
+    /// Begins to fetch the object. If the bucket lacks it or the disk fails, there will be no copy.
+    pub fn fill(self: &Arc<Self>, entry: Arc<Entry>, urgency: Urgency) -> Arc<Local> {
+        let is_awaited = urgency == Urgency::New && entry.bytes <= AWAITED_BYTES_MAX;
+        let (disk, copy) = (self.clone(), Arc::new(SetOnce::new()));
+        let filled = copy.clone();
+        let fill = async move {
+            let outcome = match disk.fetch(&entry, urgency).await {
+                Ok(copy) => {
+                    filled.set(copy).ok();
+                    "filled"
+                }
+                Err(FillError::Bucket(error)) => {
+                    tracing::debug!(%error, "an object stays out of the local tier");
+                    "bucket_failed"
+                }
+                Err(FillError::Disk(error)) => {
+                    tracing::debug!(%error, "cannot write to the local tier");
+                    "disk_failed"
+                }
+            };
+            metrics::counter!("stratum_tier_fills_total", "outcome" => outcome).increment(1);
+        };
+        let runtime = match urgency {
+            Urgency::New => &self.config.transfers,
+            Urgency::Warming => &self.config.warming,
+        };
+        Arc::new(Local {
+            copy,
+            expected: Instant::now() + FILL_TIME_USUAL * is_awaited.into(),
+            filling: AbortOnDropHandle::new(runtime.spawn(fill)),
+        })
+    }
+
+    async fn fetch(&self, entry: &Entry, urgency: Urgency) -> Result<LocalFile, FillError> {
+        let (lane, reads) = (&self.lanes[urgency as usize], Reads::unpinned());
+        if urgency == Urgency::Warming || entry.bytes > AWAITED_BYTES_MAX {
+            reads.hedge_sparingly();
+        }
+        if urgency == Urgency::Warming {
+            // So that it gets the network after any query.
+            reads.expect_more(u64::MAX / 2);
+        }
+        let _turn = lane.objects.acquire().await;
+        let kibibytes = (self.room.charge(entry) >> 10) as u32;
+        let room = self.free_kibibytes.clone().acquire_many_owned(kibibytes);
+        let (room, dir) = (
+            room.await.expect("it is never closed"),
+            self.config.dir.clone(),
+        );
+        let file = on_own_thread(move || tempfile::tempfile_in(dir)).await?;
+        let copy = Arc::new(LocalFile::new(file, room));
+
+        let part_bytes = (entry.bytes.div_ceil(PARTS)).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
+        let fetch_part = |offset: u64| {
+            let (copy, reads) = (copy.clone(), &reads);
+            async move {
+                let length = part_bytes.min(entry.bytes - offset) as u32;
+                let buffer = (lane.bytes.clone()).acquire_many_owned(length.max(PART_CHARGE_MIN));
+                let buffer = buffer.await;
+                let part = loop {
+                    match self
+                        .store
+                        .get_part(&entry.object, offset, length, reads)
+                        .await
+                    {
+                        Err(error) if error.is_retryable() => sleep(RETRY_PAUSE).await,
+                        part => break part.map_err(FillError::Bucket)?,
+                    }
+                };
+                on_own_thread(move || {
+                    let _buffer = buffer;
+                    copy.file.write_all_at(&part, offset)
+                })
+                .await
+            }
+        };
+        stream::iter((0..entry.bytes).step_by(part_bytes as usize))
+            .map(Ok)
+            .try_for_each_concurrent(PARTS as usize, fetch_part)
+            .await?;
+        Ok(Arc::into_inner(copy).expect("every part has been written"))
+    }
+
+    /// Waits until the object is here, which may be never.
+    pub async fn read(
+        self: Arc<Self>,
+        local: Arc<Local>,
+        extents: Vec<Extent>,
+    ) -> Option<Vec<Bytes>> {
+        local.copy.wait().await;
+        self.reading(move || local.read(&extents)).await?
+    }
+
+    /// Runs `read` on a thread that may block. A disk that hangs keeps only a few of those.
+    pub async fn reading<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let turn = self.readers.clone().acquire_owned().await;
+        let read = self.config.transfers.spawn_blocking(|| (read(), turn).0);
+        read.await.ok()
+    }
+}
+
+async fn on_own_thread<T: Send + 'static>(
+    write: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, FillError> {
+    let written = spawn_blocking(write).await;
+    (written.unwrap_or_else(|panic| Err(panic.into()))).map_err(FillError::Disk)
+}
+
+impl Local {
+    /// How much longer it should take to arrive. `None` if it is not worth waiting for.
+    pub fn time_to_fill(&self) -> Option<Duration> {
+        match self.copy.initialized() {
+            true => Some(Duration::ZERO),
+            false if self.filling.is_finished() => None,
+            false => Some(self.expected - Instant::now()).filter(|it| !it.is_zero()),
+        }
+    }
+
+    /// Blocks. `None` if the object is not here yet, or the disk fails.
+    pub fn read(&self, extents: &[Extent]) -> Option<Vec<Bytes>> {
+        let file = &self.copy.get()?.file;
+        let read = |extent: &Extent| {
+            let mut bytes = vec![0; extent.length as usize];
+            file.read_exact_at(&mut bytes, extent.offset).ok()?;
+            Some(bytes.into())
+        };
+        extents.iter().map(read).collect()
+    }
+}
+
+impl LocalFile {
+    fn new(file: File, room: OwnedSemaphorePermit) -> Self {
+        metrics::gauge!("stratum_tier_bytes").increment((room.num_permits() << 10) as f64);
+        Self { file, room }
+    }
+}
+
+impl Drop for LocalFile {
+    fn drop(&mut self) {
+        metrics::gauge!("stratum_tier_bytes").decrement((self.room.num_permits() << 10) as f64);
+    }
+}
