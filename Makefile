@@ -104,7 +104,7 @@ linters: toolchain
 		|| $(call missing,rustfmt and clippy for this Rust toolchain)
 
 # Other people's programs, which the end-to-end tests use as clients and references.
-tools: go .venv/installed $(NODE_SDK) $(AZURITE) .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool .tools/rsyslog
+tools: go .venv/installed $(NODE_SDK) $(AZURITE) .tools/collector .tools/jaeger .tools/telemetrygen .tools/promtool .tools/rsyslog .tools/alertmanager
 
 # Unpacked rather than installed, since installing Debian's package starts a server.
 .tools/promtool:
@@ -113,6 +113,9 @@ tools: go .venv/installed $(NODE_SDK) $(AZURITE) .tools/collector .tools/jaeger 
 		|| (cd .tools/prometheus && apt-get download -qq prometheus && dpkg -x *.deb . && mv usr/bin/promtool ..) \
 		|| $(call missing,promtool from Prometheus. On Debian: apt-get update and try again)
 	@rm -rf .tools/prometheus
+
+.tools/alertmanager: | go
+	GOBIN=$(abspath .tools) CGO_ENABLED=0 go install -ldflags='-s -w' github.com/prometheus/alertmanager/cmd/alertmanager@v0.28.1
 
 .tools/rsyslog:
 	@mkdir -p $@.new && cd $@.new && apt-get download -qq rsyslog rsyslog-elasticsearch libestr0 libfastjson4 \

@@ -32,18 +32,19 @@ export function setUp(nodeFlags: string[] = [], cluster = new Cluster(nodeFlags)
     timezoneId = "Asia/Kolkata",
   ): Promise<Page> {
     const page = await browser!.newPage({ viewport: { width: 1440, height: 900 }, timezoneId });
+    const url = new URL(path, cluster.pageUrl);
     const faults: string[] = [];
     page.setDefaultTimeout(WAIT_MAX_MS);
     page.on("pageerror", (error) => faults.push(error.message));
     page.on("console", (message) => /Content.Security.Policy/i.test(message.text()) && faults.push(message.text()));
-    page.on("request", (request) => request.url().startsWith(cluster.pageUrl) || faults.push(request.url()));
+    page.on("request", (request) => request.url().startsWith(url.origin) || faults.push(request.url()));
     onTestFinished(async ({ task }) => {
       if (task.result?.state === "fail") console.error(`${page.url()} showed:\n${await page.innerText("body")}`);
       await page.close();
       expect(faults).toEqual([]);
     });
     await prepare?.(page);
-    await page.goto(cluster.pageUrl + path);
+    await page.goto(url.href);
     return page;
   }
   return { cluster, open };

@@ -11,7 +11,7 @@ const ANY_PORT = "127.0.0.1:0";
 
 export class Cluster {
   protected readonly children: ChildProcess[] = [];
-  private ingestUrl = "";
+  ingestUrl = "";
   pageUrl = "";
 
   constructor(private readonly flags: string[]) {}

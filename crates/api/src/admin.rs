@@ -13,7 +13,7 @@ use crate::{
         Scope::{Admin, Metrics, Read},
         policy::{Kind, Policy},
     },
-    body::read_json,
+    body::{read_json, refuse_parameters},
     failure::Failure,
     openapi::{DescribedRouter, Operation},
 };
@@ -156,12 +156,7 @@ async fn set_retention(
     uri: http::Uri,
     body: Body,
 ) -> Result<Json<Retention>, Failure> {
-    // Such as `?dry_run=true`, whose sender expects less to happen than would.
-    if let Some(query) = uri.query().filter(|query| !query.is_empty()) {
-        return Err(Failure::invalid(format!(
-            "this route takes no parameters: remove `?{query}`"
-        )));
-    }
+    refuse_parameters(&uri)?;
     let request: Retention = read_json(body).await?;
     let retention = humantime::parse_duration(&request.retention).map_err(Failure::invalid)?;
     tracing::warn!(retention = request.retention, tenant = %caller.0, "asked to change the retention");

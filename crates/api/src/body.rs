@@ -28,6 +28,16 @@ pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
         .map_err(|error| Failure::invalid(format!("the body is not the JSON expected: {error}")))
 }
 
+/// For a route that changes something. Whoever sends `?dry_run=true` expects less to happen than would.
+pub fn refuse_parameters(uri: &http::Uri) -> Result<(), Failure> {
+    match uri.query() {
+        None | Some("") => Ok(()),
+        Some(query) => Err(Failure::invalid(format!(
+            "this route takes no parameters: remove `?{query}`"
+        ))),
+    }
+}
+
 /// Those within arrays and objects, where an empty one counts as having one.
 fn count_values(json: &[u8]) -> usize {
     let (mut count, mut is_quoted, mut bytes) = (0, false, json.iter());

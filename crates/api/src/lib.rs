@@ -7,6 +7,7 @@
 
 mod access;
 mod admin;
+mod alerts;
 mod body;
 mod body_budget;
 mod distinct;
@@ -23,6 +24,7 @@ mod progressive;
 mod reply_budget;
 mod reruns;
 mod routes;
+mod saved;
 mod search;
 mod sql;
 mod state;
@@ -30,6 +32,7 @@ mod tail;
 mod trace_sample;
 
 pub use access::{Gate, InvalidKeys, Key, Keys, Scope, key_routes};
+pub use alerts::evaluate_alerts;
 pub use forwarding::peer_routes;
 pub use inputs::syslog::Syslog;
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};

@@ -22,11 +22,11 @@ use tracing::{Instrument, Span};
 use crate::{
     AppState,
     access::{Grant, guard, policy},
-    admin, body_budget,
+    admin, alerts, body_budget,
     failure::Failure,
     flight, forwarding, inputs, jaeger,
     openapi::{DescribedRouter, Routes},
-    otlp, outcome, progressive, search, sql,
+    otlp, outcome, progressive, saved, search, sql,
 };
 
 /// `pages` need no key.
@@ -60,6 +60,8 @@ pub(crate) fn declared() -> Routes {
         sql::routes,
         flight::routes,
         jaeger::routes,
+        saved::routes,
+        alerts::routes,
         admin::routes,
     ];
     let router = (folders.into_iter()).fold(DescribedRouter::default(), |router, add| add(router));

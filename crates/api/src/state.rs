@@ -15,6 +15,7 @@ use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
 use stratum_memory::Meter;
 use stratum_query::{Engine, FairPool, QueryError, TIMEOUT_DEFAULT};
+use stratum_saved::Library;
 use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -58,6 +59,7 @@ struct Shared {
 /// A part is absent if the node lacks its role.
 pub struct Parts {
     pub catalog: Catalog,
+    pub library: Arc<Library>,
     pub ingester: Option<Ingester>,
     pub queries: Option<Queries>,
 }
@@ -170,6 +172,10 @@ impl AppState {
 
     pub(crate) fn catalog(&self) -> Result<&Catalog, Failure> {
         Ok(&self.parts()?.catalog)
+    }
+
+    pub(crate) fn library(&self) -> Result<&Arc<Library>, Failure> {
+        Ok(&self.parts()?.library)
     }
 
     pub(crate) fn ingester(&self) -> Result<&Ingester, Failure> {

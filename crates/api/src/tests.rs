@@ -106,6 +106,7 @@ fn governed_node(
     };
     let engine = Engine::new(catalog.clone(), store.clone(), query);
     node.open(Parts {
+        library: stratum_saved::Library::new(Store::in_memory().raw()).into(),
         ingester: Some(Ingester::new(catalog.clone(), store, ingest)),
         queries: Some(Queries::new(engine, runtime, reply_bytes)),
         catalog,
@@ -348,6 +349,7 @@ async fn bad_requests_get_their_status_and_store_nothing() {
 async fn a_node_that_cannot_serve_asks_for_a_retry() {
     let roleless = AppState::new(Gate::for_this_machine(), String::new);
     roleless.open(Parts {
+        library: stratum_saved::Library::new(Store::in_memory().raw()).into(),
         catalog: Catalog::for_tests(Store::in_memory()).await,
         ingester: None,
         queries: None,

@@ -10,6 +10,7 @@ macro_rules! say {
     }};
 }
 
+mod apply;
 mod client;
 mod failure;
 mod ingest;
@@ -49,6 +50,8 @@ pub enum Command {
     /// Stores log files: plain text or JSON lines, also in gzip or zstd. Running it again stores
     /// only what is missing. With --follow it ships them as they grow and are rotated.
     Ingest(ingest::Args),
+    /// Saves searches, dashboards and alert rules from JSON files.
+    Apply(apply::Args),
 }
 
 impl Command {
@@ -62,6 +65,7 @@ impl Command {
             Self::Trace(args) => trace::run(args).await,
             Self::Status(args) => status::run(args).await,
             Self::Ingest(args) => ingest::run(args).await,
+            Self::Apply(args) => apply::run(args).await,
         };
         done.map_or_else(Failure::report, |()| ExitCode::SUCCESS)
     }

@@ -5,6 +5,7 @@
 
 mod compile;
 mod cursor;
+mod each_service;
 mod field;
 
 mod hints;
@@ -28,6 +29,7 @@ mod whole_line;
 
 pub use compile::PossibleList;
 pub use cursor::{Cursor, LastRow, NotACursor, Order, TailCursor};
+pub use each_service::OfService;
 pub use field::Source;
 pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;

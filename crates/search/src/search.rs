@@ -33,7 +33,7 @@ pub struct Search {
     text: String,
     /// What was typed before any step, if it is read as a [`WholeLine`].
     pub(crate) line: Option<String>,
-    statement: Statement,
+    pub(crate) statement: Statement,
     /// See [`Self::filtered`].
     added: Vec<Statement>,
     /// See [`Self::qualify_parsed`].

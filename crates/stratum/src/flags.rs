@@ -127,6 +127,15 @@ pub struct Flags {
     /// Queries that take this long are logged, with their SQL but not its literals
     #[arg(long, env = "STRATUM_SLOW_QUERY", value_parser = parse_duration, default_value = "5s")]
     pub slow_query: Duration,
+    /// Where alerts go, such as http://localhost:9093. Name each member of an Alertmanager cluster
+    #[arg(long, env = "STRATUM_ALERTMANAGER", value_name = "URL", value_parser = http_url, value_delimiter = ',', hide_env_values = true)]
+    pub alertmanager: Vec<reqwest::Url>,
+    /// Is sent each alert that begins or ends, as JSON that Slack can show
+    #[arg(long, env = "STRATUM_ALERT_WEBHOOK", value_name = "URL", value_parser = http_url, hide_env_values = true)]
+    pub alert_webhook: Vec<reqwest::Url>,
+    /// Where people open the web UI, for the links in alerts [default: --http]
+    #[arg(long, env = "STRATUM_PUBLIC_URL", value_name = "URL", value_parser = http_url)]
+    pub public_url: Option<reqwest::Url>,
     /// Traces this node's own work, and sends the spans to this OTLP/HTTP address, which may be its own
     #[arg(long, env = "STRATUM_TRACE_TO", value_name = "URL")]
     pub trace_to: Option<reqwest::Url>,
@@ -239,6 +248,12 @@ impl Flags {
         }
         Ok(())
     }
+}
+
+fn http_url(text: &str) -> Result<reqwest::Url, &'static str> {
+    let url = text.parse::<reqwest::Url>().ok();
+    url.filter(|it| ["http", "https"].contains(&it.scheme()))
+        .ok_or("it must begin with http:// or https://")
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

@@ -5,6 +5,7 @@ mod allocator;
 mod commands;
 mod flags;
 mod machine;
+mod notifications;
 mod own_traces;
 mod reload;
 mod runtimes;

@@ -214,12 +214,17 @@ impl Server {
         let mut peer_routes = catalog
             .peer_routes()
             .merge(stratum_api::key_routes(node.clone()));
-        let mut queries = None;
+        let library = Arc::new(stratum_saved::Library::new(background_store.raw()));
+        let (mut queries, mut alerts) = (None, None);
         if flags.has(NodeRole::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
             peer_routes = peer_routes.merge(engine.peer_routes(self.background.queries.clone()));
             let for_clients = stratum_api::routes(node.clone(), Default::default());
             peer_routes = peer_routes.merge(stratum_api::peer_routes(for_clients));
+            let notifier = crate::notifications::notifier(flags, &advertise)?;
+            let (routes, work) =
+                stratum_api::evaluate_alerts(node.clone(), advertise.clone(), notifier);
+            (peer_routes, alerts) = (peer_routes.merge(routes), Some(work));
             tokio::spawn(follow_query_nodes(
                 catalog.clone(),
                 advertise,
@@ -278,7 +283,13 @@ impl Server {
             catalog: catalog.clone(),
             ingester: ingester.clone(),
             queries,
+            library,
         });
+        if let Some(work) = alerts {
+            // A node that is leaving would raise its own failure to search.
+            let work = compaction.clone().run_until_cancelled_owned(work);
+            self.background.queries.spawn(work);
+        }
         Ok(Running {
             catalog,
             ingester,

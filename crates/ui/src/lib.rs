@@ -16,12 +16,14 @@ type Files = &'static [(&'static str, &'static [u8])];
 const BUILT: Files = include!(concat!(env!("OUT_DIR"), "/files.rs"));
 const INDEX: &str = "index.html";
 /// The paths that `web/src/url/route.ts` tells apart.
-const VIEWS: [&str; 7] = [
+const VIEWS: [&str; 9] = [
     "/",
     "/logs",
     "/spans",
     "/services",
     "/sql",
+    "/dashboards",
+    "/alerts",
     "/trace",
     "/trace/{id}",
 ];

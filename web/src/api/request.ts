@@ -50,9 +50,16 @@ export const SILENT = 408;
 
 export type OnPreview<T> = (soFar: T & { progress: number }) => void;
 
-/** A GET, or with a body a POST. Any failure but cancellation is an `ApiError`. */
-export async function request(path: string, signal: AbortSignal, body?: object, onPreview?: OnPreview<never>) {
-  const headers = new Headers(body && { "content-type": "application/json" });
+/** A GET, or with a body a POST, unless it is a `change`. Any failure but cancellation is an `ApiError`. */
+export async function request(
+  path: string,
+  signal: AbortSignal,
+  body?: object,
+  onPreview?: OnPreview<never>,
+  change?: { method: "PUT" | "DELETE"; headers: Record<string, string> },
+) {
+  const method = change?.method ?? (body ? "POST" : "GET");
+  const headers = new Headers({ ...change?.headers, ...(body && { "content-type": "application/json" }) });
   if (apiKey.get()) headers.set("authorization", `Bearer ${apiKey.get()}`);
   if (onPreview) headers.set("accept", LINES);
   const silence = new AbortController();
@@ -65,7 +72,7 @@ export async function request(path: string, signal: AbortSignal, body?: object, 
   try {
     heard();
     const stop = AbortSignal.any([signal, silence.signal]);
-    response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: stop });
+    response = await fetch(path, { method, headers, body: JSON.stringify(body), signal: stop });
     const [pieces, isInLines] = [piecesOf(response, heard), response.headers.get("content-type") === LINES];
     [status, text] = onPreview && isInLines ? await lastLine(pieces, onPreview) : [response.status, await join(pieces)];
   } catch {

@@ -10,6 +10,7 @@ import { filtersOf, withFilter, withoutSource, writeFilters } from "../records/f
 import { splitTerms } from "../records/query";
 import { findRow, parsedNames, rowKey } from "../records/row";
 import { isOrdered, rowsQuery, unordered, writeStats } from "../records/steps";
+import { SavedButton } from "../saved/SavedDialog";
 import { duration } from "../time/format";
 import { rangeOf, resolve, within, type Interval, type Range } from "../time/range";
 import { Choice } from "../ui/Choice";
@@ -150,6 +151,7 @@ export function Explore({ signal }: { signal: Signal }) {
           isBusy={pages.isFetching}
           onSubmit={submit}
         />
+        <SavedButton search={{ signal, query, filters }} range={readRange(params.range) ?? range} />
         <RangeTools shown={results.shown} now={isLive ? undefined : first?.stats.now}>
           <button aria-label="Live" aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
             {isLive ? <i className="pulse" /> : <Icon name="play" />}

@@ -1,5 +1,7 @@
 import "./shell.css";
 import { Component, lazy, Suspense, useEffect, type ReactNode } from "react";
+import { Alerts } from "../alerts/Alerts";
+import { Dashboards } from "../dashboards/Dashboards";
 import { Explore } from "../explore/Explore";
 import { Services } from "../services/Services";
 import { TraceView } from "../trace/TraceView";
@@ -13,7 +15,7 @@ const SqlView = lazy(() => import("../sql/SqlView"));
 
 export function App() {
   const { view, traceId, params } = useRoute();
-  const subject = traceId ?? params.q;
+  const subject = traceId ?? params.name ?? params.q;
   useEffect(() => {
     document.title = [subject, VIEW_NAMES[view], "Stratum"].filter(Boolean).join(" · ");
   }, [view, subject]);
@@ -24,6 +26,8 @@ export function App() {
         <CrashGuard key={`${view}/${traceId}`}>
           {(view === "logs" || view === "spans") && <Explore signal={view} />}
           {view === "services" && <Services />}
+          {view === "dashboards" && <Dashboards />}
+          {view === "alerts" && <Alerts />}
           {view === "trace" && <TraceView traceId={traceId} />}
           <Suspense fallback={<Loading>Loading the editor</Loading>}>{view === "sql" && <SqlView />}</Suspense>
         </CrashGuard>

@@ -1,6 +1,6 @@
 import { useQueryClient } from "@tanstack/react-query";
 import { apiKey, keyRefusal } from "../api/request";
-import { Dialog } from "./Dialog";
+import { Dialog } from "../ui/Dialog";
 
 export function KeyDialog() {
   const refusal = keyRefusal.use();

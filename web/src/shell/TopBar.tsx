@@ -18,6 +18,8 @@ export const VIEW_NAMES: Record<View, string> = {
   services: "Services",
   trace: "Trace",
   sql: "SQL",
+  dashboards: "Dashboards",
+  alerts: "Alerts",
 };
 
 export function TopBar() {
@@ -75,6 +77,7 @@ export function TopBar() {
 
 /** The time range comes along, and to logs and spans the search does too, sent or not. */
 function switchTo(view: View, route: Route, unsent?: string): Route {
+  if (view === "dashboards" || view === "alerts") return { view, params: {} };
   if (view === route.view) return changed({});
   const { from, to, snapshot, range, q, filters } = route.params;
   const search = view === "logs" || view === "spans" ? { q: unsent?.trim() ?? q, filters } : {};

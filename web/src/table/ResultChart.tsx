@@ -17,6 +17,7 @@ interface Props {
   elapsed?: Interval;
   /** With this, a drag over lines selects their times and does not zoom. */
   onSelect?(interval: Interval): void;
+  selectionHint?: string;
 }
 
 export function ResultChart({ table, ...rest }: Props) {
@@ -36,7 +37,7 @@ export function ResultChart({ table, ...rest }: Props) {
   );
 }
 
-function show(cell: unknown, isDuration: boolean): string {
+export function showMeasure(cell: unknown, isDuration: boolean): string {
   const height = heightOf(cell);
   return height === null ? String(cell ?? "–") : isDuration ? duration(height) : figure(cell as number | string);
 }
@@ -44,7 +45,7 @@ function show(cell: unknown, isDuration: boolean): string {
 function LineChart({ chart, ...rest }: { chart: Lines } & Omit<Props, "table">) {
   const { times, stepMs, panels, untimed } = chart;
   const notes = [
-    rest.onSelect && "Drag over a rise to find its cause.",
+    rest.onSelect && (rest.selectionHint ?? "Drag over a rise to find its cause."),
     isPartOfStep(times.at(-1), stepMs, rest.elapsed) && "The last point is of only part of a step.",
     !stepMs && "The answer does not say what lies between its points.",
   ];
@@ -97,7 +98,7 @@ function LinePanel({ chart, panel, elapsed, onSelect }: { chart: Lines; panel: P
         <p key={index}>
           <Swatch color={colors[index]!} />
           {name}
-          <b>{show(cells[at], isDuration)}</b>
+          <b>{showMeasure(cells[at], isDuration)}</b>
         </p>
       ))}
     </>
@@ -154,11 +155,15 @@ function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
     const width = (cell: unknown) => ({ width: cssShare(lengthOf(cell) / peaks[column]!) });
     return (
       <Fragment key={column}>
-        <b className="number">{show(cells[row], isDuration)}</b>
+        <b className="number">{showMeasure(cells[row], isDuration)}</b>
         <span>
           {cells[row] != null && <i style={{ ...width(cells[row]), background: `var(${seriesColor(column)})` }} />}
           {earlier[row] != null && (
-            <i className="earlier" title={show(earlier[row], isDuration) + EARLIER} style={width(earlier[row])} />
+            <i
+              className="earlier"
+              title={showMeasure(earlier[row], isDuration) + EARLIER}
+              style={width(earlier[row])}
+            />
           )}
         </span>
       </Fragment>

@@ -15,6 +15,8 @@ use super::limits::Limits;
 pub enum Scope {
     Write,
     Read,
+    /// Changes saved searches, dashboards and alert rules.
+    Edit,
     /// For operators: it reaches what all tenants share, such as the retention.
     Admin,
     /// For Prometheus, which should not be trusted with `admin`.

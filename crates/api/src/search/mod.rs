@@ -18,10 +18,13 @@ mod table;
 
 use axum::extract::State;
 
-use self::context::{Route, SearchReply};
-pub use self::run::{Principal, Request, run};
 #[cfg(test)]
-pub use self::{context::on_own_thread, table::TableRequest};
+pub use self::context::on_own_thread;
+use self::context::{Route, SearchReply};
+pub use self::{
+    run::{Principal, Request, run},
+    table::TableRequest,
+};
 use crate::{
     AppState,
     access::{

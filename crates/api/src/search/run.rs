@@ -72,6 +72,9 @@ pub struct Request<T> {
     /// Its part in a progressive answer, if it has one.
     #[serde(skip)]
     pub watch: Option<Watch>,
+    /// The only services to read, where a text could not list so many.
+    #[serde(skip)]
+    pub services: Option<Vec<String>>,
 }
 
 /// The answer, as the route `T` gives it over HTTP. Dropping the future stops the search.
@@ -147,6 +150,9 @@ impl<T: Route> Request<T> {
             }
         };
         let mut search = filtered(search, &self.filters)?;
+        if let Some(services) = &self.services {
+            search.keep_services(services);
+        }
         if self.qualify_parsed == Some(true) {
             search.qualify_parsed();
         }

@@ -169,6 +169,10 @@ impl Client {
         self.request(reqwest::Method::GET, path)
     }
 
+    pub fn put(&self, path: &str) -> RequestBuilder {
+        self.request(reqwest::Method::PUT, path)
+    }
+
     pub fn post(&self, path: &str) -> RequestBuilder {
         self.request(reqwest::Method::POST, path)
     }

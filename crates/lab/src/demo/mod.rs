@@ -3,6 +3,7 @@
 mod shop;
 mod traffic;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -99,6 +100,7 @@ async fn show(args: Args) -> anyhow::Result<()> {
         let traffic = Traffic::new(args.records, args.rate, now);
         traffic.send_history(&fleet).await?;
         wait_for_compaction(&fleet).await?;
+        save_examples(&fleet).await?;
         let present = async {
             show_queries(&fleet, &traffic.history).await?;
             println!(
@@ -152,6 +154,19 @@ async fn wait_for_compaction(fleet: &Fleet) -> anyhow::Result<()> {
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     spinner.finish_and_clear();
+    Ok(())
+}
+
+/// A dashboard, a search, and a rule that the incidents trip.
+async fn save_examples(fleet: &Fleet) -> anyhow::Result<()> {
+    let kinds: BTreeMap<String, BTreeMap<String, serde_json::Value>> =
+        serde_json::from_str(include_str!("saved.json"))?;
+    for (kind, documents) in kinds {
+        for (name, document) in documents {
+            let put = fleet.pick().put(&format!("/api/v1/saved/{kind}/{name}"));
+            put.json(&document).send().await?.error_for_status()?;
+        }
+    }
     Ok(())
 }
 
@@ -234,6 +249,8 @@ Checkouts failed twice in the last hour. Open this, and press "Find the cause":
     http://{http}/logs?from={from}&to={to}
 
 Browser    http://{http}
+Dashboard  http://{http}/dashboards?name=Overview
+Alerts     http://{http}/alerts
 Exporters  OTEL_EXPORTER_OTLP_ENDPOINT=http://{http}, or http://{grpc} for gRPC
 SQL        curl {http}/api/v1/sql -H 'content-type: application/json' -d '{{"sql": "SELECT count(*) FROM logs"}}'
 Nodes      {nodes}

@@ -51,7 +51,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         store: store.clone(),
         target: target.clone(),
     };
-    report(&stratum_catalog::back_up(store, target, &files, &show).await?);
+    let objects = [store.raw(), target.raw()];
+    let backup = stratum_catalog::back_up(store, target, &files, &show).await?;
+    stratum_saved::mirror(&*objects[0], &*objects[1]).await?;
+    report(&backup);
     Ok(())
 }
 

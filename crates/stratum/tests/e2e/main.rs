@@ -4,6 +4,7 @@
 
 mod access;
 mod accidents;
+mod alerts;
 mod bad_input;
 mod balancer;
 mod bed;

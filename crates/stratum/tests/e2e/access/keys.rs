@@ -33,8 +33,8 @@ async fn export(bed: &Bed, node: usize, key: &str) -> u16 {
 #[tokio::test]
 async fn every_route_needs_a_key_with_its_scope() {
     let keys = KeyFile::new();
-    let [write, read, admin, metrics] =
-        ["write", "read", "admin", "metrics"].map(|scope| keys.add("acme", scope));
+    let [write, read, edit, admin, metrics] =
+        ["write", "read", "edit", "admin", "metrics"].map(|scope| keys.add("acme", scope));
     let bed = Bed::start([keys.node("all")]).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let ask = async |method: &Method, path: &str, key: &str| {
@@ -78,9 +78,13 @@ async fn every_route_needs_a_key_with_its_scope() {
         (Method::GET, "/api/services", &[&read]),
         (Method::GET, "/api/v1/status", &[&read, &admin]),
         (Method::PUT, "/api/v1/retention", &[&admin]),
+        (Method::GET, "/api/v1/saved/searches", &[&read, &edit]),
+        (Method::PUT, "/api/v1/saved/alerts/a", &[&edit]),
+        (Method::DELETE, "/api/v1/saved/dashboards/a", &[&edit]),
+        (Method::GET, "/api/v1/alerts", &[&read]),
         (Method::GET, "/metrics", &[&metrics, &admin]),
     ] {
-        for key in [&write, &read, &admin, &metrics] {
+        for key in [&write, &read, &edit, &admin, &metrics] {
             assert_eq!(
                 ask(&method, path, key).await != 403,
                 allowed.contains(&key),

@@ -48,7 +48,7 @@ for path, method, operation in operations:
 
     # Any bytes are lines of text.
     if (body and media_type != "text/plain") or "id" in examples:
-        refusal = requests.request(method, url + path.format(id="not-hex", index="shop"), json=7)
+        refusal = requests.request(method, url + path.format(id="not-hex", index="shop", name="errors"), json=7)
         assert refusal.status_code == 400, refusal.text
         check(refusal, operation["responses"]["default"])
 

@@ -1,0 +1,236 @@
+//! Alerts on this node: the routes for their states and previews, and what `stratum_alerts` needs to run here.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use axum::{Json, Router, body::Body, extract::State, routing::post};
+use futures::future::join_all;
+use http::{Method, StatusCode};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::{json, value::RawValue};
+use stratum_alerts::{Node, Notifier, Preview, Question, RuleStatus, SearchError, Table};
+use stratum_model::{HOUR, Nanos};
+use stratum_saved::{AlertRule, Document};
+use stratum_search::{format_time, parse_time};
+use tokio::sync::Notify;
+
+use crate::{
+    AppState,
+    access::{
+        Caller, Scope,
+        person::PERSON,
+        policy::{Delivery, Kind, Policy},
+    },
+    body::read_json,
+    failure::Failure,
+    openapi::DescribedRouter,
+    search::{self, Principal, TableRequest},
+};
+
+/// A query node answers whether it has receivers.
+const EVALUATOR_PATH: &str = "/peer/alerts/v1/evaluator";
+const CHANGED_PATH: &str = "/peer/alerts/v1/changed";
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Adds them all.
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    let (look, ask) = (
+        Policy::json(Kind::Control(&[Scope::Read])),
+        Policy::json(Kind::Query(Delivery::Whole)),
+    );
+    router
+        .route(Method::GET, "/api/v1/alerts", look, states, |it| {
+            it.summary("Each alert rule's state and history")
+                .gives::<States>();
+        })
+        .route(Method::POST, "/api/v1/alerts/preview", ask, preview, |it| {
+            let rule: serde_json::Value =
+                serde_json::from_str(AlertRule::EXAMPLE).expect("an example is JSON");
+            it.summary("When a rule would have fired")
+                .takes::<PreviewRequest>(json!({ "rule": rule, "from": "now-5m" }))
+                .gives::<Preview>();
+        })
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "RuleStates")]
+struct States {
+    rules: Vec<RuleStatus>,
+}
+
+async fn states(
+    State(node): State<AppState>,
+    Caller(tenant): Caller,
+) -> Result<Json<States>, Failure> {
+    let rules = stratum_alerts::statuses(node.library()?, &tenant).await;
+    Ok(Json(States {
+        rules: rules.map_err(Failure::unavailable)?,
+    }))
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct PreviewRequest {
+    #[schemars(with = "AlertRule")]
+    rule: Box<RawValue>,
+    /// The default is `now-1h`.
+    from: Option<String>,
+    /// The default is `now`.
+    to: Option<String>,
+}
+
+async fn preview(
+    State(node): State<AppState>,
+    Caller(tenant): Caller,
+    body: Body,
+) -> Result<Json<Preview>, Failure> {
+    let request: PreviewRequest = read_json(body).await?;
+    let rule = AlertRule::parse(request.rule.get())?;
+    let now = node.catalog()?.current_clock().await?.now;
+    let time =
+        |text: Option<String>, default| text.map_or(Some(default), |it| parse_time(&it, now));
+    let range = time(request.from, now - HOUR).zip(time(request.to, now));
+    let (from, to) = range
+        .filter(|(from, to)| (0..*to.min(&now)).contains(from))
+        .ok_or_else(|| {
+            Failure::invalid(
+                "`from` must be before `to` and now. Each is RFC 3339, or such as now-15m",
+            )
+        })?;
+    let evaluator = Evaluator {
+        node,
+        person: PERSON.try_get().unwrap_or_default(),
+        address: String::new(),
+        has_receivers: false,
+    };
+    let to = to.min(now - rule.delay()).max(from);
+    let preview = stratum_alerts::preview(&evaluator, tenant, rule, from, to).await;
+    preview.map(Json).map_err(|error| match error.is_passing {
+        true => Failure::unavailable(error.message),
+        false => Failure::invalid(error.message),
+    })
+}
+
+/// Has a query node evaluate its share of the rules. Returns the routes for its peers, and the work,
+/// which must start once the node is open.
+pub fn evaluate_alerts(
+    node: AppState,
+    address: String,
+    notifier: Notifier,
+) -> (Router, impl Future<Output = ()>) {
+    let (has_receivers, changed) = (notifier.has_receivers(), Arc::new(Notify::new()));
+    let to_wake = changed.clone();
+    let peer_routes = Router::new()
+        .route(EVALUATOR_PATH, post(async move || Json(has_receivers)))
+        .route(CHANGED_PATH, post(async move || to_wake.notify_one()));
+    let work = async move {
+        let (Ok(catalog), Ok(library)) = (node.catalog(), node.library().cloned()) else {
+            return;
+        };
+        catalog.ready().await;
+        let evaluator = Evaluator {
+            node,
+            person: "alert rules".into(),
+            address,
+            has_receivers,
+        };
+        stratum_alerts::run(Arc::new(evaluator), library, notifier, changed).await;
+    };
+    (peer_routes, work)
+}
+
+/// Spares a changed rule the wait for the query nodes' next look at the bucket.
+pub fn tell_of_change(node: &AppState, kind: stratum_saved::Kind) {
+    if kind == stratum_saved::Kind::Alerts {
+        let node = node.clone();
+        tokio::spawn(async move { call_query_nodes(&node, CHANGED_PATH).await });
+    }
+}
+
+/// The replies of those that answer, with their addresses.
+async fn call_query_nodes(node: &AppState, path: &str) -> Vec<(String, bytes::Bytes)> {
+    let Ok(catalog) = node.catalog() else {
+        return Vec::new();
+    };
+    let members = catalog.nodes().await.unwrap_or_default().into_iter();
+    let members =
+        members.filter(|it| !it.is_unhealthy && it.roles.iter().any(|role| role == "query"));
+    let replies = members.map(async |member| {
+        let reply = catalog
+            .peers()
+            .post(&member.address, path)
+            .timeout(PEER_TIMEOUT)
+            .send()
+            .await
+            .ok()?;
+        Some((
+            member.address,
+            reply.error_for_status().ok()?.bytes().await.ok()?,
+        ))
+    });
+    join_all(replies).await.into_iter().flatten().collect()
+}
+
+struct Evaluator {
+    node: AppState,
+    /// Among whom its searches are admitted fairly.
+    person: Arc<str>,
+    address: String,
+    has_receivers: bool,
+}
+
+#[async_trait]
+impl Node for Evaluator {
+    fn now(&self) -> Option<Nanos> {
+        Some(self.node.catalog().ok()?.clock().ok()?.now)
+    }
+
+    fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// Only those that can notify, if any can.
+    async fn evaluators(&self) -> Vec<String> {
+        let replies = call_query_nodes(&self.node, EVALUATOR_PATH)
+            .await
+            .into_iter();
+        let mut all = Vec::from_iter(replies.map(|(address, reply)| (address, reply == "true")));
+        all.push((self.address.clone(), self.has_receivers));
+        let any_notifies = all.iter().any(|it| it.1);
+        all.into_iter()
+            .filter(|it| it.1 == any_notifies)
+            .map(|it| it.0)
+            .collect()
+    }
+
+    async fn search(&self, question: Question) -> Result<Table, SearchError> {
+        let Question {
+            tenant,
+            signal,
+            query,
+            filters,
+            services,
+            from,
+            to,
+        } = question;
+        let request = json!({ "query": query, "filters": filters, "signal": signal.name(), "from": format_time(from), "to": format_time(to) });
+        let mut request: search::Request<TableRequest> =
+            serde_json::from_value(request).expect("these are a search's fields");
+        request.services = services;
+        let principal = Principal {
+            tenant,
+            person: self.person.clone(),
+        };
+        let reply = search::run(&self.node, principal, request)
+            .await
+            .map_err(|failure| SearchError {
+                is_passing: failure.retryable && failure.status != StatusCode::GATEWAY_TIMEOUT,
+                message: failure.message,
+            })?;
+        serde_json::from_slice(&reply.0).map_err(|error| SearchError {
+            message: error.to_string(),
+            is_passing: false,
+        })
+    }
+}

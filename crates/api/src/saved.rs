@@ -1,0 +1,246 @@
+//! `/api/v1/saved/`: searches, dashboards and alert rules, each under a name. Its revision is its `ETag`.
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{Path, State},
+    response::IntoResponse,
+};
+use http::{
+    HeaderMap, Method, StatusCode, Uri,
+    header::{CACHE_CONTROL, ETAG, IF_MATCH, IF_NONE_MATCH},
+};
+use itertools::Itertools;
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde_json::{Map, Value, value::RawValue};
+use stratum_saved::{AlertRule, Dashboard, Document, Error, Expected, Invalid, Kind, SavedSearch};
+use stratum_search::format_time;
+
+use crate::{
+    AppState,
+    access::{
+        Caller,
+        Scope::{Edit, Read},
+        policy::{Kind::Control, Policy},
+    },
+    alerts,
+    body::{read_json, refuse_parameters},
+    failure::Failure,
+    openapi::{DescribedRouter, Operation},
+};
+
+/// Adds them all.
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    let all = [add::<SavedSearch>, add::<Dashboard>, add::<AlertRule>];
+    all.into_iter().fold(router, |router, add| add(router))
+}
+
+fn add<D: Document + 'static>(router: DescribedRouter) -> DescribedRouter {
+    let (look, change) = (
+        Policy::json(Control(&[Read, Edit])),
+        Policy::json(Control(&[Edit])),
+    );
+    let all = format!("/api/v1/saved/{}", D::KIND.name());
+    let one = format!("{all}/{{name}}");
+    router
+        .route(Method::PUT, &one, change, put::<D>, |it| {
+            let it = conditional(it).summary("Checks it, and saves it");
+            let it = it.header(
+                "If-None-Match",
+                "With `*`, fails with a 412 if the name is taken.",
+            );
+            gives_document(
+                it.takes::<D>(serde_json::from_str(D::EXAMPLE).expect("an example is JSON")),
+            );
+        })
+        .route(
+            Method::GET,
+            &all,
+            look,
+            |node, caller| list(D::KIND, node, caller),
+            |it| {
+                it.summary("All that the tenant has saved of this kind")
+                    .gives::<List>();
+            },
+        )
+        .route(
+            Method::GET,
+            &one,
+            look,
+            |node, caller, name| get(D::KIND, node, caller, name),
+            |it| {
+                gives_document(named(it).summary("One of them, as it was saved"));
+            },
+        )
+        .route(
+            Method::DELETE,
+            &one,
+            change,
+            |node, caller, name, uri, headers| delete(D::KIND, node, caller, name, uri, headers),
+            |it| {
+                conditional(it).summary("Deletes it").gives_nothing();
+            },
+        )
+}
+
+fn named<'o, 's>(it: &'o mut Operation<'s>) -> &'o mut Operation<'s> {
+    it.in_path(
+        "name",
+        "errors",
+        "Any text of up to 200 bytes, without a slash.",
+    )
+}
+
+fn conditional<'o, 's>(it: &'o mut Operation<'s>) -> &'o mut Operation<'s> {
+    named(it).header(
+        "If-Match",
+        "An `ETag`. Fails with a 412 if it has been changed since.",
+    )
+}
+
+fn gives_document(it: &mut Operation) {
+    it.gives::<Map<String, Value>>()
+        .gives_header::<String>("ETag", "Its revision, in quotes.");
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "SavedList")]
+struct List {
+    /// By name.
+    items: Vec<Item>,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "SavedItem")]
+struct Item {
+    name: String,
+    revision: u64,
+    saved_at: String,
+    #[schemars(with = "Map<String, Value>")]
+    document: Box<RawValue>,
+}
+
+async fn list(
+    kind: Kind,
+    State(node): State<AppState>,
+    Caller(tenant): Caller,
+) -> Result<Json<List>, Failure> {
+    let listed = node.library()?.list(kind, Some(&tenant)).await?;
+    let item = |(_, saved): (_, Result<std::sync::Arc<stratum_saved::Saved>, _>)| {
+        saved.map(|it| Item {
+            name: it.name.clone(),
+            revision: it.revision,
+            saved_at: format_time(it.saved_at),
+            document: it.json.clone(),
+        })
+    };
+    let mut items: Vec<_> = listed.into_iter().map(item).try_collect()?;
+    items.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(Json(List { items }))
+}
+
+async fn get(
+    kind: Kind,
+    State(node): State<AppState>,
+    Caller(tenant): Caller,
+    Path(name): Path<String>,
+) -> Result<impl IntoResponse, Failure> {
+    let saved = node
+        .library()?
+        .get(kind, &tenant, &name)
+        .await?
+        .ok_or_else(not_found)?;
+    Ok(with_revision(saved.json.clone(), saved.revision))
+}
+
+async fn put<D: Document>(
+    State(node): State<AppState>,
+    Caller(tenant): Caller,
+    Path(name): Path<String>,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse, Failure> {
+    refuse_parameters(&uri)?;
+    let document: Box<RawValue> = read_json(body).await?;
+    D::parse(document.get())?;
+    let revision = node
+        .library()?
+        .put(D::KIND, &tenant, &name, &document, expected(&headers)?)
+        .await?;
+    alerts::tell_of_change(&node, D::KIND);
+    Ok(with_revision(document, revision))
+}
+
+async fn delete(
+    kind: Kind,
+    State(node): State<AppState>,
+    Caller(tenant): Caller,
+    Path(name): Path<String>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<StatusCode, Failure> {
+    refuse_parameters(&uri)?;
+    let was_there = node
+        .library()?
+        .delete(kind, &tenant, &name, expected(&headers)?)
+        .await?;
+    alerts::tell_of_change(&node, kind);
+    was_there
+        .then_some(StatusCode::NO_CONTENT)
+        .ok_or_else(not_found)
+}
+
+fn with_revision(document: Box<RawValue>, revision: u64) -> impl IntoResponse {
+    (
+        [
+            (ETAG, format!("\"{revision}\"")),
+            (CACHE_CONTROL, "no-store".into()),
+        ],
+        Json(document),
+    )
+}
+
+fn expected(headers: &HeaderMap) -> Result<Expected, Failure> {
+    let [matching, none_matching] = [IF_MATCH, IF_NONE_MATCH]
+        .map(|it| headers.get(it).map(|it| it.to_str().unwrap_or_default()));
+    // A proxy that compresses a reply makes its tag weak.
+    let revision = |tag: &str| tag.trim_start_matches("W/").trim_matches('"').parse();
+    match (matching, none_matching) {
+        (None, None) => Ok(Expected::Anything),
+        (None, Some("*")) => Ok(Expected::Absent),
+        (Some(tag), None) if let Ok(revision) = revision(tag) => Ok(Expected::Revision(revision)),
+        _ => Err(Failure::new(
+            StatusCode::PRECONDITION_FAILED,
+            "give `If-Match` with one ETag of this route's, or `If-None-Match: *`",
+        )),
+    }
+}
+
+fn not_found() -> Failure {
+    Failure::new(StatusCode::NOT_FOUND, "nothing is saved under this name")
+}
+
+impl From<Invalid> for Failure {
+    fn from(mistake: Invalid) -> Self {
+        Self {
+            at: mistake.at.clone(),
+            ..Self::invalid(mistake)
+        }
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Invalid(mistake) => mistake.into(),
+            Error::Changed => Self::new(StatusCode::PRECONDITION_FAILED, error),
+            Error::Damaged(_) => Self {
+                retryable: false,
+                ..Self::unavailable(error)
+            },
+            Error::Bucket(_) => Self::unavailable(error),
+        }
+    }
+}

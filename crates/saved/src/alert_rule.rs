@@ -1,0 +1,95 @@
+//! A search with `stats`, and the values at which it fires.
+
+use std::collections::BTreeMap;
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use stratum_model::{Nanos, SECOND};
+use stratum_search::{Role, Stats};
+
+use crate::document::{Document, Invalid, Kind, Length, SignalName, compile, require};
+
+/// Enough for an SDK's batch, a Collector's and an ack.
+const DELAY_DEFAULT: Nanos = 10 * SECOND;
+/// Every alert has these.
+const OWN_LABELS: [&str; 2] = ["alertname", "tenant"];
+
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AlertRule {
+    /// A search with `stats`. Each of its groups is judged by the first measure.
+    pub query: String,
+    #[serde(default)]
+    pub filters: Vec<String>,
+    #[serde(default)]
+    pub signal: SignalName,
+    /// How far back each evaluation looks.
+    pub window: Length,
+    /// The time between two evaluations.
+    pub every: Length,
+    /// A span's duration is in nanoseconds.
+    pub above: Option<f64>,
+    pub below: Option<f64>,
+    /// Fires if nothing matches, and for a group that had rows within the last day and has none.
+    #[serde(default)]
+    pub no_data: bool,
+    /// How long the condition must hold before it fires.
+    #[serde(default, rename = "for")]
+    pub hold: Length,
+    /// How long to wait for late records. The default is 10s, or `every` if that is shorter.
+    pub delay: Option<Length>,
+    /// Added to each of its alerts, for routing.
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    pub description: Option<String>,
+}
+
+impl AlertRule {
+    pub fn delay(&self) -> Nanos {
+        self.delay
+            .map_or(DELAY_DEFAULT.min(self.every.0), |it| it.0)
+    }
+}
+
+impl Document for AlertRule {
+    const KIND: Kind = Kind::Alerts;
+    const EXAMPLE: &str = r#"{"query": "level:error | stats count() by service", "window": "5m", "every": "30s", "above": 100}"#;
+
+    fn check(&self) -> Result<(), Invalid> {
+        let search = compile(self.signal, &self.query, &self.filters)?;
+        let roles = search.stats().map(Stats::roles).unwrap_or_default();
+        require(
+            roles
+                .iter()
+                .any(|it| matches!(it, Role::Count | Role::Measure)),
+            "query",
+            "a rule needs a `stats` step with a measure, such as `| stats count() by service`",
+        )?;
+        require(
+            !roles.iter().any(|it| matches!(it, Role::Time)),
+            "query",
+            "a rule judges its whole `window`, so leave out `time()`",
+        )?;
+        let has_condition = self.above.is_some() || self.below.is_some() || self.no_data;
+        require(has_condition, ".", "give `above`, `below` or `no_data`")?;
+        require(self.window.0 >= SECOND, "window", "the least is 1s")?;
+        require(self.every.0 >= SECOND, "every", "the least is 1s")?;
+        self.labels.keys().try_for_each(|name| {
+            let valid = label_name(name);
+            require(
+                valid == *name,
+                "labels",
+                format!("write {name:?} as {valid:?}"),
+            )
+        })
+    }
+}
+
+/// What a field is called as a label: only with what Alertmanager takes, and not like one of our own.
+pub fn label_name(field: &str) -> String {
+    let name = field.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+    match name.starts_with(|it: char| it.is_ascii_alphabetic()) && !OWN_LABELS.contains(&&*name) {
+        true => name,
+        false => format!("field_{name}"),
+    }
+}

@@ -1,0 +1,21 @@
+//! Saved searches, dashboards and alert rules: what each may say, and how it is kept in the bucket.
+//!
+//! They lie apart from the catalog, under `saved/`, so saving needs no leader and a recovery leaves them
+//! as they are. journal/saved-documents.md has the reasons.
+
+mod alert_rule;
+mod dashboard;
+mod document;
+mod library;
+mod mirror;
+mod revisions;
+mod search;
+
+pub use self::{
+    alert_rule::{AlertRule, label_name},
+    dashboard::Dashboard,
+    document::{Document, Invalid, Kind, Length},
+    library::{Error, Expected, Library, Saved},
+    mirror::mirror,
+    search::SavedSearch,
+};

@@ -1,0 +1,31 @@
+//! A search that has a name.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+
+use crate::document::{Document, Invalid, Kind, SignalName, check_range, compile};
+
+#[derive(Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SavedSearch {
+    /// In the search language.
+    pub query: String,
+    #[serde(default)]
+    pub filters: Vec<String>,
+    #[serde(default)]
+    pub signal: SignalName,
+    /// RFC 3339, or such as `now-15m`.
+    pub from: Option<String>,
+    pub to: Option<String>,
+    pub description: Option<String>,
+}
+
+impl Document for SavedSearch {
+    const KIND: Kind = Kind::Searches;
+    const EXAMPLE: &str = r#"{"query": "service:checkout level:error", "from": "now-1h"}"#;
+
+    fn check(&self) -> Result<(), Invalid> {
+        compile(self.signal, &self.query, &self.filters)?;
+        check_range(&self.from, &self.to)
+    }
+}

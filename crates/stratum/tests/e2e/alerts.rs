@@ -1,0 +1,202 @@
+//! Saved things and alert rules, with a real Alertmanager.
+
+use std::process::{Output, Stdio};
+
+use serde_json::{Value, json};
+use stratum_lab::client::Client;
+use stratum_lab::cluster::{Cluster, Port, Store};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::access::KeyFile;
+use crate::bed::{BINARY, Bed, eventually, node};
+use crate::records::{log, logs_of, now};
+
+struct Alertmanager {
+    port: Port,
+    _process: Child,
+    _folder: TempDir,
+}
+
+impl Alertmanager {
+    fn start() -> Self {
+        let (port, folder) = (Port::reserve().unwrap(), TempDir::new().unwrap());
+        let config = "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n";
+        std::fs::write(folder.path().join("alertmanager.yml"), config).unwrap();
+        let process = Command::new(concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../.tools/alertmanager"
+        ))
+        .args([
+            "--cluster.listen-address=",
+            &format!("--web.listen-address={}", port.address()),
+        ])
+        .current_dir(&folder)
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn();
+        Self {
+            port,
+            _process: process.expect("run `make tools`"),
+            _folder: folder,
+        }
+    }
+
+    fn url(&self) -> String {
+        format!("http://{}", self.port.address())
+    }
+
+    /// Waits until the rule `errors` fires for just these, and returns its alerts.
+    async fn until_firing(&self, services: &[&str]) -> Vec<Value> {
+        let client = Client::new(&self.url());
+        let look = async || {
+            let reply = client
+                .get("/api/v2/alerts?filter=alertname%3D%22errors%22")
+                .send()
+                .await;
+            reply.ok()?.json::<Vec<Value>>().await.ok()
+        };
+        let are_those =
+            |all: &Vec<Value>| all.iter().map(|it| &it["labels"]["service"]).eq(services);
+        let seen = eventually(&format!("{services:?} fire"), look, |it| {
+            it.as_ref().is_some_and(are_those)
+        })
+        .await;
+        seen.unwrap()
+    }
+}
+
+async fn apply(url: &str, name: &str, text: &str) -> Output {
+    let folder = TempDir::new().unwrap();
+    std::fs::write(folder.path().join(name), text).unwrap();
+    let mut command = Command::new(BINARY);
+    command
+        .args(["apply", name, "--url", url])
+        .current_dir(&folder)
+        .env("no_proxy", "127.0.0.1");
+    command.output().await.unwrap()
+}
+
+async fn get(client: &Client, path: &str) -> Value {
+    client.get(path).send().await.unwrap().json().await.unwrap()
+}
+
+async fn log_lines(bed: &Bed, service: &str, severity_number: i32, count: u64) {
+    let time = now();
+    let line = |number| opentelemetry_proto::tonic::logs::v1::LogRecord {
+        severity_number,
+        ..log(time + number, "charge")
+    };
+    let export = logs_of(service, (0..count).map(line));
+    let fleet = bed.cluster.fleet("all");
+    fleet.retry(|client| client.export(&export)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_rule_fires_for_the_sick_service_alone_and_resolves_while_nodes_die() {
+    let manager = Alertmanager::start();
+    let spec = node("all").flag("alertmanager", manager.url());
+    // The last has no receiver, so it must leave the rule to the others.
+    let mut bed = Bed::start([spec.clone(), spec, node("all")]).await;
+    let query = "| stats count_if(level:error) / count() by service";
+    let rule = json!({ "query": query, "window": "1h", "every": "1s", "above": 0.5 });
+    let applied = apply(
+        bed.client(0).url(),
+        "errors.json",
+        &format!("\u{feff}{rule:#}\r\n"),
+    )
+    .await;
+    assert!(applied.status.success(), "{applied:?}");
+    log_lines(&bed, "cart", 9, 30).await;
+
+    let leader = eventually(
+        "a node leads",
+        async || bed.cluster.leader().await,
+        Option::is_some,
+    )
+    .await;
+    bed.cluster.nodes[leader.unwrap()].kill();
+    log_lines(&bed, "pay", 17, 30).await;
+    let firing = manager.until_firing(&["pay"]).await;
+    assert!(
+        firing[0]["generatorURL"]
+            .as_str()
+            .unwrap()
+            .contains("/logs?q=%7C+stats")
+    );
+
+    bed.cluster.start_stopped().await.unwrap();
+    let state = async || get(bed.client(2), "/api/v1/alerts").await["rules"][0]["state"].take();
+    eventually("every node shows it", state, |it| it == "firing").await;
+    bed.cluster.kill_all();
+    bed.cluster.start_stopped().await.unwrap();
+    log_lines(&bed, "pay", 9, 100).await;
+    manager.until_firing(&[]).await;
+}
+
+#[tokio::test]
+async fn saved_things_survive_a_recovery_and_are_in_a_backup() {
+    let mut bed = Bed::single().await;
+    let board = json!({ "panels": [{ "query": "| stats count() by time()" }] });
+    let file = json!({ "dashboards": { "Café <b>": board }, "searches": { "bad": { "query": "level>=loud" } } });
+    let applied = apply(bed.client(0).url(), "all.json", &file.to_string()).await;
+    let said = String::from_utf8_lossy(&applied.stderr);
+    assert!(
+        applied.status.code() == Some(2)
+            && said.contains("all.json: searches/bad: query, at character 8"),
+        "{said}"
+    );
+
+    let copy = TempDir::new().unwrap();
+    let mut backup = Command::from(bed.cluster.nodes[0].command("backup"));
+    assert!(
+        backup
+            .arg("--to")
+            .arg(copy.path())
+            .status()
+            .await
+            .unwrap()
+            .success()
+    );
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    let mut recover = Command::from(bed.cluster.nodes[0].command("recover"));
+    assert!(recover.status().await.unwrap().success());
+    bed.cluster.start_stopped().await.unwrap();
+
+    let restored = Cluster::start(BINARY, Store::folder(copy.path()), [node("all")])
+        .await
+        .unwrap();
+    for client in [bed.client(0), restored.nodes[0].client()] {
+        assert_eq!(
+            get(client, "/api/v1/saved/dashboards/Café <b>").await,
+            board
+        );
+        assert_eq!(
+            get(client, "/api/v1/saved/searches").await,
+            json!({ "items": [] })
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_save_does_not_overwrite_one_that_it_has_not_seen_and_tenants_are_apart() {
+    const PATH: &str = "/api/v1/saved/searches/mine";
+    let keys = KeyFile::new();
+    let both = ["acme", "other"].map(|it| keys.add(it, "edit"));
+    let bed = Bed::start([keys.node("all")]).await;
+    let [acme, other] = both.map(|it| bed.client(0).clone().with_key(it));
+    let put = async |query: &str, name: &str, value: &str| {
+        let reply = acme
+            .put(PATH)
+            .header(name, value)
+            .json(&json!({ "query": query }));
+        reply.send().await.unwrap()
+    };
+    let first = put("a", "if-none-match", "*").await;
+    let tag = first.headers()["etag"].to_str().unwrap();
+    assert_eq!(put("b", "if-none-match", "*").await.status(), 412);
+    assert_eq!(put("c", "if-match", tag).await.status(), 200);
+    assert_eq!(put("d", "if-match", tag).await.status(), 412);
+    assert_eq!(get(&acme, PATH).await, json!({ "query": "c" }));
+    assert_eq!(other.get(PATH).send().await.unwrap().status(), 404);
+}

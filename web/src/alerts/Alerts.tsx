@@ -1,0 +1,111 @@
+// Every rule with its state, the worst first, or one rule to look at and to change.
+
+import "../saved/saved.css";
+import "./alerts.css";
+import { useQuery } from "@tanstack/react-query";
+import * as api from "../api/saved";
+import { filtersOf } from "../records/filters";
+import { useSaved } from "../saved/queries";
+import { Failure, Loading, Notice } from "../ui/Notice";
+import { whole } from "../ui/numbers";
+import { amend, Link, useRoute } from "../url/navigation";
+import { AlertList } from "./AlertList";
+import { RuleEditor } from "./RuleEditor";
+
+const POLL_MS = 10_000;
+const SHOWN_MAX = 300;
+const WORST_FIRST = ["failing", "firing", "pending", "new", "ok"];
+
+export function Alerts() {
+  const { params } = useRoute();
+  const rules = useSaved("alerts");
+  const statuses = useQuery({
+    queryKey: ["saved", "statuses"],
+    queryFn: async ({ signal }) => new Map((await api.ruleStatuses(signal)).map((it) => [it.name, it])),
+    refetchInterval: POLL_MS,
+  });
+  if (!rules.data) return rules.error ? <Failure error={rules.error} /> : <Loading>Loading rules</Loading>;
+  const statusOf = (name: string) => (statuses.error ? undefined : statuses.data?.get(name));
+  const unknown = statuses.error && (
+    <p className="bad" role="alert">
+      The states are unknown: {statuses.error.message}
+    </p>
+  );
+
+  const chosen = rules.data.find((it) => it.name === params.name);
+  if (chosen || params.q) {
+    const signal = params.signal === "spans" ? "spans" : "logs";
+    const blank: api.AlertRule = { query: params.q!, signal, filters: filtersOf(params), window: "5m", every: "30s" };
+    const status = chosen && statusOf(chosen.name);
+    return (
+      <div className="scrolls saved-page">
+        {unknown}
+        <RuleEditor
+          key={chosen?.name ?? params.q}
+          item={chosen ?? { name: "", document: blank }}
+          badge={<State of={status} />}
+        >
+          {status && status.firing.length + status.history.length > 0 && (
+            <>
+              <h3>Its alerts</h3>
+              <AlertList label="Its alerts" alerts={[...status.firing, ...status.history]} />
+            </>
+          )}
+        </RuleEditor>
+      </div>
+    );
+  }
+
+  const rank = (name: string) => WORST_FIRST.indexOf(statusOf(name)?.state ?? "new");
+  const sought = (params.find ?? "").toLowerCase();
+  const found = rules.data.filter((it) => `${it.name} ${it.document.query}`.toLowerCase().includes(sought));
+  found.sort((a, b) => rank(a.name) - rank(b.name));
+  return (
+    <div className="scrolls saved-page">
+      <div className="rule-row">
+        <input
+          className="grow"
+          aria-label="Find a rule"
+          placeholder="Find a rule"
+          value={params.find ?? ""}
+          onChange={({ target }) => amend({ find: target.value })}
+        />
+        <Link
+          className="button primary"
+          to={{ view: "alerts", params: { q: "level:error | stats count() by service" } }}
+        >
+          New rule
+        </Link>
+      </div>
+      {unknown}
+      {rules.data.length === 0 && (
+        <Notice title="There is no alert rule yet">Make one here, or from the bookmark beside any search.</Notice>
+      )}
+      <ul className="saved-list" aria-label="Rules">
+        {found.slice(0, SHOWN_MAX).map(({ name, document }) => (
+          <li key={name}>
+            <State of={statusOf(name)} />
+            <Link to={{ view: "alerts", params: { name } }}>{name}</Link>
+            <span className="grow clip mono muted">{document.query}</span>
+            <span className="clip">
+              {statusOf(name)
+                ?.firing.slice(0, 5)
+                .map((it) => Object.values(it.labels).join(" "))
+                .join(", ")}
+            </span>
+          </li>
+        ))}
+      </ul>
+      {found.length > SHOWN_MAX && (
+        <p className="list-end">{whole(found.length - SHOWN_MAX)} more. Type to find one.</p>
+      )}
+    </div>
+  );
+}
+
+const State = ({ of }: { of?: api.RuleStatus }) =>
+  of && (
+    <span className="rule-state" data-state={of.state}>
+      {of.state}
+    </span>
+  );

@@ -1,0 +1,95 @@
+// `/api/v1/saved` and `/api/v1/alerts`, as docs/dashboards.md and docs/alerts.md describe them.
+
+import { ApiError, request, requestJson } from "./request";
+import type { Signal } from "./search";
+
+export interface Searching {
+  query: string;
+  filters?: string[];
+  signal?: Signal;
+}
+
+interface Described {
+  description?: string;
+  from?: string;
+  to?: string;
+}
+
+export type Panel = Searching & { title?: string; width?: number };
+
+export interface Dashboard extends Described {
+  refresh?: string;
+  variables?: { field: string; default?: string }[];
+  panels: Panel[];
+}
+
+export interface AlertRule extends Searching {
+  window: string;
+  every: string;
+  above?: number;
+  below?: number;
+  no_data?: boolean;
+  for?: string;
+  description?: string;
+}
+
+interface Documents {
+  searches: Searching & Described;
+  dashboards: Dashboard;
+  alerts: AlertRule;
+}
+export type Kind = keyof Documents;
+
+export interface Item<K extends Kind> {
+  name: string;
+  /** Undefined until it has been saved. */
+  revision?: number;
+  document: Documents[K];
+}
+
+export interface Alert {
+  cause: "condition" | "failure";
+  labels: Record<string, string>;
+  summary: string;
+  link: string;
+  began: string;
+  ended: string | null;
+}
+
+export interface RuleStatus {
+  name: string;
+  state: "failing" | "firing" | "pending" | "new" | "ok";
+  firing: Alert[];
+  history: Alert[];
+}
+
+const pathOf = (kind: Kind, name: string) => `/api/v1/saved/${kind}/${encodeURIComponent(name)}`;
+const NEVER = new AbortController().signal;
+
+/** Fails with a 412 if someone else has changed the item since it was read. */
+const unchanged = ({ revision }: { revision?: number }): Record<string, string> =>
+  revision ? { "if-match": `"${revision}"` } : { "if-none-match": "*" };
+
+export const list = async <K extends Kind>(kind: K, signal: AbortSignal) =>
+  (await requestJson<{ items: Item<K>[] }>(`/api/v1/saved/${kind}`, signal)).items;
+
+export async function save<K extends Kind>(kind: K, item: Item<K>) {
+  try {
+    await request(pathOf(kind, item.name), NEVER, item.document, undefined, {
+      method: "PUT",
+      headers: unchanged(item),
+    });
+  } catch (error) {
+    const isTaken = error instanceof ApiError && error.status === 412 && !item.revision;
+    throw isTaken ? new ApiError("That name is taken.", 412, false) : error;
+  }
+}
+
+export const remove = <K extends Kind>(kind: K, item: Item<K>) =>
+  request(pathOf(kind, item.name), NEVER, undefined, undefined, { method: "DELETE", headers: unchanged(item) });
+
+export const ruleStatuses = async (signal: AbortSignal) =>
+  (await requestJson<{ rules: RuleStatus[] }>("/api/v1/alerts", signal)).rules;
+
+export const previewRule = (rule: AlertRule, from: string, signal: AbortSignal) =>
+  requestJson<{ alerts: Alert[]; more: boolean; step_ms: number }>("/api/v1/alerts/preview", signal, { rule, from });

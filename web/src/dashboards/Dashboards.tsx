@@ -1,0 +1,37 @@
+import "../saved/saved.css";
+import { dashboardRoute, useSaved } from "../saved/queries";
+import { Failure, Loading, Notice } from "../ui/Notice";
+import { plural } from "../ui/numbers";
+import { Link, useRoute } from "../url/navigation";
+import { Board } from "./Board";
+
+export function Dashboards() {
+  const { name } = useRoute().params;
+  const { data: all, error } = useSaved("dashboards");
+  if (!all) return error ? <Failure error={error} /> : <Loading>Loading dashboards</Loading>;
+  const chosen = all.find((it) => it.name === name);
+  if (chosen) return <Board key={name} item={chosen} />;
+  if (name || all.length === 0)
+    return (
+      <Notice title={name ? "No dashboard has this name" : "There is no dashboard yet"}>
+        <p>
+          Make a chart in <Link to={{ view: "logs", params: { q: "| stats count() by service, time()" } }}>Logs</Link>,
+          press the bookmark beside the search, and add it to a dashboard.
+        </p>
+      </Notice>
+    );
+  return (
+    <div className="scrolls saved-page">
+      <h3>Dashboards</h3>
+      <ul className="saved-list">
+        {all.map(({ name, document }) => (
+          <li key={name}>
+            <Link to={dashboardRoute(name)}>{name}</Link>
+            <span className="grow clip muted">{document.description}</span>
+            <span className="muted">{plural(document.panels.length, "panel")}</span>
+          </li>
+        ))}
+      </ul>
+    </div>
+  );
+}

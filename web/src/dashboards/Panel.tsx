@@ -1,0 +1,94 @@
+// One search of a dashboard: a chart, some figures, or its newest rows.
+
+import { useQuery } from "@tanstack/react-query";
+import type { ReactNode } from "react";
+import type * as saved from "../api/saved";
+import * as api from "../api/search";
+import { Lines } from "../records/Lines";
+import { rowsQuery } from "../records/steps";
+import { exploreRoute } from "../saved/queries";
+import { ResultChart, showMeasure } from "../table/ResultChart";
+import { ResultTable } from "../table/ResultTable";
+import type { Interval, Range } from "../time/range";
+import { Caveats } from "../ui/Cost";
+import { Loading } from "../ui/Notice";
+import { Link } from "../url/navigation";
+import { fixedTo } from "../url/pin";
+import { refreshes } from "../url/route";
+
+export const WIDTH_DEFAULT = 6;
+const ROWS = 30;
+
+interface Props {
+  panel: saved.Panel;
+  /** The filters of the dashboard's variables. */
+  added: string[];
+  range: Range;
+  refreshMs: number;
+  onZoom(interval: Interval): void;
+  /** In place of the title. */
+  children?: ReactNode;
+}
+
+export function Panel({ panel, added, range, refreshMs, onZoom, children }: Props) {
+  const { query, signal = "logs", filters = [], width = WIDTH_DEFAULT } = panel;
+  const scope = api.rounded({ signal, query, filters: [...filters, ...added], ...range });
+  const { data, error } = useQuery<api.Page | api.StatsTable>({
+    queryKey: ["panel", scope, refreshes.use()],
+    queryFn: ({ signal }) =>
+      rowsQuery(query) === query ? api.search({ ...scope, limit: ROWS }, signal) : api.table(scope, signal),
+    refetchInterval: refreshMs || false,
+  });
+  const title = panel.title ?? (query || `All ${signal}`);
+  const pin = data && !error ? api.pin(scope, data) : range;
+  return (
+    <section className="panel" aria-label={title} style={{ gridColumnEnd: `span ${width}` }}>
+      <header>
+        {children || (
+          <Link className="clip" title="Open in Explore" to={exploreRoute(scope, fixedTo(pin))}>
+            {title}
+          </Link>
+        )}
+      </header>
+      <Caveats answers={[data]} />
+      {error ? (
+        <p className="aside bad" role="alert">
+          {error.message}
+        </p>
+      ) : !data ? (
+        <Loading>Searching</Loading>
+      ) : data.rows.length === 0 ? (
+        <p className="aside">Nothing matches.</p>
+      ) : "columns" in data ? (
+        <Result table={data} onZoom={onZoom} />
+      ) : (
+        <div className="scrolls panel-body">
+          <Lines rows={data.rows} showsService />
+        </div>
+      )}
+    </section>
+  );
+}
+
+function Result({ table, onZoom }: { table: api.StatsTable } & Pick<Props, "onZoom">) {
+  if (table.roles?.every((role) => role === "count" || role === "measure"))
+    return (
+      <dl className="panel-figures">
+        {table.columns.map((name, at) => (
+          <div key={at}>
+            <dd className="number">{showMeasure(table.rows[0]![at], table.units?.[at] === "ns")}</dd>
+            <dt className="muted clip">{name}</dt>
+          </div>
+        ))}
+      </dl>
+    );
+  return (
+    <div className="pane panel-body">
+      {table.roles ? (
+        <ResultChart table={table} elapsed={api.elapsed(table)} onSelect={onZoom} selectionHint="Drag to zoom." />
+      ) : (
+        <ResultTable table={table} order="" onSort={() => {}} />
+      )}
+    </div>
+  );
+}

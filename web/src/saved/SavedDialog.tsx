@@ -1,0 +1,105 @@
+// Saves the search on the screen, as itself, as a panel or as a rule, and opens the saved ones.
+
+import "./saved.css";
+import { useState } from "react";
+import * as api from "../api/saved";
+import { writeFilters } from "../records/filters";
+import type { Range } from "../time/range";
+import { Dialog } from "../ui/Dialog";
+import { IconButton } from "../ui/Icon";
+import { Link, navigate } from "../url/navigation";
+import { dashboardRoute, exploreRoute, useChange, useSaved } from "./queries";
+import { ruleQuery } from "./rule";
+
+interface Props {
+  search: api.Searching;
+  range: Range;
+}
+
+export function SavedButton(props: Props) {
+  const [isOpen, setOpen] = useState(false);
+  return (
+    <>
+      <IconButton icon="bookmark" label="Save or open" onClick={() => setOpen(true)} />
+      {isOpen && <SavedDialog {...props} onClose={() => setOpen(false)} />}
+    </>
+  );
+}
+
+function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
+  const [searches, dashboards, change] = [useSaved("searches"), useSaved("dashboards"), useChange()];
+  const [[name, setName], [boardName, setBoardName]] = [useState(""), useState("")];
+  const existing = searches.data?.find((it) => it.name === name);
+  const saveSearch = () =>
+    change.run(() =>
+      api.save("searches", { ...existing, name, document: { ...existing?.document, ...search, ...range } }),
+    );
+  const addPanel = () => {
+    const blank: api.Item<"dashboards"> = {
+      name: boardName,
+      document: { ...range, variables: [{ field: "service" }], panels: [] },
+    };
+    const board = dashboards.data?.find((it) => it.name === boardName) ?? blank;
+    const panels = [...board.document.panels, { title: name || undefined, ...search }];
+    change.run(
+      () => api.save("dashboards", { ...board, document: { ...board.document, panels } }),
+      () => navigate(dashboardRoute(boardName)),
+    );
+  };
+  const rule = { q: ruleQuery(search.query), signal: search.signal, filters: writeFilters(search.filters) };
+  const error = change.error ?? searches.error ?? dashboards.error;
+  return (
+    <Dialog title="Save this search" onClose={onClose}>
+      <div className="saving">
+        <input aria-label="Name" placeholder="Name" value={name} onChange={({ target }) => setName(target.value)} />
+        <button className="primary" disabled={!name || !searches.data || change.isPending} onClick={saveSearch}>
+          {existing ? "Replace" : "Save"}
+        </button>
+        <input
+          aria-label="Dashboard"
+          placeholder="A dashboard, old or new"
+          list="dashboard-names"
+          value={boardName}
+          onChange={({ target }) => setBoardName(target.value)}
+        />
+        <button disabled={!boardName || !dashboards.data || change.isPending} onClick={addPanel}>
+          Add to dashboard
+        </button>
+        <datalist id="dashboard-names">
+          {dashboards.data?.map((it) => (
+            <option key={it.name} value={it.name} />
+          ))}
+        </datalist>
+        <p>
+          <Link to={{ view: "alerts", params: rule }}>Make an alert rule of it</Link>
+        </p>
+        {error && (
+          <p className="bad" role="alert">
+            {error.message}
+          </p>
+        )}
+        {Boolean(searches.data?.length) && (
+          <ul className="saved-list" aria-label="Saved searches">
+            {searches.data!.map((item) => (
+              <li key={item.name}>
+                <Link
+                  to={exploreRoute(item.document, { from: item.document.from, to: item.document.to })}
+                  onClickCapture={() => setTimeout(onClose)}
+                >
+                  {item.name}
+                </Link>
+                <span className="grow clip mono muted">{item.document.query}</span>
+                <IconButton
+                  className="quiet"
+                  icon="close"
+                  label={`Delete ${item.name}`}
+                  onClick={() => confirm(`Delete ${item.name}?`) && change.run(() => api.remove("searches", item))}
+                />
+              </li>
+            ))}
+          </ul>
+        )}
+      </div>
+    </Dialog>
+  );
+}

@@ -1,0 +1,34 @@
+// Reading and changing saved things, so that whatever shows them follows a change.
+
+import { useMutation, useQuery, useQueryClient } from "@tanstack/react-query";
+import * as api from "../api/saved";
+import { writeFilters } from "../records/filters";
+import { refreshes, type Params, type Route } from "../url/route";
+
+export function useSaved<K extends api.Kind>(kind: K) {
+  return useQuery({
+    queryKey: ["saved", kind, refreshes.use()],
+    queryFn: ({ signal }) => api.list(kind, signal),
+    placeholderData: (last) => last,
+  });
+}
+
+/** Runs a change. After a refusal too the lists are read again, so the next try builds on what is there. */
+export function useChange(onDone?: () => void) {
+  const client = useQueryClient();
+  const { mutate, error, isPending } = useMutation({
+    mutationFn: (change: () => Promise<unknown>) => change(),
+    onSettled: () => client.invalidateQueries({ queryKey: ["saved"] }),
+    networkMode: "always",
+  });
+  const run = (change: () => Promise<unknown>, onSuccess = onDone) =>
+    mutate(change, { onSuccess: () => onSuccess?.() });
+  return { run, error, isPending };
+}
+
+export const exploreRoute = ({ query, filters, signal }: api.Searching, range: Params): Route => ({
+  view: signal ?? "logs",
+  params: { q: query, filters: writeFilters(filters), ...range },
+});
+
+export const dashboardRoute = (name?: string): Route => ({ view: "dashboards", params: { name } });
