@@ -18,6 +18,8 @@ pub struct Conditions {
     pub write_latency: Latency,
     /// Of each request on its own.
     pub bytes_per_second: Option<u64>,
+    /// That limit holds only for data files and what is derived from them.
+    pub spares_control_objects: bool,
     /// Beyond this, a prefix answers 503 SlowDown for the rest of the second.
     pub gets_per_second_per_prefix: Option<u32>,
     /// Of all kinds and to all prefixes together, as in a bucket that S3 has yet to split. Those
@@ -40,6 +42,7 @@ impl Conditions {
                 p99_ms: 250.0,
             },
             bytes_per_second: Some(90_000_000),
+            spares_control_objects: false,
             gets_per_second_per_prefix: Some(5_500),
             requests_per_second: None,
             vendor: Vendor::Amazon,

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::conditions::{Conditions, Fault, Outage};
 use super::counters::Counters;
-use super::request::{Operation, locate};
+use super::request::{Family, Operation, locate};
 use super::vendors::Imitation;
 
 /// A longer reply leaves in steps of this size, at the request's bandwidth.
@@ -134,9 +134,14 @@ impl Gate {
                 .is_some_and(|limit| self.rates.lock().count(prefix) > limit)
             || (conditions.requests_per_second)
                 .is_some_and(|limit| !self.rates.lock().admit(limit));
+        let is_control = !matches!(
+            locate(path).0,
+            Family::Data | Family::Index | Family::Rollup | Family::Summary
+        );
+        let is_paced = !(is_control && conditions.spares_control_objects);
         Fate {
             latency: conditions.latency(operation, rng),
-            bandwidth: Bandwidth(conditions.bytes_per_second),
+            bandwidth: Bandwidth(conditions.bytes_per_second.filter(|_| is_paced)),
             fault: conditions
                 .faults
                 .draw(operation, path, rng)

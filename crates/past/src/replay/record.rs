@@ -67,6 +67,11 @@ pub async fn record(recording: Recording, binary: &Path, folder: &Path) -> Resul
     clock::set(END - 60 * SECOND)?;
     let bucket = Arc::new(s3::Server::start(s3::Config {
         threads: 8,
+        // Otherwise the leader's uploads of ids set the pace, and not the senders.
+        conditions: s3::Conditions {
+            spares_control_objects: true,
+            ..s3::Conditions::cloud()
+        },
         ..s3::Config::default()
     })?);
     let mut cluster = Cluster::start(binary, Store::s3(bucket.endpoint()), nodes(rate)?).await?;
