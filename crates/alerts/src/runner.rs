@@ -46,7 +46,7 @@ pub struct Runner {
     state: GroupState,
     /// The last evaluation that the bucket has. `None` until its state has been read.
     written: Option<Nanos>,
-    /// Something has changed that repeating evaluations would tell again.
+    /// Something has changed that a new owner, or the API, should know of.
     is_dirty: bool,
     failing_since: Option<Nanos>,
     next_delivery: Nanos,
@@ -130,10 +130,12 @@ impl Runner {
             }
         };
         (self.state.evaluated, self.failing_since) = (end, None);
+        let pending_before = self.state.pending_count();
         for (rule, reading) in rules.iter().zip(readings).filter(|it| first(it.0) <= end) {
             let changes = self.state.judge(rule, &reading, end);
             self.announce(&changes);
         }
+        self.is_dirty |= self.state.pending_count() != pending_before;
         metrics::counter!("stratum_alert_evaluations_total", "outcome" => "done")
             .increment(rules.len() as u64);
         Ok(Duration::ZERO)

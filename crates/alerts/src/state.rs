@@ -122,6 +122,10 @@ impl Alert {
 }
 
 impl GroupState {
+    pub fn pending_count(&self) -> usize {
+        self.rules.values().flat_map(RuleState::pending).count()
+    }
+
     pub fn firing(&self) -> impl Iterator<Item = &Alert> {
         self.rules.values().flat_map(RuleState::firing)
     }
@@ -159,6 +163,12 @@ impl GroupState {
 }
 
 impl RuleState {
+    pub fn pending(&self) -> impl Iterator<Item = &Series> {
+        self.series
+            .iter()
+            .filter(|it| it.breached.is_some() && it.firing.is_none())
+    }
+
     pub fn firing(&self) -> impl Iterator<Item = &Alert> {
         self.series
             .iter()

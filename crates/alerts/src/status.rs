@@ -141,11 +141,7 @@ fn of_group(rules: &[Arc<Rule>], group: &GroupState) -> Vec<RuleStatus> {
 
 fn status(name: &str, rule: &RuleState, history: &[&Alert], is_evaluated: bool) -> RuleStatus {
     let firing = Vec::from_iter(rule.firing().map(ShownAlert::from));
-    let pending = rule
-        .series
-        .iter()
-        .filter(|it| it.breached.is_some() && it.firing.is_none());
-    let pending = Vec::from_iter(pending.map(|it| it.labels.clone()));
+    let pending = Vec::from_iter(rule.pending().map(|it| it.labels.clone()));
     let state = match is_evaluated {
         _ if rule.failure.is_some() => State::Failing,
         _ if !firing.is_empty() => State::Firing,

@@ -87,9 +87,7 @@ async fn log_lines(bed: &Bed, service: &str, severity_number: i32, count: u64) {
         severity_number,
         ..log(time + number, "charge")
     };
-    let export = logs_of(service, (0..count).map(line));
-    let fleet = bed.cluster.fleet("all");
-    fleet.retry(|client| client.export(&export)).await.unwrap();
+    bed.store(&logs_of(service, (0..count).map(line))).await;
 }
 
 #[tokio::test]
