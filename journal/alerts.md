@@ -27,6 +27,9 @@ last release, or to one that was started without `--alertmanager`, and those rul
 `service:cart level:error | stats count()` becomes `level:error | stats count() by service`, over the services that have such a rule. The text is cut, and then both are compiled and their predicates compared, since a
 cut can change how its neighbours read. Steps after `stats`, and measures of attributes, are not shared: a `limit` sees other services' groups, and all the matches decide whether `took` holds numbers or durations.
 
+On the demo's three nodes, with S3's latency and only 150,000 records, once: applying 3,000 such rules took 45 s. The cluster then used 0.11 cores, against 0.10 before. A burst of errors fired 30 s after its ack.
+That says what the rules themselves cost. Their one search has not been timed at the true rate, nor its effect on the crowd.
+
 ## A group that vanishes
 
 `count() by service` has no row for a service that is silent. Read literally, a rule for `below: 10` would *resolve* as the count fell from 1 to 0. So such rules remember the groups that they have seen, for a day. Remembering for ever would
