@@ -23,7 +23,7 @@ use crate::{
     morsel::{MORSEL_GROUPS_MAX, Step},
     pruner::{Candidate, Pruner},
     small_files::FileBatch,
-    top_k::{First, TopK},
+    top_k::TopK,
     waves::in_waves,
 };
 use crate::{error::Result, producer::produce};
@@ -42,6 +42,8 @@ const FILE_BATCHES_MAX: usize = 24;
 const MORSEL_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
+/// Of a larger wave, only a part is expected to have any of the first rows.
+const REREAD_BYTES_GUESS: usize = 16 << 20;
 const LOOK_UP_GROUPS_MAX: usize = 24;
 /// A large query may fetch this much ahead, and as much again as it has decoded. One that gets no
 /// processor, and is given up, has then fetched little in vain.
@@ -66,13 +68,10 @@ impl Scan {
                 started_bytes: 0,
                 tasks: JoinSet::new(),
             };
-            let mut pruner = Pruner::new(scan).await?;
+            let mut pruner = Pruner::new(scan);
             let newest = pruner.take_newest();
             match top_k {
-                Some(top_k) => {
-                    let left = pruner.scan.ask_window(newest, None, Some(&top_k)).await?;
-                    in_waves(pruner, left, &top_k, &mut morsels).await
-                }
+                Some(top_k) => in_waves(pruner, newest, &top_k, &mut morsels).await,
                 None => all_at_once(&Arc::new(pruner), newest, &mut morsels).await,
             }
         })
@@ -85,7 +84,7 @@ async fn all_at_once<O: Reducer>(
     newest: Vec<Arc<Entry>>,
     morsels: &mut Morsels<O>,
 ) -> Result<()> {
-    let mut files = pruner.files().await;
+    let mut files = pruner.uncovered_files().await;
     // Batches of small files stay on this node, which may have been told to keep nothing to itself.
     let shares_everything = pruner.scan.query.resources.cluster.shares_everything();
     let file_batches = if shares_everything {
@@ -101,7 +100,8 @@ async fn all_at_once<O: Reducer>(
         let of_left = left
             .map_ok(|left| open_all(pruner, left, true))
             .try_flatten_stream();
-        let mut opened = stream::select(of_left, open_all(pruner, files, true));
+        let unindexed = stream::select(of_left, open_all(pruner, files, true));
+        let mut opened = stream::select(unindexed, open_covered(pruner));
         while let Some(candidates) = opened.try_next().await? {
             let step = match planner.is_worth_two_reads(&candidates) {
                 true => Step::FilterFirst,
@@ -142,6 +142,22 @@ pub(crate) fn open_all(
         .boxed()
 }
 
+/// The candidates of each covered file, as soon as the index has led to it.
+fn open_covered(pruner: &Pruner) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
+    let opens_of = |indexed: Pruner| {
+        let (partitions, indexed) = (indexed.partitions(), Arc::new(indexed));
+        stream::iter(partitions).flat_map(move |partition| {
+            let indexed = indexed.clone();
+            stream::iter(indexed.files_of(&partition)).map(move |file| {
+                let indexed = indexed.clone();
+                Ok(async move { indexed.readable_candidates(&file, true).await })
+            })
+        })
+    };
+    let opens = pruner.each_indexed().map_ok(opens_of).try_flatten();
+    opens.try_buffer_unordered(OPENS_MAX).boxed()
+}
+
 /// Makes morsels of candidates.
 struct Planner<O> {
     scan: Scan,
@@ -158,9 +174,8 @@ impl<O: Reducer> Planner<O> {
     /// Whether to fetch the output's columns only where the filter has left rows.
     fn is_worth_two_reads(&self, candidates: &[Candidate]) -> bool {
         let (filter, output) = (&self.scan.filter, &self.output);
-        let has_bar = |it: &Arc<TopK>| it.top.first == First::Slowest || it.bar() > i64::MIN;
         let drops_rows = filter.tests_more()
-            || self.top_k.iter().any(has_bar)
+            || self.top_k.is_some()
             || candidates.iter().any(|it| it.has_other_severities);
         // Where the index sent us, the filter will leave rows nearly everywhere. But it takes a long
         // word for an id too, and may then send us to a great many row groups.
@@ -177,9 +192,12 @@ impl<O: Reducer> Planner<O> {
             .map(|it| self.bytes(it, Step::Whole, output.columns(it)));
         let (all, to_filter): (usize, _) =
             (all.sum(), each.map(|it| self.bytes(it, Step::Whole, &[])));
-        // No more of them are read again than rows are wanted.
+        // No more of them are read again than rows are wanted, and the first rows are seldom spread evenly.
         let again = match &self.top_k {
-            Some(top_k) => all * top_k.top.rows.min(candidates.len()) / candidates.len().max(1),
+            Some(top_k) => {
+                let most = all * top_k.top.rows.min(candidates.len()) / candidates.len().max(1);
+                most.min(REREAD_BYTES_GUESS.max(all / 2))
+            }
             None => all,
         };
         FILTER_FIRST_BYTES_MIN < all && to_filter.sum::<usize>() + again * 2 / 3 < all
@@ -250,7 +268,7 @@ impl<O: Reducer> Morsels<O> {
 
     async fn start(&mut self, morsel: Morsel) -> Result<()> {
         let output = self.planner.output.clone();
-        let may_leave = morsel.step != Step::Reread && !output.has_cached(&morsel);
+        let may_leave = !output.has_cached(&morsel);
         let morsel = match &mut self.scatter {
             Some(scatter) if may_leave => scatter.offer(morsel).await?,
             _ => Some(morsel),

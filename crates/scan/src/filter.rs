@@ -6,7 +6,9 @@ use arrow::{
     array::{ArrayRef, AsArray, BooleanArray, StringViewArray},
     compute::and,
 };
-use stratum_format::{Bloom, Column, Fixed, Footer, Key, KeyClass, Severities, Severity, Storage};
+use stratum_format::{
+    AttributeMap, Bloom, Column, Fixed, Footer, Key, KeyClass, Severities, Severity, Storage,
+};
 use stratum_model::{Signal, TimeRange, TimeRanges, TraceId};
 use stratum_plan::{Condition, Fact, Postings, ScanRequest};
 
@@ -50,7 +52,7 @@ impl Filter {
         compiler: &mut Compiler,
         interrupt: &Interrupt,
     ) -> Result<Self> {
-        let (signal, mut trace_tests) = (request.signal, Vec::new());
+        let (signal, mut trace_tests, mut has_id_in_body) = (request.signal, Vec::new(), false);
         let (mut service_tests, mut severity_tests, mut other_tests) =
             (Vec::new(), Vec::new(), Vec::new());
         for predicate in request.predicate.conjuncts() {
@@ -59,6 +61,7 @@ impl Filter {
                 continue;
             }
             let test = compiler.predicate(predicate)?;
+            has_id_in_body |= !test.phrases.is_empty() && seeks_ids(&Condition::of(predicate));
             match test.columns[..] {
                 [Column::Fixed(Fixed::Service)] => service_tests.push(test),
                 [Column::Fixed(column)] if column == Fixed::severity(signal) => {
@@ -87,7 +90,8 @@ impl Filter {
             request.times
         };
         let mut phrases = other_tests.iter().flat_map(|test| &test.phrases);
-        let seeks_hidden_ids = names_ids && phrases.any(|it| it.may_be_masked());
+        let seeks_hidden_ids =
+            (names_ids || has_id_in_body) && phrases.any(|it| it.may_be_masked());
         Ok(Self {
             signal,
             window,
@@ -141,24 +145,21 @@ impl Filter {
         self.names_ids
     }
 
-    /// Whether the index leads to its rows, as it does for a field that holds an id, be that the row's
-    /// or its resource's. Summaries hide ids, and could add nothing.
-    pub(crate) fn is_for_index(&self) -> bool {
-        let is_id = |key: &Key| key.class() == KeyClass::Id;
-        self.seeks_hidden_ids
-            || self.other_tests.iter().all(|test| test.phrases.is_empty())
-                && self
-                    .condition
-                    .needs_key(|key| key.class() != KeyClass::Word)
-                && self.keys_to_look_up().iter().any(is_id)
+    /// Whether it [names ids](Self::names_ids), or would if no resource had them. A search for a field
+    /// looks among both the row's attributes and its resource's.
+    pub(crate) fn seeks_ids(&self) -> bool {
+        self.names_ids || seeks_ids(&self.condition)
     }
 
-    /// Whether rows that pass must have one of some keys, among them keys of this class.
-    pub(crate) fn needs_key_of(&self, class: KeyClass) -> bool {
-        match class {
-            KeyClass::Trace | KeyClass::Id => self.names_ids,
-            _ => self.condition.needs_key(|key| key.class() == class),
-        }
+    /// Whether the index leads to its rows. In named services, a field that looks like an id is as often a pod.
+    pub(crate) fn is_for_index(&self) -> bool {
+        !self.seeks_plain_words()
+            && (self.names_ids || self.seeks_ids() && self.services().is_none())
+    }
+
+    /// Whether it seeks words that summaries count. A long one passes for an id, but may be common.
+    pub(crate) fn seeks_plain_words(&self) -> bool {
+        !self.seeks_hidden_ids && self.other_tests.iter().any(|it| !it.phrases.is_empty())
     }
 
     /// In order. None if the index could rule nothing out, or would only name the services that are
@@ -170,7 +171,7 @@ impl Filter {
             KeyClass::Word => false,
         };
         let is_useful =
-            self.names_ids || self.services().is_none() && self.condition.needs_key(is_wanted);
+            self.seeks_ids() || self.services().is_none() && self.condition.needs_key(is_wanted);
         let mut keys = self.condition.keys();
         keys.retain(|&key| is_useful && is_wanted(key));
         keys.sort_unstable();
@@ -187,7 +188,29 @@ impl Filter {
             .may_hold(&|fact| !matches!(fact, Fact::Time(range) if !times.overlaps(*range)))
     }
 
-    pub(crate) fn may_match_group(&self, footer: &Footer, index: usize) -> bool {
+    pub(crate) fn may_match_group(&self, footer: &Footer, group: usize) -> bool {
+        self.may_match_group_with(footer, group, |_| true)
+    }
+
+    /// By a row group's footer and its bloom filter, which is `None` if it would be empty.
+    pub(crate) fn may_match_bloom(
+        &self,
+        footer: &Footer,
+        group: usize,
+        bloom: Option<&Bloom>,
+    ) -> bool {
+        self.may_match_group_with(footer, group, |key| {
+            !footer.filters(key.class()) || bloom.is_some_and(|bloom| bloom.may_contain(key))
+        })
+    }
+
+    /// Keys and columns are judged together, since each may rule out one side of an `OR`.
+    pub(crate) fn may_match_group_with(
+        &self,
+        footer: &Footer,
+        index: usize,
+        may_have: impl Fn(Key) -> bool,
+    ) -> bool {
         let group = &footer.groups()[index];
         self.condition.may_hold(&|fact| match fact {
             Fact::Time(range) => group.times.overlaps(*range),
@@ -195,19 +218,13 @@ impl Filter {
                 durations.start() <= range.end() && range.start() <= durations.end()
             }),
             Fact::NotNull(column) => footer.may_have(index, column),
-            Fact::Service(_) | Fact::Key(_) => true,
+            Fact::Key(key) => may_have(*key),
+            Fact::Service(_) => true,
         })
     }
 
     pub(crate) fn may_match_keys(&self, may_have: impl Fn(Key) -> bool) -> bool {
         !self.condition.needs_key(|key| !may_have(key))
-    }
-
-    /// By the bloom filter of one of a file's row groups, which is `None` if it would be empty.
-    pub(crate) fn may_match_bloom(&self, footer: &Footer, bloom: Option<&Bloom>) -> bool {
-        self.may_match_keys(|key| {
-            !footer.filters(key.class()) || bloom.is_some_and(|bloom| bloom.may_contain(key))
-        })
     }
 
     /// For each service, whether its rows may pass. `None` if that does not depend on the service
@@ -318,6 +335,17 @@ impl Filter {
             .into_iter()
             .try_for_each(|tests| apply(tests, rows, interrupt))
     }
+}
+
+/// Whether only rows with certain ids can meet it, if no resource does.
+fn seeks_ids(condition: &Condition) -> bool {
+    let is_id = |key: &Key| matches!(key.class(), KeyClass::Trace | KeyClass::Id);
+    let may_have = |fact: &Fact| match fact {
+        Fact::Key(key) => !is_id(key),
+        Fact::NotNull(Column::Attribute(AttributeMap::Resource, _)) => false,
+        _ => true,
+    };
+    !condition.may_hold(&may_have) && condition.keys().iter().any(is_id)
 }
 
 fn apply(tests: &[Formula], rows: &mut impl Columns, interrupt: &Interrupt) -> Result<()> {

@@ -8,7 +8,7 @@
 //! 4. What is left is fetched in morsels of neighbouring row groups, many at once (`driver`). If
 //!    that is much, they are offered to a [`Cluster`] (`splits`). Tiny files are read many to a
 //!    morsel (`small_files`). The newest or the slowest few rows are sought in `waves`, with the help
-//!    of summaries (`locate`).
+//!    of summaries.
 //! 5. Each row group is filtered column by column before anything wide is decoded (`morsel`), and
 //!    becomes a batch of rows (`projection`) or of partial aggregates (`aggregate`).
 //!
@@ -33,7 +33,6 @@ mod filter;
 mod finish;
 mod footer_cache;
 mod interrupt;
-mod locate;
 mod long_poll;
 mod look_up;
 mod members;
@@ -55,7 +54,6 @@ mod spills;
 mod splits;
 mod top_k;
 mod trace_bloom;
-mod unopened;
 mod waves;
 mod window;
 

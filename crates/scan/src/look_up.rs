@@ -11,11 +11,10 @@ use stratum_plan::Postings;
 use crate::Scan;
 use crate::error::Result;
 
-const OBJECTS_AT_ONCE_MAX: usize = 512;
+const OBJECTS_AT_ONCE_MAX: usize = 1024;
 /// For fewer traces, their blocks are less to read than an object's filter.
 const FILTERED_TRACES_MIN: usize = 3;
 
-#[derive(Default)]
 pub(crate) struct Found {
     pub postings: HashMap<Key, Postings>,
     /// The times of index objects that are damaged, or have ids as an older release cut them. Nothing is
@@ -23,23 +22,25 @@ pub(crate) struct Found {
     pub blind: Vec<TimeRanges>,
 }
 
-/// `keys` are in order.
-pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Result<Found> {
-    if keys.is_empty() {
-        return Ok(Found::default());
-    }
-    let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
-    let positions: Vec<_> = keys.iter().map(|key| key.position()).collect();
-    let (mut entries, bounds) = (
-        scan.query.snapshot.parts_at(
-            &scan.query.tenant,
-            scan.filter.signal,
-            Kind::Index,
-            &positions,
-        ),
-        scan.filter.bounds(),
-    );
+/// The index objects that may have any of `keys`, which are in order, within the scan's times.
+pub(crate) fn indexes_of(scan: &Scan, keys: &[Key]) -> Vec<Arc<Entry>> {
+    let Scan { query, filter, .. } = scan;
+    let positions = Vec::from_iter(keys.iter().map(|key| key.position()));
+    let mut entries =
+        (query.snapshot).parts_at(&query.tenant, filter.signal, Kind::Index, &positions);
+    let bounds = filter.bounds();
     entries.retain(|entry| entry.times.overlaps(bounds));
+    entries
+}
+
+/// `keys` are in order. It is one of so many look-ups that run `side_by_side`.
+pub(crate) async fn look_up(
+    scan: &Scan,
+    keys: &[Key],
+    mut entries: Vec<Arc<Entry>>,
+    side_by_side: usize,
+) -> Result<Found> {
+    let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
     let seeks_tokens = keys.iter().any(|key| key.class() == KeyClass::Id);
     let mut blind = Vec::new();
     for outdated in entries.extract_if(.., |it| seeks_tokens && !it.has_current_tokens()) {
@@ -48,7 +49,7 @@ pub(crate) async fn look_up(scan: &Scan, keys: &[Key]) -> Result<Found> {
     }
     let mut outcomes = stream::iter(entries)
         .map(search)
-        .buffer_unordered(OBJECTS_AT_ONCE_MAX)
+        .buffer_unordered(OBJECTS_AT_ONCE_MAX.div_ceil(side_by_side))
         .boxed();
 
     let mut hits: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();

@@ -1,26 +1,26 @@
 //! Decides which rows of which files may match, from the index, the catalog, footers and bloom
 //! filters.
 
+mod indexed;
+
 use std::{collections::HashSet, ops::Range, sync::Arc};
 
-use futures::future::{join, join_all, try_join_all};
+use futures::future::try_join_all;
 use itertools::{Either, Itertools};
 use stratum_catalog::Partition;
-use stratum_format::{Bloom, Footer, KeyClass, Segment, Severities};
-use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
+use stratum_format::{Bloom, Footer, Key, KeyClass, Segment, Severities};
+use stratum_model::{Entry, TimeRange, TimeRanges};
 use stratum_plan::{
     Postings,
     postings::{common, join_overlaps, overlaps},
-    summaries::Located,
 };
 
-use crate::{Scan, look_up::look_up, window::WindowShare};
+use crate::{Scan, window::WindowShare};
 use crate::{error::Result, footer_cache::IdFilter};
 
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save
 /// this many rows.
 const WORD_FILTER_ROWS_MIN: u64 = 20_000;
-const OPENED_EARLY_MAX: usize = 64;
 /// Judging this many files is about as much work as decoding a row group.
 const FILES_PER_PERMIT: usize = 1024;
 /// Looking a service up in a partition costs about as much as judging this many of its files.
@@ -63,77 +63,62 @@ pub(crate) fn rows_of(candidates: &[Candidate]) -> u64 {
     candidates.iter().map(|it| u64::from(it.row_count())).sum()
 }
 
+/// What is known of where a scan's rows are. It learns more from the index (`indexed`) and from summaries.
+#[derive(Clone)]
 pub(crate) struct Pruner {
     pub scan: Scan,
-    uncovered: Vec<Arc<Entry>>,
+    /// It leaves the rows of other times to other pruners, or to nobody.
+    within: TimeRange,
     /// What the filter says by itself, and what it says with the index's help.
-    postings: Postings,
-    indexed_postings: Postings,
+    postings: Arc<Postings>,
+    indexed_postings: Arc<Postings>,
     blind: Vec<TimeRanges>,
+    /// The times of the indexes that no listed file needed. In order, and apart.
+    unasked: Vec<TimeRange>,
     /// A covered file that overlaps none of these cannot match. In order, and apart.
     possible_times: Vec<TimeRange>,
+    /// Whether the index has said where its ids are, to the second.
+    pub has_found_ids: bool,
     /// Whether the filter names its services and passes them all, so that no file's need be judged.
     passes_named_services: bool,
     /// The files that have been taken for the window.
-    taken: Option<WindowShare>,
+    taken: Option<Arc<WindowShare>>,
 }
 
 impl Pruner {
-    pub async fn new(scan: Scan) -> Result<Self> {
-        let (query, signal, keys) = (
-            &scan.query,
-            scan.filter.signal,
-            scan.filter.keys_to_look_up(),
-        );
-        let uncovered: Vec<_> = query
-            .snapshot
-            .uncovered(&query.tenant, signal, scan.filter.bounds())
-            .collect();
-        // The index says nothing of these, so they need not wait for it. If one fails, it will
-        // again when it counts.
-        let early = uncovered
-            .iter()
-            .take(if keys.is_empty() { 0 } else { OPENED_EARLY_MAX });
-        let open_early =
-            join_all(early.map(|file| query.resources.footers.data(file, &query.reads)));
-        // Until the index has answered, any row may be left to search.
-        let rows = query
-            .snapshot
-            .totals_of(&query.tenant, signal, Kind::Data)
-            .rows;
-        query.count_as_left(rows);
-        let (found, _) = join(look_up(&scan, &keys), open_early).await;
-        let found = found?;
-        query.count_as_ruled_out(rows);
-        let condition = &scan.filter.condition;
-        let (postings, indexed_postings) = (
-            condition.postings(&Default::default()),
-            condition.postings(&found.postings),
-        );
-        let passes_named_services = matches!(&postings, Postings::Only(services)
-            if (scan.filter.judge_services(services.keys().map(String::as_str), &query.interrupt))
+    pub fn new(scan: Scan) -> Self {
+        let postings = Arc::new(scan.filter.condition.postings(&Default::default()));
+        let passes_named_services = matches!(&*postings, Postings::Only(services)
+            if (scan.filter.judge_services(services.keys().map(String::as_str), &scan.query.interrupt))
                 .is_ok_and(|verdicts| verdicts.is_none_or(|verdicts| verdicts.true_count() == services.len())));
-        let mut possible_times: Vec<_> = match &indexed_postings {
-            Postings::Anywhere => vec![TimeRange::ALL],
-            Postings::Only(services) => services.values().flatten().copied().collect(),
-        };
-        possible_times.extend(found.blind.iter().map(TimeRanges::hull));
-        join_overlaps(&mut possible_times);
-        Ok(Self {
+        Self {
             scan,
-            possible_times,
-            uncovered,
+            within: TimeRange::ALL,
+            indexed_postings: postings.clone(),
             postings,
-            indexed_postings,
-            blind: found.blind,
+            blind: Vec::new(),
+            unasked: Vec::new(),
+            possible_times: vec![TimeRange::ALL],
+            has_found_ids: false,
             passes_named_services,
             taken: None,
-        })
+        }
+    }
+
+    pub fn names_services(&self) -> bool {
+        matches!(*self.postings, Postings::Only(_))
+    }
+
+    /// The times that are wanted of a file. Either may be empty.
+    fn windows(&self, file: &Entry) -> [TimeRange; 2] {
+        (self.scan.windows(file)).map(|it| it.intersection(self.within))
     }
 
     fn postings(&self, file: &Entry) -> &Postings {
-        match file.covered {
-            true => self.postings_of_covered(file.times.hull()),
+        let (hull, windows) = (file.times.hull(), self.windows(file));
+        let is_unasked = |wanted: &TimeRange| overlaps(&self.unasked, wanted.intersection(hull));
+        match file.covered && !windows.iter().any(is_unasked) {
+            true => self.postings_of_covered(hull),
             false => &self.postings,
         }
     }
@@ -149,25 +134,15 @@ impl Pruner {
     pub fn take_newest(&mut self) -> Vec<Arc<Entry>> {
         let (taken, files) = self.scan.window_share(|file| self.may_match(file)).unzip();
         let files = self.judged(files.iter().flatten(), |_| true);
-        self.taken = taken;
+        self.taken = taken.map(Arc::new);
         files
     }
 
-    /// Those that cannot be ruled out unread. Files that are not covered come first, in the order
-    /// of their commits.
-    pub async fn files(&self) -> Vec<Arc<Entry>> {
-        let mut files = self.uncovered_files().await;
-        for partition in self.partitions() {
-            files.append(&mut self.files_of(&partition));
-            tokio::task::consume_budget().await;
-        }
-        files
-    }
-
-    /// In the order of their commits.
+    /// Those that no index covers and that cannot be ruled out unread, in the order of their commits.
     pub async fn uncovered_files(&self) -> Vec<Arc<Entry>> {
-        let (query, mut files) = (&self.scan.query, Vec::new());
-        for some in self.uncovered.chunks(FILES_PER_PERMIT) {
+        let (Scan { query, filter, .. }, mut files) = (&self.scan, Vec::new());
+        let all = (query.snapshot).uncovered(&query.tenant, filter.signal, filter.bounds());
+        for some in Vec::from_iter(all).chunks(FILES_PER_PERMIT) {
             let _permit = if some.len() == FILES_PER_PERMIT {
                 Some(query.cpu_permit().await)
             } else {
@@ -181,6 +156,13 @@ impl Pruner {
     /// Those of covered files that cannot be ruled out whole. All their rows count as left, until they
     /// are given to [`Self::files_of`].
     pub fn partitions(&self) -> Vec<Arc<Partition>> {
+        let partitions = Vec::from_iter(self.wanted_partitions().map(|it| it.0.clone()));
+        (self.scan.query).count_as_left(partitions.iter().map(|it| it.rows).sum());
+        partitions
+    }
+
+    /// Each with the hull of the times that are wanted of it.
+    fn wanted_partitions(&self) -> impl Iterator<Item = (&Arc<Partition>, TimeRange)> {
         let Scan {
             query,
             filter,
@@ -188,23 +170,21 @@ impl Pruner {
             ..
         } = &self.scan;
         let wanted = [false, true].map(|is_summarized| {
-            let windows = share.windows_of_covered(filter.window, is_summarized);
-            common(&windows, &self.possible_times)
+            let times = filter.bounds().intersection(self.within);
+            common(
+                &share.windows_of_covered(times, is_summarized),
+                &self.possible_times,
+            )
         });
-        let hull = wanted
-            .iter()
-            .flatten()
-            .copied()
-            .fold(TimeRange::EMPTY, TimeRange::hull);
-        let times = hull.intersection(filter.bounds());
-        let all = query
-            .snapshot
-            .partitions(&query.tenant, filter.signal, times);
-        let is_wanted =
-            |it: &&Arc<Partition>| overlaps(&wanted[usize::from(it.summarized)], it.times);
-        let partitions = Vec::from_iter(all.filter(|it| it.covered).filter(is_wanted).cloned());
-        query.count_as_left(partitions.iter().map(|it| it.rows).sum());
-        partitions
+        let hull = (wanted.iter().flatten().copied()).fold(TimeRange::EMPTY, TimeRange::hull);
+        let all = (query.snapshot).partitions(&query.tenant, filter.signal, hull);
+        all.filter(|it| it.covered).filter_map(move |partition| {
+            let times = common(
+                &[partition.times],
+                &wanted[usize::from(partition.summarized)],
+            );
+            Some((partition, times.into_iter().reduce(TimeRange::hull)?))
+        })
     }
 
     /// Those of its files that cannot be ruled out unread.
@@ -248,20 +228,18 @@ impl Pruner {
             },
             mut judged,
         ) = (&self.scan, 0);
-        let is_taken = |file| self.taken.as_ref().is_some_and(|it| it.has(file));
-        let files = files.filter(|it| !is_taken(it)).inspect(|_| judged += 1);
-        let files = Vec::from_iter(files.filter(|it| self.may_match(it) && passes(it)).cloned());
+        let files = files.inspect(|_| judged += 1);
+        let files = Vec::from_iter(files.filter(|it| self.is_listed(it) && passes(it)).cloned());
         counters.files_in_range.add(judged);
         counters.files_skipped.add(judged - files.len());
         query.count_as_left(files.iter().map(|file| file.rows).sum());
         files
     }
 
-    /// Drops what summaries have ruled out, of the files that are still to be opened and the
+    /// Drops what it has lately learnt to rule out, of the files that are still to be opened and the
     /// candidates that are still to be read.
     pub fn narrow(
-        &mut self,
-        located: Located,
+        &self,
         files: &mut Vec<Arc<Entry>>,
         candidates: &mut Vec<Candidate>,
     ) -> Result<()> {
@@ -269,8 +247,7 @@ impl Pruner {
             files.iter().map(|file| file.rows).sum::<u64>() + rows_of(candidates)
         };
         let before = rows(files, candidates);
-        files.retain(|file| located.may_be_in(file));
-        self.scan.located = Some(located.into());
+        files.retain(|file| self.may_match(file));
         let by_file = candidates
             .drain(..)
             .into_group_map_by(|it| it.file.object.clone());
@@ -280,14 +257,18 @@ impl Pruner {
             narrower.retain(|candidate| groups.contains(&candidate.group));
             candidates.append(&mut narrower);
         }
-        self.scan
-            .query
-            .count_as_ruled_out(before - rows(files, candidates));
+        self.scan.query.count_as_left(rows(files, candidates));
+        self.scan.query.count_as_ruled_out(before);
         Ok(())
     }
 
+    /// Whether it is for this pruner to list a file.
+    fn is_listed(&self, file: &Entry) -> bool {
+        self.taken.as_ref().is_none_or(|it| !it.has(file)) && self.may_match(file)
+    }
+
     fn may_match(&self, file: &Entry) -> bool {
-        let windows = self.scan.windows(file);
+        let windows = self.windows(file);
         let is_wanted_in = |ranges: &[TimeRange]| {
             let mut times = windows.iter().cartesian_product(file.times.ranges());
             times.any(|(window, &times)| {
@@ -364,12 +345,16 @@ impl Pruner {
             return Ok(candidates);
         };
         let (groups, rows) = (candidates.len(), rows_of(&candidates));
-        let is_worth_it = |&class: &KeyClass| {
-            footer.filters(class)
-                && self.scan.filter.needs_key_of(class)
-                && (class != KeyClass::Word || rows >= WORD_FILTER_ROWS_MIN)
+        // They are read if they could rule a row group out.
+        let is_sought = |key: Key| {
+            classes.contains(&key.class())
+                && footer.filters(key.class())
+                && (key.class() != KeyClass::Word || rows >= WORD_FILTER_ROWS_MIN)
         };
-        if classes.iter().any(is_worth_it) {
+        let filter = &self.scan.filter;
+        let needs_key =
+            |it: &Candidate| !filter.may_match_group_with(footer, it.group, |key| !is_sought(key));
+        if candidates.iter().any(needs_key) {
             let (file, footer, query) = (file.clone(), footer.clone(), &self.scan.query);
             if let Err(error) = Box::pin(self.by_filters(&file, &footer, &mut candidates)).await {
                 return query.tolerate(error).map(|()| Vec::new());
@@ -394,7 +379,9 @@ impl Pruner {
             .id_filter(file, footer, &query.reads)
             .await?
         {
-            candidates.retain(|_| filter.may_match_keys(|key| ids.may_contain(key)));
+            candidates.retain(|it| {
+                filter.may_match_group_with(footer, it.group, |key| ids.may_contain(key))
+            });
             return Ok(());
         }
         let extents: Vec<_> = candidates
@@ -412,7 +399,7 @@ impl Pruner {
                 .filter(candidate.group)
                 .and_then(|_| filters.next())
                 .map(|bytes| Bloom::decode(&bytes));
-            filter.may_match_bloom(footer, bloom.as_ref())
+            filter.may_match_bloom(footer, candidate.group, bloom.as_ref())
         });
         Ok(())
     }
@@ -433,7 +420,7 @@ impl Pruner {
                 }))
             }
         };
-        let windows = self.scan.windows(file);
+        let windows = self.windows(file);
         let located = self.scan.located.as_ref().filter(|_| file.summarized);
         let mut segments: Vec<(usize, Segment, &[TimeRange])> = segments
             .filter(|((_, segment), _)| windows.iter().any(|window| window.overlaps(segment.times)))
@@ -463,7 +450,7 @@ impl Pruner {
                 });
             let mut wanted = common(&windows, &[times]);
             // Only an id's postings are narrow enough to be worth reading the times for.
-            if filter.names_ids() {
+            if self.has_found_ids {
                 let mut seen = segments
                     .iter()
                     .flat_map(|(_, _, ranges)| common(&[times], ranges))

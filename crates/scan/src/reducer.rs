@@ -88,7 +88,8 @@ impl Reducer for Batcher {
         // thousands.
         let is_look_up = scan.filter.names_ids() && scan.filter.trace_bloom.is_none();
         // Rows that all pass cost as much to receive as to decode.
-        let is_reduced = matches!(self, Self::Groups(_)) || scan.filter.tests_more();
+        let is_reduced =
+            matches!(self, Self::Groups(_)) || scan.filter.tests_more() || scan.top.is_some();
         let cluster = (is_reduced && !is_look_up).then(|| scan.query.resources.cluster.clone())?;
         Some(cluster.scatter(scan.clone(), results.clone()))
     }

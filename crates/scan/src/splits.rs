@@ -103,7 +103,9 @@ impl Morsel {
                 _ => _ = results.send(batch).await,
             }
         }
-        self.scan.query.count_as_searched(self.row_count());
+        if self.step != Step::Reread {
+            self.scan.query.count_as_searched(self.row_count());
+        }
         Ok(())
     }
 

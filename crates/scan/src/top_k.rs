@@ -65,6 +65,15 @@ impl Top {
         }
     }
 
+    /// The times of the rows that do not beat `score`.
+    pub fn up_to(self, score: i64) -> TimeRange {
+        match self.first {
+            First::Newest => TimeRange::until(score),
+            First::Oldest => TimeRange::since(!score),
+            First::Slowest => TimeRange::ALL,
+        }
+    }
+
     /// Of rows with these times.
     pub fn promise(self, times: TimeRange) -> i64 {
         match self.first {
@@ -122,6 +131,16 @@ impl TopK {
     pub fn raise_bar(&self, bar: i64) {
         let mut state = self.state.lock();
         state.floor = state.floor.max(bar);
+    }
+
+    /// How many of its rows are above `score`.
+    pub fn count_above(&self, score: i64) -> usize {
+        self.state
+            .lock()
+            .scores
+            .iter()
+            .filter(|it| it.0 > score)
+            .count()
     }
 
     /// How many rows it has, up to those that are wanted.

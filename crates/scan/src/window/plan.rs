@@ -36,7 +36,7 @@ impl WindowPlan {
             job: Job::Prune,
             parts: vec![Part::IdFilters],
         };
-        Self::answering(scan).or_else(|| scan.filter.names_ids().then(prune))
+        Self::answering(scan).or_else(|| scan.filter.seeks_ids().then(prune))
     }
 
     fn answering(scan: &Scan) -> Option<Self> {

@@ -146,8 +146,9 @@ impl Scan {
         let slots = slots.iter().filter(may_match).collect_vec();
         let mut blocks = resident.blocks(&slots, &wanted).await?;
         if plan.job == Job::Prune {
-            let may_match = |it: &Option<_>| filter.may_match_bloom(footer, it.as_ref());
-            blocks.retain(|block| block.id_filters().iter().any(may_match));
+            let may_match =
+                |(group, it): (_, &Option<_>)| filter.may_match_bloom(footer, group, it.as_ref());
+            blocks.retain(|block| block.groups().zip(block.id_filters()).any(may_match));
         }
         Some(blocks)
     }

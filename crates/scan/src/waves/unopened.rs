@@ -8,33 +8,54 @@ use std::{cmp::Reverse, sync::Arc};
 use stratum_catalog::Partition;
 use stratum_model::{Entry, Nanos, TimeRange};
 
-use crate::{pruner::Pruner, top_k::Top};
+use super::horizon::Spread;
+use crate::{
+    pruner::Pruner,
+    top_k::{First, Top},
+};
 
-pub(crate) struct Unopened {
+/// Their footers are all held at once.
+const TAKEN_MAX: usize = 1024;
+
+pub(super) struct Unopened {
     top: Top,
     bounds: TimeRange,
     /// Those that are listed, the most promising first.
     pub files: Vec<Arc<Entry>>,
     /// Those that are not, the most promising last.
     partitions: Vec<Arc<Partition>>,
-    /// Holds the times of all the summarized files that there were at first.
-    pub summarized: TimeRange,
 }
 
 impl Unopened {
-    pub async fn new(pruner: &Pruner, top: Top) -> Self {
+    /// The pruner's covered files, and some `others`.
+    pub fn new(pruner: &Pruner, top: Top, others: Vec<Arc<Entry>>) -> Self {
         let (bounds, mut partitions) = (pruner.scan.filter.bounds(), pruner.partitions());
         partitions.sort_by_cached_key(|it| rank(top, bounds, it.times));
-        let summarized = partitions.iter().filter(|it| it.summarized);
         let mut all = Self {
             top,
             bounds,
             files: Vec::new(),
-            summarized: summarized.fold(TimeRange::EMPTY, |all, it| all.hull(it.times)),
             partitions,
         };
-        all.add(pruner.uncovered_files().await);
+        all.add(others);
         all
+    }
+
+    /// Holds the times of all that are summarized.
+    pub fn summarized_times(&self) -> TimeRange {
+        let files = self
+            .files
+            .iter()
+            .filter(|it| it.summarized)
+            .map(|it| it.times.hull());
+        let partitions = self
+            .partitions
+            .iter()
+            .filter(|it| it.summarized)
+            .map(|it| it.times);
+        files
+            .chain(partitions)
+            .fold(TimeRange::EMPTY, TimeRange::hull)
     }
 
     /// The best score that any could hold. `None` if none is left.
@@ -44,7 +65,7 @@ impl Unopened {
     }
 
     /// The most promising, up to `count`.
-    pub fn peek(&mut self, pruner: &Pruner, count: usize) -> &[Arc<Entry>] {
+    fn peek(&mut self, pruner: &Pruner, count: usize) -> &[Arc<Entry>] {
         while let Some(next) = self.partitions.last().map(|it| self.rank(it.times)) {
             // No file that is still to be listed comes before these.
             let settled = self
@@ -64,9 +85,27 @@ impl Unopened {
         &self.files[..count.min(self.files.len())]
     }
 
-    pub fn take(&mut self, pruner: &Pruner, count: usize) -> Vec<Arc<Entry>> {
-        let count = self.peek(pruner, count).len();
-        self.files.drain(..count).collect()
+    /// At least `count` of the most promising, and all that may have one of the next so many `rows` or reach
+    /// the `horizon`.
+    pub fn take(
+        &mut self,
+        pruner: &Pruner,
+        count: usize,
+        rows: usize,
+        horizon: i64,
+    ) -> Vec<Arc<Entry>> {
+        let (top, bounds, mut seen) = (self.top, self.bounds, count);
+        loop {
+            let files = self.peek(pruner, seen);
+            let spread = |it: &Arc<Entry>| Spread::new(top, it.times.hull(), bounds, it.rows);
+            let spreads = Vec::from_iter(files.iter().map(spread));
+            let needed = Spread::needed(top, &spreads, rows, horizon);
+            if needed < seen || seen >= TAKEN_MAX || top.first == First::Slowest {
+                let count = needed.max(count).min(files.len());
+                return self.files.drain(..count).collect();
+            }
+            seen *= 2;
+        }
     }
 
     /// Whether the summarized files reach this `weight` together. It lists no more than it takes to tell.
@@ -106,7 +145,7 @@ impl Unopened {
         pruner.scan.query.count_as_ruled_out(rows.sum());
     }
 
-    pub fn add(&mut self, mut files: Vec<Arc<Entry>>) {
+    fn add(&mut self, mut files: Vec<Arc<Entry>>) {
         if !files.is_empty() {
             files.append(&mut self.files);
             files.sort_by_cached_key(|it| Reverse(self.rank(it.times.hull())));

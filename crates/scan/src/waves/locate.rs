@@ -1,0 +1,391 @@
+//! Finds rows by their counts: the newest few that match, or the slowest.
+//!
+//! Footers cannot say where a rare word is, or a slow span of one host, without every file being
+//! opened. Summaries can count them by service, severity and period, and rows then need be read only where a
+//! count is not zero, or where summaries could not tell.
+//!
+//! 1. For the newest or the oldest, count the nearest times by ten seconds, and then by the hour a day, a
+//!    month and the rest, until there are enough. For the slowest, count by the hour and by duration, and only
+//!    what reaches the bar. That gives a duration which enough spans reach, and so a higher bar (`slowest`).
+//! 2. Count the hours that are needed again, by ten seconds.
+//!
+//! Invariant: this only narrows a scan, which still tests every row that it reads. Files that are
+//! not summarized are read as ever.
+
+mod slowest;
+
+use std::collections::BTreeMap;
+
+use arrow::{
+    array::{Array, AsArray, RecordBatch},
+    datatypes::{Int64Type, TimestampNanosecondType},
+};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use itertools::Itertools;
+use stratum_format::Severity;
+use stratum_model::{DAY, HOUR, Nanos, SECOND, TimeRange};
+use stratum_plan::{
+    Comparison, Fixed, Measure, Output, Predicate, Scalar, ScanRequest,
+    summaries::{Located, Place, SummaryPlan, keep_first},
+};
+use stratum_summary::DurationBucket;
+
+use super::horizon::Spread;
+use crate::{
+    Result, Scan,
+    aggregate::{SummaryScan, Unsettled, counts_of_values},
+    reducer::Batcher,
+    top_k::{First, TopK},
+};
+
+/// The finest period that summaries count by.
+const FINEST: Nanos = 10 * SECOND;
+/// How many times as many days each stage counts as the last.
+const GROWTH: Nanos = 32;
+/// In a few services, a round trip costs more than the finer counts of so long a time.
+const SHORT: Nanos = 3 * HOUR;
+/// A common word has a count in every period of thousands of services, and enough rows in one period.
+const SHORT_IN_ANY_SERVICE: Nanos = 20 * SECOND;
+/// Each costs a few requests. Rows that are spread over more are left to footers and bloom filters.
+const REFINED_HOURS_MAX: usize = 48;
+/// With more, naming them would save no reads.
+const NAMED_SERVICES_MAX: usize = 100;
+/// With its service's name, and what [`Located`] makes of it.
+const BYTES_PER_PLACE: usize = 160;
+
+/// Some rows of a place. If they are spans that were counted by duration, the least that each lasts.
+type Counted = (Place, Option<i64>);
+
+/// Counts a scan's rows in steps, each of which says more closely where the first are.
+pub(super) struct Locator<'a> {
+    scan: Scan,
+    top_k: &'a TopK,
+    /// What the last step left.
+    places: Option<Vec<Counted>>,
+    /// How many of the first rows are in the times that the first step counted, or after them.
+    missing: usize,
+    is_done: bool,
+}
+
+/// What to count, by service, period and severity.
+#[derive(Clone)]
+struct Question {
+    predicate: Predicate,
+    times: TimeRange,
+    /// Of the periods.
+    width: Nanos,
+    /// Whether to count by duration too, and only the spans that may reach the bar.
+    is_by_duration: bool,
+}
+
+impl Question {
+    fn in_services(self, names: &[String]) -> Self {
+        let names = names.iter().map(|name| name.as_str().into());
+        let test = Predicate::In(Fixed::Service.into(), names.collect());
+        Self {
+            predicate: Predicate::all([self.predicate, test]),
+            ..self
+        }
+    }
+}
+
+impl<'a> Locator<'a> {
+    pub fn new(scan: Scan, top_k: &'a TopK) -> Self {
+        Self {
+            scan,
+            top_k,
+            places: None,
+            missing: top_k.top.rows,
+            is_done: false,
+        }
+    }
+
+    pub fn has_counted(&self) -> bool {
+        self.places.is_some()
+    }
+
+    /// Whether it has no further step. It has none after one that was dropped.
+    pub fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    /// How many places surely have some of the first rows.
+    pub fn sure_places(&self) -> usize {
+        self.places
+            .iter()
+            .flatten()
+            .filter(|it| it.0.rows > 0)
+            .count()
+    }
+
+    /// The score that so many counted `rows` below `promise` reach, or that all do.
+    pub fn horizon(&self, promise: i64, rows: usize) -> i64 {
+        let (top, unread) = (self.top_k.top, self.top_k.top.up_to(promise));
+        let places = self.places.iter().flatten().map(|it| &it.0);
+        let sure = places.filter(|it| it.rows > 0 && it.times.overlaps(unread));
+        let spreads = Vec::from_iter(sure.map(|it| Spread::new(top, it.times, unread, it.rows)));
+        let last = spreads.iter().map(|it| it.worst).min();
+        last.map_or(i64::MAX, |last| last.max(Spread::horizon(&spreads, rows)))
+    }
+
+    /// Where the first rows are, of those that summarized files have in `times` and up to `promise`. `None` if
+    /// summaries cannot judge the predicate.
+    ///
+    /// Enough are `expected` to reach that score, unless it is the greatest. It `is_absent` from what has been
+    /// searched.
+    pub async fn step(
+        &mut self,
+        times: TimeRange,
+        promise: i64,
+        expected: i64,
+        is_absent: bool,
+    ) -> Result<Option<Located>> {
+        self.is_done = true;
+        let top = self.top_k.top;
+        // Whole periods are the cheapest to count. The rows that come before those have all been found.
+        let unread = top.promise(TimeRange::window(top.score(promise), FINEST));
+        if !self.has_counted() {
+            self.missing = (top.rows - self.top_k.count_above(unread)).max(1);
+        }
+        let hours = TimeRange::window(times.min, HOUR).hull(TimeRange::window(times.max, HOUR));
+        let times = (self.scan.request.times)
+            .intersection(hours)
+            .intersection(top.up_to(unread));
+        if self.plan(self.question(times, HOUR)).is_none() {
+            return Ok(None);
+        }
+        let places = match (&self.places, top.first) {
+            (Some(coarse), _) => Some(self.refined(coarse.clone()).await?),
+            (None, First::Slowest) => self.slowest(times).await?,
+            (None, _) => self.nearest(times, expected, is_absent).await?,
+        };
+        let Some(places) = places else {
+            return Ok(None);
+        };
+        self.is_done = self.has_counted() || !places.iter().any(|it| is_coarse(&it.0));
+        let places = self.places.insert(places);
+        Ok(Some(places.iter().map(|it| it.0.clone()).collect()))
+    }
+
+    /// The places of the first rows in `times`. Each stage is counted while the one before it is, since
+    /// its round trips cost more than its counts.
+    async fn nearest(
+        &self,
+        times: TimeRange,
+        expected: i64,
+        is_absent: bool,
+    ) -> Result<Option<Vec<Counted>>> {
+        let (top, length) = (self.top_k.top, times.max.saturating_sub(times.min));
+        let mut stage = if self.scan.filter.services().is_some() || is_absent {
+            if length <= SHORT {
+                (SHORT, FINEST)
+            } else {
+                (DAY, HOUR)
+            }
+        } else {
+            let expected = top.promise(times).saturating_sub(expected);
+            (expected.clamp(SHORT_IN_ANY_SERVICE, SHORT), FINEST)
+        };
+        let (mut left, mut questions) = (times, Vec::new());
+        while !left.is_empty() {
+            let (length, width) = stage;
+            let end = TimeRange::window(top.score(top.promise(left).saturating_sub(length)), width);
+            let reach = top.window(top.promise(end)).hull(end);
+            questions.push(self.question(left.intersection(reach), width));
+            left = left.without(reach)[usize::from(top.first == First::Oldest)];
+            stage = (
+                if width == FINEST {
+                    DAY
+                } else {
+                    length.saturating_mul(GROWTH)
+                },
+                HOUR,
+            );
+        }
+        let stages = Vec::from_iter(questions.into_iter().map(|it| self.places(it)));
+        let mut stages = stream::iter(stages).buffered(2);
+        let mut places = Vec::new();
+        while let Some(mut more) = stages.try_next().await? {
+            places.append(&mut more);
+            let is_enough = self.keep_leading(&mut places);
+            if !self.has_room_for(&places) {
+                return Ok(None);
+            }
+            if is_enough {
+                break;
+            }
+        }
+        Ok(Some(places))
+    }
+
+    /// Counts only save work, so a lack of memory for them is no failure.
+    fn has_room_for(&self, places: &[Counted]) -> bool {
+        let memory = self.scan.query.reserve("places");
+        memory.try_grow(places.len() * BYTES_PER_PLACE).is_ok()
+    }
+
+    /// The same rows, in the finest periods. An hour that has no sure row stays as it is, since finer
+    /// counts tell no more than coarse ones.
+    async fn refined(&self, mut places: Vec<Counted>) -> Result<Vec<Counted>> {
+        let coarse = places.iter().filter(|it| is_coarse(&it.0));
+        let mut hours: BTreeMap<_, _> = coarse.map(|it| (it.0.times, Vec::new())).collect();
+        if hours.len() > REFINED_HOURS_MAX {
+            return Ok(places);
+        }
+        places.retain(|(place, _)| {
+            let hour = hours.iter_mut().find(|it| it.0.covers(place.times));
+            hour.map(|it| it.1.push(place.service.clone())).is_none()
+        });
+        let again = hours.into_iter().map(|(hour, services)| {
+            let names: Option<Vec<_>> = services.into_iter().unique().collect();
+            let question = self.question(hour, FINEST);
+            let is_few = |it: &Vec<_>| question.is_by_duration || it.len() <= NAMED_SERVICES_MAX;
+            self.places(match names.filter(is_few) {
+                Some(names) => question.in_services(&names),
+                None => question,
+            })
+        });
+        places.extend(try_join_all(again.collect_vec()).await?.concat());
+        self.keep_leading(&mut places);
+        Ok(places)
+    }
+
+    /// For the rows that pass the scan's predicate.
+    fn question(&self, times: TimeRange, width: Nanos) -> Question {
+        Question {
+            predicate: self.scan.request.predicate.clone(),
+            times,
+            width,
+            is_by_duration: self.top_k.top.first == First::Slowest,
+        }
+    }
+
+    /// Every place where summarized files may have a row that passes.
+    async fn places(&self, question: Question) -> Result<Vec<Counted>> {
+        let Question { times, width, .. } = question;
+        let unknown = |times| Place {
+            service: None,
+            times,
+            of_errors: None,
+            rows: 0,
+        };
+        let Some((request, plan)) = self.plan(question) else {
+            return Ok(vec![(unknown(times), None)]);
+        };
+        let (counted, unsettled) = (plan.counted, Unsettled::default());
+        let edges = times.without(counted).into_iter();
+        let edges = edges.filter(|edge| !edge.is_empty());
+        let mut places: Vec<_> = edges.map(|edge| (unknown(edge), None)).collect();
+        for states in self.count(request, plan, unsettled.clone()).await? {
+            let services = states.column(0).as_string_view();
+            let starts = states.column(1).as_primitive::<TimestampNanosecondType>();
+            let severities = states.column(2).as_string_view();
+            let is_error = |row| {
+                severities.is_valid(row)
+                    && Severity::of(severities.value(row).as_bytes()).is_error()
+            };
+            let place = |row: usize, rows| Place {
+                service: Some(services.value(row).to_owned()),
+                times: TimeRange::window(starts.value(row), width).intersection(counted),
+                of_errors: Some(is_error(row)),
+                rows,
+            };
+            match states.column(3).as_primitive_opt::<Int64Type>() {
+                Some(counts) => {
+                    let counts = counts.values().iter().enumerate();
+                    places.extend(counts.map(|(row, &rows)| (place(row, rows as u64), None)));
+                }
+                None => places.extend(counts_of_values(states.column(3)).map(
+                    |(row, value, rows)| (place(row, rows), Some(bucket_start(value as i64))),
+                )),
+            }
+        }
+        places.extend(unsettled.lock().drain(..).map(|place| (place, None)));
+        Ok(places)
+    }
+
+    /// `None` if summaries can answer no part of it.
+    fn plan(&self, question: Question) -> Option<(ScanRequest, SummaryPlan)> {
+        let Question {
+            predicate,
+            times,
+            width,
+            is_by_duration,
+        } = question;
+        let (signal, mut tests) = (self.scan.request.signal, vec![predicate]);
+        let measure = if is_by_duration {
+            let least = Some(bucket_start(self.top_k.bar())).filter(|&least| least > 0);
+            tests.extend(least.map(|least| {
+                Predicate::Compare(Fixed::Duration.into(), Comparison::AtLeast, least.into())
+            }));
+            Measure::Percentile(Scalar::Float(Box::new(Fixed::Duration.into())), 1.0)
+        } else {
+            Measure::CountRows
+        };
+        let bucket = Scalar::TimeBucket { width, origin: 0 };
+        let output = Output::Groups {
+            keys: vec![
+                Fixed::Service.into(),
+                bucket,
+                Fixed::severity(signal).into(),
+            ],
+            measures: vec![measure],
+        };
+        let request = ScanRequest::new(signal, times, Predicate::all(tests), output);
+        SummaryPlan::new(&request).map(|plan| (request, plan))
+    }
+
+    /// The partial states that summaries alone give.
+    async fn count(
+        &self,
+        request: ScanRequest,
+        plan: SummaryPlan,
+        unsettled: Unsettled,
+    ) -> Result<Vec<RecordBatch>> {
+        let scan = Scan::new(self.scan.query.clone(), request, self.scan.counters.clone())?;
+        let Batcher::Groups(aggregation) = &*scan.batcher else {
+            unreachable!("it asks for groups")
+        };
+        let memory = scan.query.reserve("counts");
+        let charge = |states: RecordBatch| {
+            let granted = memory.try_grow(states.get_array_memory_size());
+            std::future::ready(granted.map(|()| states).map_err(Into::into))
+        };
+        let states = SummaryScan::run(&scan, aggregation, plan, Some(unsettled));
+        states.and_then(charge).try_collect().await
+    }
+
+    /// If the places surely have enough rows, drops those that cannot have one of the first, and returns
+    /// true.
+    fn keep_leading(&self, places: &mut Vec<Counted>) -> bool {
+        let (first, rows) = (self.top_k.top.first, self.missing);
+        if first != First::Slowest {
+            let mut by_time = places.drain(..).map(|it| it.0).collect();
+            let is_cut = keep_first(&mut by_time, rows, first == First::Newest);
+            places.extend(by_time.into_iter().map(|place| (place, None)));
+            return is_cut;
+        }
+        places.sort_unstable_by_key(|(_, least)| std::cmp::Reverse(*least));
+        let mut sure = 0;
+        let is_enough = |(place, _): &&Counted| {
+            sure += place.rows;
+            sure >= rows as u64
+        };
+        let Some(&(_, Some(bar))) = places.iter().find(is_enough) else {
+            return false;
+        };
+        self.top_k.raise_bar(bar);
+        places.retain(|(_, least)| least.is_none_or(|least| least >= bar));
+        true
+    }
+}
+
+/// The least duration that summaries count together with this one.
+fn bucket_start(duration: i64) -> i64 {
+    *DurationBucket::of(duration).durations().start()
+}
+
+/// Whether finer counts would say more of it.
+fn is_coarse(place: &Place) -> bool {
+    place.rows > 0 && place.times.max.abs_diff(place.times.min) >= FINEST as u64
+}

@@ -1,0 +1,148 @@
+//! What may still hold one of the first rows: files to open, and row groups to read.
+
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+
+use futures::TryStreamExt;
+use stratum_format::Group;
+use stratum_model::{Entry, TimeRange};
+
+use super::{Size, horizon::Spread, unopened::Unopened};
+use crate::{
+    Result,
+    driver::open_all,
+    pruner::{Candidate, Pruner},
+    top_k::{First, Top},
+};
+
+/// Bloom filters are small, and their round trip is not. So they are read for several waves at once.
+const FILTERED_WAVES: usize = 8;
+const FILTERED_GROUPS_MIN: usize = 32;
+/// Fewer row groups are read sooner than counted. Counts by duration are the larger.
+const COUNTED_GROUPS_MIN: usize = 128;
+const COUNTED_SPAN_GROUPS_MIN: usize = 192;
+/// Opening a file and reading its filters costs about as much as this many row groups.
+const GROUPS_PER_OPEN: usize = 4;
+/// A wave takes no more than this for the sake of its horizon, which is a guess.
+const HORIZON_GROUPS_MAX: usize = 2048;
+
+pub(super) struct Unread {
+    pub pruner: Pruner,
+    top: Top,
+    files: Unopened,
+    groups: Vec<Candidate>,
+    /// The row groups that their bloom filters of words have let pass.
+    filtered: HashSet<(u64, usize)>,
+    /// Nothing below it is kept.
+    bar: i64,
+}
+
+impl Unread {
+    /// The pruner's covered files, and these.
+    pub fn new(pruner: Pruner, top: Top, files: Vec<Arc<Entry>>, groups: Vec<Candidate>) -> Self {
+        Self {
+            files: Unopened::new(&pruner, top, files),
+            pruner,
+            top,
+            groups,
+            filtered: HashSet::new(),
+            bar: i64::MIN,
+        }
+    }
+
+    /// Drops what is below `bar`, and returns the best score that the rest could hold.
+    pub fn promise_above(&mut self, bar: i64) -> Option<i64> {
+        self.drop_below(bar);
+        let of_groups = self.groups.iter().map(|it| self.top.promise_of_group(it));
+        of_groups.chain(self.files.promise(&self.pruner)).max()
+    }
+
+    /// Holds the times of all its summarized rows.
+    pub fn summarized_times(&self) -> TimeRange {
+        let opened = self.groups.iter().filter(|it| it.file.summarized);
+        let times = opened.fold(self.files.summarized_times(), |all, it| all.hull(it.times));
+        times.intersection(self.pruner.scan.filter.bounds())
+    }
+
+    pub async fn open(&mut self, size: Size) -> Result<()> {
+        let files = (self.files).take(&self.pruner, size.files, size.rows, size.horizon);
+        let mut opened = open_all(&self.pruner, files, false).try_concat().await?;
+        self.groups.append(&mut opened);
+        self.drop_below(self.bar);
+        Ok(())
+    }
+
+    /// Goes on with a pruner that knows more.
+    pub fn narrow(&mut self, pruner: Pruner) -> Result<()> {
+        self.pruner = pruner;
+        self.pruner.narrow(&mut self.files.files, &mut self.groups)
+    }
+
+    /// Unless counts have said where a word is, bloom filters are worth their round trip if it `is_rare`, or
+    /// the wave is large and of any services: what is common in one may never occur in another. Also returns
+    /// whether they ruled out most row groups.
+    pub async fn next_wave(
+        &mut self,
+        size: Size,
+        bar: i64,
+        is_rare: bool,
+    ) -> Result<(Vec<Candidate>, bool)> {
+        self.drop_below(bar);
+        let top = self.top;
+        let sort =
+            |groups: &mut [_]| groups.sort_by_cached_key(|it| Reverse(top.promise_of_group(it)));
+        sort(&mut self.groups);
+        let name = |it: &Candidate| (it.file.object.unique, it.group);
+        let (mut count, mut is_mostly_absent) = (self.count(size, &self.groups), false);
+        let is_located = self.pruner.scan.located.is_some();
+        let is_judged =
+            |it: &Candidate| is_located && it.file.summarized || self.filtered.contains(&name(it));
+        let is_wide = count >= FILTERED_GROUPS_MIN && !self.pruner.names_services();
+        if (is_rare || is_wide) && !self.groups[..count].iter().all(is_judged) {
+            let ahead = self
+                .groups
+                .len()
+                .min(count + (FILTERED_WAVES - 1) * count.min(size.groups));
+            let mut passed = self
+                .pruner
+                .by_words(self.groups.drain(..ahead).collect())
+                .await?;
+            sort(&mut passed);
+            self.filtered.extend(passed.iter().map(name));
+            (count, is_mostly_absent) = (self.count(size, &passed), 2 * passed.len() < ahead);
+            self.groups.splice(..0, passed);
+        }
+        Ok((self.groups.drain(..count).collect(), is_mostly_absent))
+    }
+
+    /// How many of these a wave takes.
+    fn count(&self, size: Size, candidates: &[Candidate]) -> usize {
+        let spread = |it: &Candidate| {
+            Spread::new(self.top, it.times, it.wanted_times(), it.row_count().into())
+        };
+        let spreads = Vec::from_iter(candidates.iter().take(HORIZON_GROUPS_MAX).map(spread));
+        let needed = Spread::needed(self.top, &spreads, size.rows, size.horizon);
+        needed.max(size.groups).min(candidates.len())
+    }
+
+    fn drop_below(&mut self, bar: i64) {
+        let top = self.top;
+        self.bar = bar;
+        self.files.keep_within(&self.pruner, top.window(bar));
+        let groups = self
+            .groups
+            .extract_if(.., |it| top.promise_of_group(it) < bar);
+        let rows = groups.map(|group| u64::from(group.row_count()));
+        self.pruner.scan.query.count_as_ruled_out(rows.sum());
+    }
+
+    /// Whether much of it is summarized.
+    pub fn is_worth_counting(&mut self) -> bool {
+        let groups_min = match self.top.first {
+            First::Slowest => COUNTED_SPAN_GROUPS_MIN,
+            _ => COUNTED_GROUPS_MIN,
+        };
+        let opened = self.groups.iter().filter(|it| it.file.summarized).count();
+        let groups = |file: &Entry| GROUPS_PER_OPEN + file.rows as usize / Group::ROWS_MAX;
+        (self.files).summarized_reach(&self.pruner, groups_min.saturating_sub(opened), groups)
+    }
+}
