@@ -2,6 +2,7 @@
 
 mod fields;
 mod lists;
+mod notation;
 mod text;
 
 use std::{ops::Range, sync::Arc};

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use stratum_model::Signal;
 use stratum_plan::Predicate;
 
+use super::notation::Forms;
 use crate::{
     mistake::{Mistake, Result},
     quantity,
@@ -19,7 +20,8 @@ use crate::{
 };
 
 /// A term such as `code:500,503` or `code:500-599` that is negated, or in a `count_if`. It is a mistake if no
-/// row has the whole value, and some row has one of its items.
+/// row has the whole value, and some row has one of its items. One such as `code:5xx` stands for several
+/// values too, and is judged by its [`Forms`].
 #[derive(Clone, Debug)]
 pub struct PossibleList {
     pub signal: Signal,
@@ -72,7 +74,9 @@ impl PossibleList {
                 .value
                 .strip_prefix(['[', '{'])
                 .map(|it| vec![it.trim_end_matches([']', '}'])]);
-            let items = items_of(term).or(first)?;
+            let Some(items) = items_of(term).or(first) else {
+                return Self::in_other_notation(signal, term, test);
+            };
             let each = items
                 .iter()
                 .flat_map(|it| [with(Comparison::Is, it), bounds_of(it).and_then(within)]);
@@ -83,6 +87,36 @@ impl PossibleList {
             as_value: test(term).ok()?,
             as_items,
             mistake,
+        })
+    }
+
+    fn in_other_notation(
+        signal: Signal,
+        term: &Term,
+        test: impl Fn(&Term) -> Result<Predicate>,
+    ) -> Option<Self> {
+        if term.value.contains('*') || term.subnet().is_some() || term.unquoted().is_some() {
+            return None;
+        }
+        let (name, forms) = (term.field.as_deref()?, Forms::of(&term.value)?);
+        let matching = |value| {
+            test(&Term {
+                value,
+                form: Form::Regex,
+                pasted: None,
+                ..term.clone()
+            })
+            .ok()
+        };
+        let message = format!(
+            "no {name} in this range is written like {}. A wildcard is {name}:5*, a range {name}:(>=500 AND <=599), a list {name}:(500 OR 503), a subnet {name}:10.0.0.0/8 and a regular expression {name}:/^5/; for that very text, put it in quotes",
+            term.value
+        );
+        Some(Self {
+            signal,
+            as_value: Predicate::any([test(term).ok()?, matching(forms.literal)?]),
+            as_items: matching(forms.meant)?,
+            mistake: Mistake::new(term.at.clone(), message),
         })
     }
 }

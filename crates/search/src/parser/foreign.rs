@@ -53,8 +53,14 @@ impl Parser<'_> {
             Form::Word => first.value == "[" && name != "body",
             Form::Regex => false,
         };
-        match goes_on && rest.skip_spaces() == Some('"') && rest.quoted().is_ok() && !rest.sees(":")
-        {
+        // After a bar, a word is the name of a step.
+        let may_be_word = first.form == Form::Quoted && !self.sees("|");
+        let is_item = if may_be_word && rest.peek(0).is_some_and(char::is_alphanumeric) {
+            !rest.take_while(|it| !ends_word(it)).contains([':', '='])
+        } else {
+            rest.skip_spaces() == Some('"') && rest.quoted().is_ok() && !rest.sees(":")
+        };
+        match goes_on && is_item {
             true => Err(needs_or(name, first.at.start..rest.at)),
             false => Ok(()),
         }

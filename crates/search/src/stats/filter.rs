@@ -112,8 +112,9 @@ impl Stats {
                 let list = PossibleList::of(self.signal, term, test).filter(|_| is_negated);
                 self.text_tests.push((column, predicate));
                 if let Some(list) = list {
-                    self.text_tests.push((column, list.as_items));
-                    self.possible_lists.push((place, list.mistake));
+                    let tests = [list.as_value, list.as_items];
+                    self.text_tests.extend(tests.map(|it| (column, it)));
+                    self.possible_lists.push((place + 1, list.mistake));
                 }
                 Test::Text(place)
             }

@@ -260,6 +260,63 @@ async fn a_subnet_is_understood_and_a_list_without_or_is_refused() {
 }
 
 #[tokio::test]
+async fn a_negated_value_in_another_notation_is_refused_unless_rows_are_written_so() {
+    let bed = bed_with(&[
+        ("500", "code", "500"),
+        ("503", "code", "503"),
+        ("reset", "code", "ECONNRESET"),
+        ("ip", "ip", "10.0.0.1"),
+        ("pod", "pod", "web-1"),
+        ("2xx", "class", "2xx"),
+        ("4xx", "class", "4xx"),
+        ("0", "class", "0"),
+        ("query", "url", "/a?b=1"),
+        ("path", "url", "/a/b=2"),
+    ])
+    .await;
+    for filter in [
+        "code:5xx",
+        "code:50?",
+        "code:5%",
+        "code:50[03]",
+        "code:500+",
+        "code:500..",
+        "code:=>500",
+        "code:500/503",
+        "code:500，503",
+        r#"code:"500",503"#,
+        "ip:10.0.0.0-10.255.255.255",
+        "ip:10/8",
+        "ip:10.0.0.x",
+        "pod:web-?",
+        "pod:web%",
+        "pod:^web",
+        "pod:web-[12]",
+        "pod:web.+",
+    ] {
+        let name = filter.split(':').next().unwrap();
+        for query in [
+            format!("-{filter}"),
+            format!("| stats count_if({filter})"),
+            format!("| stats count() by {name} | where -{filter}"),
+        ] {
+            refusal(&bed, "/table", json!({ "query": query })).await;
+        }
+    }
+    for (query, expected) in [
+        (r#"code:* -code:"5xx""#, &["500", "503", "reset"][..]),
+        ("code:* -code:404 -code:E500", &["500", "503", "reset"]),
+        ("class:* -class:4xx", &["2xx", "0"]),
+        // No row has these values, but some have their like.
+        ("class:* -class:5xx", &["2xx", "4xx", "0"]),
+        ("url:* -url:/a?b=2", &["query", "path"]),
+        ("pod:* -pod:db-? -pod:5xx", &["pod"]),
+    ] {
+        check_bodies(&bed, query, expected).await;
+    }
+}
+
+#[tokio::test]
 async fn a_pasted_line_with_a_list_or_a_star_finds_itself() {
     let lines = [
         "scan with -p:80-90 has now begun",
