@@ -35,6 +35,7 @@ counters! {
     summary_blocks_read,
     summary_cells_used,
     summary_tiles_from_cache,
+    summary_segments_from_cache,
     summary_periods_scanned,
     traces_from_join,
     index_blocks_read,

@@ -129,7 +129,10 @@ impl Lookup {
     pub(crate) fn period(&self, stored: u16) -> Option<u16> {
         self.periods
             .contains(&stored)
-            .then(|| stored / self.periods_in_one)
+            .then(|| match self.periods_in_one {
+                1 => stored,
+                length => stored / length,
+            })
     }
 
     pub(crate) fn name(&self) -> &[u8] {

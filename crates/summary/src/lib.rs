@@ -50,7 +50,7 @@ pub use duration::DurationBucket;
 pub use field::{Field, FieldValue};
 pub use interner::{Arena, Interner};
 pub use key::Lookup;
-pub use read::{Term, TermCell, TermCounts, TermLabel};
+pub use read::{Term, TermCounts, TermLabel, TermRows};
 pub use resolution::Resolution;
 pub use shapes::{
     Classes, DistinctLabels, Label, Reading, Segment, SegmentEntry, SegmentName, UNWANTED,

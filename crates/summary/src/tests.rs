@@ -142,15 +142,18 @@ fn blocks(summaries: &[Stored], lookup: &Lookup) -> Vec<Block> {
 
 /// How many rows surely have it, and whether others may.
 fn count(summaries: &[Stored], term: &Term, resolution: Resolution) -> (i64, bool) {
-    let mut counts = TermCounts::new(vec![term.clone()], resolution, HOURS);
+    let mut counts = TermCounts::new(std::slice::from_ref(term), None, resolution, HOURS);
     for lookup in term.lookups(resolution, HOURS) {
         blocks(summaries, &lookup)
             .iter()
-            .for_each(|block| counts.add(0, &lookup, block).unwrap());
+            .for_each(|block| counts.add(&[(0, &lookup)], block).unwrap());
     }
-    let cells = (0..counts.labels().len()).flat_map(|label| counts.periods(label));
-    cells.fold((0, false), |sum, cell| {
-        (sum.0 + cell[0].rows, sum.1 || cell[0].is_unsure)
+    let all = (0..counts.labels().len()).flat_map(|label| counts.rows(label));
+    all.fold((0, false), |(sum, is_unsure), rows| {
+        (
+            sum + rows.sure.iter().sum::<i64>(),
+            is_unsure || rows.unsure.contains(&1),
+        )
     })
 }
 
@@ -256,9 +259,15 @@ fn a_dense_term_is_promoted_and_then_read_from_few_cells() {
     }
     let term = Phrase::new("timed out").unwrap().term().unwrap().clone();
     let cells = term.lookups(Resolution::Hour, HOURS).map(|lookup| {
-        let blocks = blocks(&summaries, &lookup);
-        let found = blocks.iter().flat_map(|block| block.find(&lookup));
-        found.map(|(_, cells)| cells.len()).sum::<usize>()
+        let mut cells = 0;
+        for block in blocks(&summaries, &lookup) {
+            let unpacked = block.unpack().unwrap();
+            let found = block
+                .find(&lookup)
+                .flat_map(|(key, _)| unpacked.series(key));
+            found.for_each(|series| series.visit(|_, _| cells += 1));
+        }
+        cells
     });
     let cells: usize = cells.sum();
     assert!(cells < 6 * 720 * 2 / 3, "{cells}");
@@ -406,11 +415,12 @@ fn fuzz_blocks() {
         let Ok(block) = footer.block(&bytes) else {
             return false;
         };
-        let mut counts = TermCounts::new(vec![Term::totals()], Resolution::Hour, HOURS);
+        let terms = [Term::totals()];
+        let mut counts = TermCounts::new(&terms, None, Resolution::Hour, HOURS);
         let totals = Term::totals()
             .lookups(Resolution::Hour, HOURS)
             .next()
             .unwrap();
-        counts.add(0, &totals, &block).is_ok()
+        counts.add(&[(0, &totals)], &block).is_ok()
     });
 }

@@ -14,6 +14,8 @@ pub struct Parts {
     slots: OrdMap<(u32, u32, Position), Arc<Entry>>,
     /// A bit for each class that has been used.
     width_classes: u32,
+    /// Those whose tokens were cut as another release cuts them, again.
+    pub outdated: OrdMap<Position, Arc<Entry>>,
 }
 
 fn width_class(part: Part) -> u32 {
@@ -27,11 +29,15 @@ impl Parts {
             entry.clone(),
         );
         self.width_classes |= 1 << width_class(entry.part);
+        if !entry.has_current_tokens() {
+            self.outdated.insert(added, entry.clone());
+        }
     }
 
     pub fn remove(&mut self, added: Position, entry: &Entry) {
         self.slots
             .remove(&(width_class(entry.part), entry.part.min, added));
+        self.outdated.remove(&added);
     }
 
     /// Each entry whose part contains any of `positions`, once. They must be in order.

@@ -205,6 +205,17 @@ impl Snapshot {
             .unwrap_or_default()
     }
 
+    /// The indexes or summaries, of all times, whose tokens were cut as another release cuts them.
+    pub fn outdated<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        kind: Kind,
+    ) -> impl Iterator<Item = Arc<Entry>> + use<'a> {
+        let entry_set = self.file_index.get(tenant, signal, kind);
+        (entry_set.into_iter()).flat_map(|entry_set| entry_set.parts.outdated.values().cloned())
+    }
+
     /// Every UTC day for which [`Self::of_day`] finds something, with the fingerprint of what it
     /// finds.
     pub fn days(&self, tenant: &Tenant, signal: Signal) -> BTreeMap<TimeRange, Fingerprint> {

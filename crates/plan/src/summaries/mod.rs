@@ -26,6 +26,7 @@ pub use self::{
     accounts::{Miscounted, PeriodAccounts},
     located::{Located, Place, keep_first},
     pending::{Pending, Periods, Tile},
+    terms::TermJudge,
     test::{Leaf, LeafKind, Test},
 };
 use crate::{
@@ -144,6 +145,16 @@ impl SummaryPlan {
         !names_services
             || self.outputs_only_labels() && self.leaves.iter().all(is_term_or_label)
             || has_phrase && !self.has_totals
+    }
+
+    /// Whether the counts of terms are likely to leave nothing to shapes.
+    pub fn has_one_condition(&self) -> bool {
+        let is_of_label = |part: &&Test| part.all_leaves(&|it| self.leaves[it].is_of_label());
+        self.outputs_only_labels()
+            && match &self.test {
+                Test::And(parts) => parts.iter().filter(is_of_label).count() + 1 >= parts.len(),
+                _ => true,
+            }
     }
 
     /// Whether it reads durations, and else only the service, the status and the period.

@@ -13,18 +13,18 @@ use crate::{Comparison, Predicate};
 const PERIODS_MAX: usize = 320;
 
 /// Whole periods of one resolution and one day, which are answered together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tile {
     pub resolution: Resolution,
     pub times: TimeRange,
 }
 
 /// Some of a tile's periods, by their numbers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Periods([u64; PERIODS_MAX / 64]);
 
 /// Some of a tile's periods, for every service or for some.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct Pending {
     pub everywhere: Periods,
     pub by_service: BTreeMap<String, Periods>,
@@ -134,6 +134,11 @@ impl Pending {
             without(periods),
             without(Periods(periods.0.map(|bits| !bits))),
         )
+    }
+
+    /// About what it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.by_service.keys().map(|name| 128 + name.len()).sum()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -3,10 +3,15 @@
 //! Of one service, severity and period, it is known how many rows have each term, but not which have
 //! two. That is enough if at most one term that matters is in some of the rows and not in others:
 //! the rows with it all pass or all fail, and so do the rest.
+//!
+//! What holds of all a label's rows holds in each period. So a label is first judged as a whole, which
+//! settles any search for one term, and only otherwise period by period.
 
-use stratum_summary::{TermCell, Truth};
+use std::collections::BTreeMap;
 
-use super::{LeafKind, SummaryPlan};
+use stratum_summary::{TermRows, Truth};
+
+use super::{LeafKind, Periods, SummaryPlan};
 
 /// Which of some rows have a term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,53 +32,117 @@ enum Passing {
     Unknown,
 }
 
-impl SummaryPlan {
-    /// For each period of one label, how many rows pass. `None` where its shapes must tell, or must
-    /// say what else the output reads of them.
-    ///
-    /// `of_label` has the truth of each leaf that the label settles.
-    pub fn passing_rows<'a>(
-        &'a self,
-        of_label: impl Fn(usize) -> Truth + 'a,
-        has_body: bool,
-        periods: impl Iterator<Item = &'a [TermCell]> + 'a,
-    ) -> impl Iterator<Item = Option<i64>> + 'a {
-        // Most periods are like the one before, or like one before that.
-        let (mut known, mut presences) = (Vec::<(Vec<Presence>, Passing)>::new(), Vec::new());
-        periods.map(move |cells| {
-            let total = cells.last().filter(|_| self.has_totals).map(|it| it.rows);
-            if cells.iter().all(|cell| *cell == TermCell::default()) {
-                return Some(0);
-            }
-            presences.clear();
-            presences.extend(cells.iter().map(|cell| match cell.rows {
-                _ if cell.is_unsure => Presence::Unknown,
-                0 => Presence::InNone,
-                rows if Some(rows) == total => Presence::InAll,
-                _ => Presence::InSome,
-            }));
-            let passing = known
-                .iter()
-                .find(|it| it.0 == presences)
-                .map(|it| it.1)
-                .unwrap_or_else(|| {
-                    known.push((
-                        presences.clone(),
-                        self.passing(&of_label, has_body, &presences),
-                    ));
-                    known[known.len() - 1].1
-                });
-            let rows = match passing {
-                Passing::None => 0,
-                Passing::All => total?,
-                Passing::With(term) => cells[term].rows,
-                Passing::Without(term) => total?.wrapping_sub(cells[term].rows),
-                Passing::Unknown => return None,
-            };
-            (rows == 0 || self.outputs_only_labels()).then_some(rows)
-        })
+/// Judges one label after another, and remembers its verdicts, since most labels are alike.
+pub struct TermJudge<'a> {
+    plan: &'a SummaryPlan,
+    /// By leaf and label. It is empty for a leaf that labels do not settle.
+    truths: &'a [Vec<Truth>],
+    presences: Vec<Presence>,
+    /// All that a verdict depends on: the label's truths, whether it has a body, and the presences.
+    case: Vec<u8>,
+    verdicts: BTreeMap<Vec<u8>, Passing>,
+}
+
+impl Presence {
+    #[inline]
+    fn of(term: TermRows, totals: Option<&[i64]>) -> Self {
+        let are_zero = |counts: &[i64]| counts.iter().all(|&it| it == 0);
+        match totals {
+            _ if !are_zero(term.unsure) => Self::Unknown,
+            _ if are_zero(term.sure) => Self::InNone,
+            Some(totals) if term.sure.iter().eq(totals) => Self::InAll,
+            _ => Self::InSome,
+        }
+    }
+}
+
+impl<'a> TermJudge<'a> {
+    /// `truths` has, for each leaf that a label settles, its truth for each label.
+    pub fn new(plan: &'a SummaryPlan, truths: &'a [Vec<Truth>]) -> Self {
+        Self {
+            plan,
+            truths,
+            presences: Vec::new(),
+            case: Vec::new(),
+            verdicts: BTreeMap::new(),
+        }
     }
 
+    /// Sets `rows` to how many of a label's rows pass in each period. Returns the periods in which its
+    /// shapes must tell instead, or must say what else the output reads of them.
+    pub fn count(
+        &mut self,
+        label: usize,
+        has_body: bool,
+        terms: &[TermRows],
+        rows: &mut [i64],
+    ) -> Periods {
+        let mut undecided = Periods::default();
+        if self.count_alike(label, has_body, terms, rows).is_none() {
+            let mut in_period = terms.to_vec();
+            for (at, count) in rows.chunks_mut(1).enumerate() {
+                for (one, all) in in_period.iter_mut().zip(terms) {
+                    one.sure = all.sure.get(at..=at).unwrap_or_default();
+                    one.unsure = all.unsure.get(at..=at).unwrap_or_default();
+                }
+                if self
+                    .count_alike(label, has_body, &in_period, count)
+                    .is_none()
+                {
+                    undecided.insert(at);
+                }
+            }
+        }
+        if !self.plan.outputs_only_labels() {
+            let passing = rows.iter().enumerate().filter(|it| *it.1 != 0);
+            passing.for_each(|(period, _)| undecided.insert(period));
+        }
+        undecided
+    }
+
+    /// `None` unless one verdict holds for all these periods.
+    fn count_alike(
+        &mut self,
+        label: usize,
+        has_body: bool,
+        terms: &[TermRows],
+        rows: &mut [i64],
+    ) -> Option<()> {
+        rows.fill(0);
+        let totals = (terms.last().map(|it| it.sure)).filter(|_| self.plan.has_totals);
+        self.presences.clear();
+        (self.presences).extend(terms.iter().map(|&it| Presence::of(it, totals)));
+        if self.presences.iter().all(|&it| it == Presence::InNone) {
+            return Some(());
+        }
+        let (added, subtracted) = match self.verdict(label, has_body) {
+            Passing::None => return Some(()),
+            Passing::All => (totals?, &[][..]),
+            Passing::With(term) => (terms[term].sure, &[][..]),
+            Passing::Without(term) => (totals?, terms[term].sure),
+            Passing::Unknown => return None,
+        };
+        rows[..added.len()].copy_from_slice(added);
+        (rows.iter_mut().zip(subtracted)).for_each(|(sum, &less)| *sum = sum.wrapping_sub(less));
+        Some(())
+    }
+
+    fn verdict(&mut self, label: usize, has_body: bool) -> Passing {
+        let truths = self.truths.iter().filter_map(|it| it.get(label));
+        self.case.clear();
+        self.case.extend(truths.map(|it| it.to_byte()));
+        self.case.push(has_body.into());
+        self.case.extend(self.presences.iter().map(|&it| it as u8));
+        self.verdicts.get(&self.case).copied().unwrap_or_else(|| {
+            let of_label = |leaf: usize| self.truths[leaf][label];
+            let verdict = self.plan.passing(&of_label, has_body, &self.presences);
+            self.verdicts.insert(self.case.clone(), verdict);
+            verdict
+        })
+    }
+}
+
+impl SummaryPlan {
     /// Whether a row could pass that has none of the terms. If so, all rows must be counted.
     pub(super) fn passes_without_terms(&self) -> bool {
         let truth = |has_body| self.truth(&|_| Truth::ANY, has_body, &|_| Presence::InNone);

@@ -39,6 +39,15 @@ pub enum LeafKind {
 }
 
 impl Test {
+    /// Whether something holds of the number of each leaf.
+    pub(super) fn all_leaves(&self, holds: &impl Fn(usize) -> bool) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().all(|it| it.all_leaves(holds)),
+            Self::Not(part) | Self::NotTrue(part) => part.all_leaves(holds),
+            Self::Leaf(number) => holds(*number),
+        }
+    }
+
     /// What it may give, from what each leaf may.
     pub fn truth(&self, of_leaf: &impl Fn(usize) -> Truth) -> Truth {
         match self {

@@ -5,6 +5,7 @@
 //! aggregated yet.
 
 use std::{
+    any::Any,
     collections::HashMap,
     sync::{Arc, Weak},
 };
@@ -23,8 +24,33 @@ const SHARDS: usize = 4;
 /// A key, and whether its query is large.
 type Work = (Digest, bool);
 
+/// States, or what they are made from. It is cheap to clone.
+pub trait Cached: Any + Clone + Send + Sync {
+    fn memory_bytes(&self) -> usize;
+
+    /// The same, without spare room.
+    fn shrunk(self) -> Result<Self> {
+        Ok(self)
+    }
+}
+
+impl Cached for RecordBatch {
+    fn memory_bytes(&self) -> usize {
+        self.get_array_memory_size()
+    }
+
+    fn shrunk(self) -> Result<Self> {
+        let (schema, mut columns, _) = self.into_parts();
+        columns.iter_mut().for_each(Array::shrink_to_fit);
+        Ok(Self::try_new(schema, columns)?)
+    }
+}
+
+/// Something [`Cached`], and its bytes.
+type Kept = (Box<dyn Any + Send + Sync>, usize);
+
 pub struct AggregateCache {
-    states: Cache<Digest, RecordBatch>,
+    states: Cache<Digest, Kept>,
     /// A larger batch has hardly been aggregated, and would push out many that have.
     batch_bytes_max: usize,
     /// Held by whoever is working out the states of a key, so that others of its size wait for them.
@@ -37,40 +63,34 @@ impl AggregateCache {
         let cache = CacheBuilder::new(bytes)
             .with_shards(SHARDS)
             .with_eviction_config(S3FifoConfig::default())
-            .with_weighter(|_: &Digest, states: &RecordBatch| {
-                OVERHEAD_BYTES + states.get_array_memory_size()
-            });
+            .with_weighter(|_: &Digest, kept: &Kept| OVERHEAD_BYTES + kept.1);
         (bytes > 0).then(|| Self {
             states: cache.build(),
-            batch_bytes_max: bytes / SHARDS / 16,
+            batch_bytes_max: bytes / SHARDS / 8,
             working: Mutex::default(),
         })
     }
 
     /// Also says whether the states were cached. A small query does not wait for one that `is_large`
     /// to work them out, since that may not get the processor for long.
-    pub async fn get_or_compute(
+    pub async fn get_or_compute<T: Cached>(
         &self,
         key: Digest,
         is_large: bool,
-        aggregate: impl Future<Output = Result<RecordBatch>>,
-    ) -> Result<(RecordBatch, bool)> {
+        aggregate: impl Future<Output = Result<T>>,
+    ) -> Result<(T, bool)> {
         self.get_or_compute_if(key, is_large, async { Ok((aggregate.await?, true)) })
             .await
     }
 
     /// `aggregate` also says whether its states may be kept.
-    pub async fn get_or_compute_if(
+    pub async fn get_or_compute_if<T: Cached>(
         &self,
         key: Digest,
         is_large: bool,
-        aggregate: impl Future<Output = Result<(RecordBatch, bool)>>,
-    ) -> Result<(RecordBatch, bool)> {
-        let recall = || {
-            self.states
-                .get(&key)
-                .map(|states| (states.value().clone(), true))
-        };
+        aggregate: impl Future<Output = Result<(T, bool)>>,
+    ) -> Result<(T, bool)> {
+        let recall = || Some((self.get(key)?, true));
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
@@ -102,12 +122,15 @@ impl AggregateCache {
         self.states.contains(&key)
     }
 
-    pub fn insert(&self, key: Digest, states: RecordBatch) -> Result<RecordBatch> {
-        let (schema, mut columns, _) = states.into_parts();
-        columns.iter_mut().for_each(Array::shrink_to_fit);
-        let states = RecordBatch::try_new(schema, columns)?;
-        if states.get_array_memory_size() <= self.batch_bytes_max {
-            self.states.insert(key, states.clone());
+    pub fn get<T: Cached>(&self, key: Digest) -> Option<T> {
+        self.states.get(&key)?.value().0.downcast_ref().cloned()
+    }
+
+    pub fn insert<T: Cached>(&self, key: Digest, states: T) -> Result<T> {
+        let states = states.shrunk()?;
+        let bytes = states.memory_bytes();
+        if bytes <= self.batch_bytes_max {
+            self.states.insert(key, (Box::new(states.clone()), bytes));
         }
         Ok(states)
     }

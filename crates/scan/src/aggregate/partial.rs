@@ -12,7 +12,7 @@ use datafusion::physical_plan::{aggregates::AggregateMode, collect};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use stratum_format::{Column, Fixed};
-use stratum_model::{Digest, TimeRange};
+use stratum_model::{Digest, Nanos, TimeRange};
 use stratum_plan::{Measure, Scalar, ScanRequest};
 use tokio::sync::{Semaphore, mpsc};
 
@@ -73,6 +73,19 @@ impl Aggregation {
         match self.buckets {
             Some(buckets) if buckets.holds(candidate.wanted_times()) => &self.timeless,
             _ => &self.input.columns,
+        }
+    }
+
+    pub(super) fn reads(&self, column: Fixed) -> bool {
+        self.input.columns.contains(&Column::Fixed(column))
+    }
+
+    /// The times that it cannot tell from this one.
+    pub(super) fn times_like(&self, time: Nanos) -> TimeRange {
+        match self.buckets {
+            Some(buckets) => buckets.around(time),
+            None if self.reads(Fixed::Time) => TimeRange::at(time),
+            None => TimeRange::ALL,
         }
     }
 

@@ -4,7 +4,7 @@ mod terms;
 
 use stratum_format::{Severity, derived::Damage};
 
-pub use terms::{Term, TermCell, TermCounts, TermLabel};
+pub use terms::{Term, TermCounts, TermLabel, TermRows};
 
 /// In a label's first byte, beside the severity: the rows are logs that have no body.
 pub(crate) const NO_BODY: u8 = 0x80;

@@ -110,6 +110,11 @@ impl SegmentEntry {
         self.header
     }
 
+    /// It holds the extents of its templates and its cells.
+    pub fn body(&self) -> Extent {
+        self.body
+    }
+
     /// The most that a query can have to read.
     pub fn bytes(&self) -> usize {
         self.body.length as usize

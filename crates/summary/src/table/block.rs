@@ -15,12 +15,32 @@ use crate::{Lookup, interner::Arena};
 /// Far above what is written, so that damaged bytes cannot ask for all the memory.
 const TEXT_BYTES_MAX: usize = 64 << 20;
 
-/// One decoded block of a summary.
-#[derive(Default)]
+/// One block of a summary. Its cells are unpacked only if one of its keys is wanted.
 pub struct Block {
     /// Those of the whole summary.
     pub(crate) labels: Arc<Arena<u8>>,
-    pub(super) rows: Rows,
+    keys: Arena<u8>,
+    stored: Stored,
+}
+
+/// A block's cells, column by column, as in [`Stored`].
+pub(crate) struct Unpacked {
+    /// The number of each key's first series and first cell, and then how many there are.
+    starts: Vec<(usize, usize)>,
+    /// These three have a number for each series.
+    labels: Vec<u32>,
+    lengths: Vec<u32>,
+    first_periods: Vec<u32>,
+    period_steps: Vec<u32>,
+    counts: Vec<u64>,
+}
+
+/// The cells of one key and label.
+pub(crate) struct Series<'a> {
+    pub label: u32,
+    first_period: u32,
+    period_steps: &'a [u32],
+    counts: &'a [u64],
 }
 
 /// Keys in order, with the cells of each. A key with very many cells comes several times.
@@ -119,29 +139,114 @@ impl Rows {
 impl Block {
     pub(super) fn decode(bytes: &[u8], labels: Arc<Arena<u8>>) -> Result<Self, Damage> {
         let stored: Stored = decode(bytes)?;
-        let rows = Rows {
+        Ok(Self {
+            labels,
             keys: decode_keys(&stored)?,
-            cells: decode_cells(&stored, labels.len())?,
-        };
-        let is_whole = rows.cells.len() == rows.len();
-        Damage::check(is_whole, "a block's columns differ in length")?;
-        Ok(Self { labels, rows })
+            stored,
+        })
     }
 
-    /// The tail and the cells of each key that a look-up wants. The cells are those of whole windows.
+    /// The number and the tail of each key that a look-up wants. Their cells are those of whole windows.
     pub(crate) fn find<'a>(
         &'a self,
         lookup: &'a Lookup,
-    ) -> impl Iterator<Item = (&'a [u8], &'a [Cell])> {
+    ) -> impl Iterator<Item = (usize, &'a [u8])> {
         let (first, last) = (&lookup.heads.start()[..], &lookup.heads.end()[..]);
-        let split = |row: Row<'a>| (row.key.split_at(last.len().min(row.key.len())), row.cells);
-        (self
-            .rows
-            .iter()
-            .skip_while(move |row| row.key < first)
-            .map(split))
-        .take_while(move |((head, _), _)| *head <= last)
-        .map(|((_, tail), cells)| (tail, cells))
+        (self.keys.iter().enumerate())
+            .skip_while(move |(_, key)| *key < first)
+            .map(|(number, key)| (number, key.split_at(last.len().min(key.len()))))
+            .take_while(move |(_, (head, _))| *head <= last)
+            .map(|(number, (_, tail))| (number, tail))
+    }
+
+    pub(crate) fn unpack(&self) -> Result<Unpacked, Damage> {
+        let short = || Damage::new("a block's columns differ in length");
+        let stored = &self.stored;
+        let mut all = Unpacked {
+            starts: vec![(0, 0)],
+            labels: Vec::new(),
+            lengths: stored.series_lengths.unpack_narrow()?,
+            first_periods: stored.first_periods.unpack_narrow()?,
+            period_steps: stored.period_steps.unpack_narrow()?,
+            counts: stored.counts.unpack()?,
+        };
+        let (label_steps, mut cells) = (stored.label_steps.unpack_narrow()?, 0);
+        let (mut label_steps, mut lengths) = (&label_steps[..], &all.lengths[..]);
+        let series_counts = stored.series_counts.unpack_narrow()?.into_iter();
+        for (count, mut label) in series_counts.zip(stored.first_labels.unpack_narrow()?) {
+            let others = count.checked_sub(1).ok_or_else(short)? as usize;
+            let steps = label_steps.split_off(..others).ok_or_else(short)?;
+            all.labels.push(label);
+            all.labels.extend(steps.iter().map(|&step| {
+                label = label.wrapping_add(step);
+                label
+            }));
+            let own = lengths.split_off(..=others).ok_or_else(short)?;
+            cells += own.iter().map(|&it| it as usize).sum::<usize>();
+            all.starts.push((all.labels.len(), cells));
+        }
+        let series = all.labels.len();
+        let is_whole = all.starts.len() == self.keys.len() as usize + 1
+            && !all.lengths.contains(&0)
+            && [all.lengths.len(), all.first_periods.len()] == [series; 2]
+            && [all.counts.len(), all.period_steps.len() + series] == [cells; 2];
+        let last_label = all.labels.iter().copied().max();
+        let are_known = last_label.is_none_or(|it| it < self.labels.len());
+        Damage::check(are_known, "a cell has an unknown label")?;
+        is_whole.then_some(all).ok_or_else(short)
+    }
+
+    pub(super) fn into_rows(self) -> Result<Rows, Damage> {
+        let unpacked = self.unpack()?;
+        let (mut cells, mut lengths) = (Vec::with_capacity(unpacked.counts.len()), Vec::new());
+        for key in 0..self.keys.len() as usize {
+            let before = cells.len();
+            for series in unpacked.series(key) {
+                series.visit(|period, count| {
+                    cells.push(Cell {
+                        label: series.label,
+                        period,
+                        count,
+                    })
+                });
+            }
+            lengths.push((cells.len() - before) as u64);
+        }
+        Ok(Rows {
+            keys: self.keys,
+            cells: Arena::cut(cells, &lengths).expect("they were counted"),
+        })
+    }
+}
+
+impl Unpacked {
+    /// Those of the key with this number.
+    #[inline]
+    pub fn series(&self, key: usize) -> impl Iterator<Item = Series<'_>> {
+        let (first, mut end) = self.starts[key];
+        (first..self.starts[key + 1].0).map(move |number| {
+            let start = end;
+            end += self.lengths[number] as usize;
+            Series {
+                label: self.labels[number],
+                first_period: self.first_periods[number],
+                period_steps: &self.period_steps[start - number..end - number - 1],
+                counts: &self.counts[start..end],
+            }
+        })
+    }
+}
+
+impl Series<'_> {
+    /// Shows each period, by its number in the day, and its count.
+    #[inline]
+    pub fn visit(&self, mut visit: impl FnMut(u16, i64)) {
+        let mut period = self.first_period as u16;
+        visit(period, unzigzag(self.counts[0]));
+        for (&step, &count) in self.period_steps.iter().zip(&self.counts[1..]) {
+            period = period.wrapping_add(step as u16);
+            visit(period, unzigzag(count));
+        }
     }
 }
 
@@ -160,40 +265,6 @@ fn decode_keys(stored: &Stored) -> Result<Arena<u8>, Damage> {
 
 pub(super) fn senseless_key() -> Damage {
     Damage::new("a key makes no sense")
-}
-
-fn decode_cells(stored: &Stored, label_count: u32) -> Result<Arena<Cell>, Damage> {
-    let short = || Damage::new("a block's columns differ in length");
-    let cell = |count| Cell {
-        count: unzigzag(count),
-        ..Cell::default()
-    };
-    let mut cells = Vec::from_iter(stored.counts.unpack()?.into_iter().map(cell));
-    let (mut rest, mut cell_counts) = (&mut cells[..], Vec::new());
-    let mut all_series =
-        (stored.series_lengths.unpack()?.into_iter()).zip(stored.first_periods.unpack()?);
-    let mut label_steps = stored.label_steps.unpack()?.into_iter();
-    let mut period_steps = stored.period_steps.unpack()?.into_iter();
-    let keys = (stored.series_counts.unpack()?.into_iter()).zip(stored.first_labels.unpack()?);
-    for (series_count, mut label) in keys {
-        let left = rest.len();
-        for number in 0..series_count {
-            if number > 0 {
-                label = label.wrapping_add(label_steps.next().ok_or_else(short)?);
-            }
-            Damage::check(label < label_count.into(), "a cell has an unknown label")?;
-            let (length, mut period) = all_series.next().ok_or_else(short)?;
-            let series = rest.split_off_mut(..length as usize).ok_or_else(short)?;
-            for (number, cell) in series.iter_mut().enumerate() {
-                if number > 0 {
-                    period = period.wrapping_add(period_steps.next().ok_or_else(short)?);
-                }
-                (cell.label, cell.period) = (label as u32, period as u16);
-            }
-        }
-        cell_counts.push((left - rest.len()) as u64);
-    }
-    Arena::cut(cells, &cell_counts).ok_or_else(short)
 }
 
 fn shared_length(one: &[u8], other: &[u8]) -> usize {

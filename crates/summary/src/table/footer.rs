@@ -9,7 +9,7 @@ use stratum_format::{
 };
 use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
 
-use super::Block;
+use super::{Block, block::Rows};
 use crate::{Lookup, Resolution, Segment, SegmentEntry, SegmentName, interner::Arena};
 
 /// Gaps that are this near become one, so that a day has few.
@@ -102,7 +102,7 @@ impl SummaryFooter {
         let part = |extent| derived::verified(&entry.object, whole, extent);
         let footer = Self::decode(entry, &part(entry.footer)?)?;
         for extent in footer.extents() {
-            footer.block(&part(extent)?)?;
+            footer.rows(&part(extent)?)?;
         }
         footer.all_segments().iter().try_for_each(|segment| {
             let (header, body) = (part(segment.header)?, part(segment.body)?);
@@ -147,6 +147,11 @@ impl SummaryFooter {
     /// `bytes` are those at one of its extents.
     pub fn block(&self, bytes: &[u8]) -> Result<Block, FormatError> {
         Block::decode(bytes, self.labels.clone()).map_err(|damage| self.damaged(damage))
+    }
+
+    /// The same, all decoded.
+    pub(super) fn rows(&self, bytes: &[u8]) -> Result<Rows, FormatError> {
+        (self.block(bytes)?.into_rows()).map_err(|damage| self.damaged(damage))
     }
 
     /// The error for something in it that makes no sense.

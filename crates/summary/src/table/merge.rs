@@ -6,7 +6,11 @@ use bytes::Bytes;
 use stratum_format::{EncodedFile, FormatError, derived::verified};
 use stratum_model::{Entry, TimeRanges};
 
-use super::{Block, Cell, Row, SummaryFooter, Writer, block::senseless_key, label_order};
+use super::{
+    Cell, Row, SummaryFooter, Writer,
+    block::{Rows, senseless_key},
+    label_order,
+};
 use crate::{interner::Arena, shapes::merge_segments};
 
 /// How many parts a summary is cut into, once it is too large.
@@ -45,7 +49,7 @@ pub fn merge_summaries(
             bytes,
             footer,
             next_block: 0,
-            block: Block::default(),
+            block: Rows::default(),
             row: 0,
             labels: footer.labels.iter().map(number).collect(),
         };
@@ -105,7 +109,7 @@ struct Cursor<'a> {
     bytes: &'a Bytes,
     footer: &'a SummaryFooter,
     next_block: usize,
-    block: Block,
+    block: Rows,
     row: u32,
     /// For each of the input's labels, its number in the merge.
     labels: Vec<u32>,
@@ -113,12 +117,12 @@ struct Cursor<'a> {
 
 impl Cursor<'_> {
     fn row(&self) -> Row<'_> {
-        self.block.rows.get(self.row)
+        self.block.get(self.row)
     }
 
     /// Goes on to the next block if this one is used up. False at the end of the input.
     fn load(&mut self) -> Result<bool, FormatError> {
-        while self.row == self.block.rows.len() {
+        while self.row == self.block.len() {
             if self.next_block == self.footer.extents().len() {
                 return Ok(false);
             }
@@ -127,7 +131,7 @@ impl Cursor<'_> {
                 self.bytes,
                 self.footer.extent(self.next_block),
             )?;
-            (self.block, self.row) = (self.footer.block(&bytes)?, 0);
+            (self.block, self.row) = (self.footer.rows(&bytes)?, 0);
             self.next_block += 1;
         }
         Ok(true)

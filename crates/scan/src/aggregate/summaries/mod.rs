@@ -2,8 +2,9 @@
 //!
 //! Tiles are answered side by side, and each goes through up to three steps: its terms, its
 //! services' shapes, and a scan. A step takes the services and periods that are pending,
-//! reads all that it needs, and only then gives the states of those that it has settled. A tile that needs no
-//! scan is cached under its summaries, so a dashboard that many have open is counted once.
+//! reads all that it needs, and only then gives the states of those that it has settled.
+//! Each of the first two is cached under the summaries that it reads, which never change. So a dashboard that
+//! many have open is counted once, and its past days are not counted again.
 //!
 //! The first two steps cannot spill. So a tile that outgrows the memory pool is counted again with no
 //! other beside it, and if it is still too large, all of it is left to the scan.
@@ -20,12 +21,15 @@ mod segments;
 mod shapes;
 mod terms;
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    hash::Hash,
+    sync::{Arc, OnceLock},
+};
 
 use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use stratum_model::{Digest, Kind, ObjectName};
+use stratum_model::{Digest, Entry, Kind};
 use stratum_plan::{
     Counter, Predicate, ScanRequest, Share,
     summaries::{LeafKind, Pending, PeriodAccounts, Place, SummaryPlan, Tile},
@@ -36,13 +40,13 @@ use tokio::{
 };
 
 use self::classes::BucketClass;
-use super::Aggregation;
+use super::{Aggregation, Cached, weighted::Weighted};
 use crate::{Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce};
 
 /// A month of whole days, with the finer tiles at its ends.
 const TILES_AT_ONCE_MAX: usize = 40;
-/// Listing more would cost as much as a look-up in them.
-const OBJECTS_IN_KEY_MAX: usize = 4_096;
+/// Among more, the counts of terms are likely to rule out many.
+const SERVICES_OPENED_AHEAD_MAX: usize = 8;
 
 pub(crate) struct SummaryScan {
     scan: Scan,
@@ -65,7 +69,7 @@ pub(crate) struct SummaryScan {
 pub(crate) type Unsettled = Arc<Mutex<Vec<Place>>>;
 
 /// What a step could not settle.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Open {
     /// A later step may.
     undecided: Pending,
@@ -76,6 +80,25 @@ struct Open {
 impl Open {
     fn all(&self) -> Pending {
         self.undecided.clone().with(&self.missing)
+    }
+}
+
+/// The states of what a step has settled, and what it has not.
+#[derive(Clone)]
+struct Step {
+    states: RecordBatch,
+    open: Arc<Open>,
+}
+
+impl Cached for Step {
+    fn memory_bytes(&self) -> usize {
+        let Open { undecided, missing } = &*self.open;
+        self.states.memory_bytes() + undecided.memory_bytes() + missing.memory_bytes()
+    }
+
+    fn shrunk(self) -> Result<Self> {
+        let states = self.states.shrunk()?;
+        Ok(Self { states, ..self })
     }
 }
 
@@ -93,19 +116,7 @@ impl SummaryScan {
                 .days(&query.tenant, scan.filter.signal)
                 .into_keys()
                 .rev();
-            let has_summaries = |tile: &Tile| {
-                let mut found = query.snapshot.entries(
-                    &query.tenant,
-                    scan.filter.signal,
-                    Kind::Summary,
-                    tile.times,
-                );
-                found.next().is_some()
-            };
-            let tiles: Vec<_> = days
-                .flat_map(|day| plan.tiles(day))
-                .filter(has_summaries)
-                .collect();
+            let tiles = Vec::from_iter(days.flat_map(|day| plan.tiles(day)));
             let compiler = &mut Compiler::new(query.regexes.clone());
             let formulas = plan.leaves.iter().map(|leaf| match leaf.kind {
                 LeafKind::Fields(_) | LeafKind::Pattern => {
@@ -163,37 +174,12 @@ impl SummaryScan {
     }
 
     async fn answer(self: &Arc<Self>, tile: Tile) -> Result<()> {
-        let mut missing = Pending::default();
-        let count = async {
-            let states;
-            (states, missing) = self.count_in_memory(tile).await?;
-            Ok((states, missing.is_empty()))
-        };
-        let states = match self
-            .scan
-            .query
-            .resources
-            .aggregate_cache
-            .as_ref()
-            .zip(self.objects_in(tile))
-        {
-            None => count.await?.0,
-            Some((cache, objects)) => {
-                let rows = (tile.resolution, tile.times, objects);
-                let key = Digest::of(("tile", self.aggregation.fingerprint, rows));
-                let (states, was_cached) = cache
-                    .get_or_compute_if(key, self.scan.query.account.is_large(), count)
-                    .await?;
-                self.scan
-                    .counters
-                    .summary_tiles_from_cache
-                    .add(was_cached.into());
-                states
+        let (settled, missing) = self.count_in_memory(tile).await?;
+        for states in settled.into_iter().filter(|it| it.num_rows() > 0) {
+            self.scan.counters.summary_cells_used.add(states.num_rows());
+            if self.results.send(states).await.is_err() {
+                return Ok(());
             }
-        };
-        self.scan.counters.summary_cells_used.add(states.num_rows());
-        if states.num_rows() > 0 && self.results.send(states).await.is_err() {
-            return Ok(());
         }
         match &self.unsettled {
             Some(places) => places.lock().extend(missing.places(tile)),
@@ -202,14 +188,33 @@ impl SummaryScan {
         Ok(())
     }
 
-    /// All the summaries that have rows of a tile, unless they are very many.
-    fn objects_in(&self, tile: Tile) -> Option<Vec<ObjectName>> {
-        let (query, signal) = (&self.scan.query, self.scan.filter.signal);
-        let entries = query
-            .snapshot
-            .entries(&query.tenant, signal, Kind::Summary, tile.times);
-        let objects = Vec::from_iter(entries.take(OBJECTS_IN_KEY_MAX).map(|it| it.object.clone()));
-        (objects.len() < OBJECTS_IN_KEY_MAX).then_some(objects)
+    /// What `count` gives, which may depend only on the request, on what is `asked`, and on `parts`.
+    async fn cached(
+        &self,
+        asked: impl Hash,
+        parts: &[Arc<Entry>],
+        count: impl Future<Output = Result<Step>>,
+    ) -> Result<Step> {
+        let query = &self.scan.query;
+        let cache = query.resources.aggregate_cache.as_ref();
+        let Some(cache) = cache.filter(|_| !parts.is_empty()) else {
+            return count.await;
+        };
+        let names = Vec::from_iter(parts.iter().map(|it| &it.object));
+        let key = Digest::of((asked, self.aggregation.fingerprint, names));
+        let (step, was_cached) =
+            (cache.get_or_compute(key, query.account.is_large(), count)).await?;
+        (self.scan.counters.summary_tiles_from_cache).add(was_cached.into());
+        Ok(step)
+    }
+
+    fn step(&self, mut passing: Weighted, open: Open) -> Result<Step> {
+        let states = match passing.weights.is_empty() {
+            true => self.aggregation.concat(&[])?,
+            false => (self.aggregation).states(&mut passing, &self.scan.query.interrupt)?,
+        };
+        let open = open.into();
+        Ok(Step { states, open })
     }
 
     /// Whether it reads bodies, and some of the tile's were counted as another release cuts tokens.
@@ -218,10 +223,10 @@ impl SummaryScan {
             return false;
         }
         let (query, signal) = (&self.scan.query, self.scan.filter.signal);
-        let entries = query
+        let outdated = query
             .snapshot
-            .entries(&query.tenant, signal, Kind::Summary, tile.times);
-        let outdated = entries.filter(|entry| !entry.has_current_tokens());
+            .outdated(&query.tenant, signal, Kind::Summary);
+        let outdated = outdated.filter(|entry| entry.times.overlaps(tile.times));
         // One that is being replaced already needs no report.
         let outdated = outdated.min_by_key(|entry| entry.rederiving);
         outdated
@@ -230,7 +235,7 @@ impl SummaryScan {
     }
 
     /// As [`Self::count`], but a tile that is too large is no failure.
-    async fn count_in_memory(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
+    async fn count_in_memory(self: &Arc<Self>, tile: Tile) -> Result<(Vec<RecordBatch>, Pending)> {
         let shared = self.counting.read().await;
         match self.count(tile).await {
             Err(QueryError::TooLarge(_) | QueryError::NoRoomToSpill) => drop(shared),
@@ -240,14 +245,14 @@ impl SummaryScan {
         match self.count(tile).await {
             Err(QueryError::TooLarge(_) | QueryError::NoRoomToSpill) => {
                 let all = Pending::everywhere(tile.periods_in(tile.times));
-                Ok((self.aggregation.concat(&[])?, all))
+                Ok((Vec::new(), all))
             }
             outcome => outcome,
         }
     }
 
     /// The states of what summaries settle, and what is left.
-    async fn count(self: &Arc<Self>, tile: Tile) -> Result<(RecordBatch, Pending)> {
+    async fn count(self: &Arc<Self>, tile: Tile) -> Result<(Vec<RecordBatch>, Pending)> {
         let all = tile.periods_in(tile.times);
         let (mut open, mut settled, mut accounts) =
             (Open::default(), Vec::new(), PeriodAccounts::default());
@@ -255,35 +260,52 @@ impl SummaryScan {
             _ if self.needs_newer_tokens(tile) => open.missing.everywhere = all,
             None if self.plan.reads_only_durations() => open.undecided.everywhere = all,
             // No other service has a row that passes.
-            Some(names) if !self.plan.starts_with_terms(true) => {
+            Some(names) if !self.starts_with_terms(tile, names).await => {
                 names.iter().for_each(|name| open.undecided.add(name, all))
             }
             _ => match self.ask_terms(tile).await {
-                Ok((rows, left)) => (settled, open) = (vec![rows], left),
+                Ok(step) => (settled, open) = (vec![step.states], Arc::unwrap_or_clone(step.open)),
                 Err(error) => open.missing.everywhere = error.excuse_damage().map(|()| all)?,
             },
         }
         accounts.record(Pending::everywhere(all), open.all());
-        let missing = match self.ask_shapes(tile, &open, &mut accounts).await {
-            Ok((rows, left)) => {
-                settled.extend(rows);
-                open.missing.with(&left)
-            }
-            Err(error) => error.excuse_damage().map(|()| open.all())?,
-        };
+        let mut wanted = Pending::everywhere(open.undecided.everywhere);
+        for (name, periods) in &open.undecided.by_service {
+            wanted.add(name, periods.without(open.missing.of(name)));
+        }
+        let mut missing = open.missing;
+        if !wanted.is_empty() {
+            let left = match self.ask_shapes(tile, &wanted).await {
+                Ok(step) => {
+                    settled.push(step.states);
+                    step.open.all()
+                }
+                Err(error) => error.excuse_damage().map(|()| wanted.clone())?,
+            };
+            missing = missing.with(&left);
+            accounts.record(wanted, left);
+        }
         accounts.record(missing.clone(), Pending::default());
         (accounts.check(tile)).map_err(|error| QueryError::Internal(error.to_string()))?;
+        Ok((settled, missing))
+    }
 
-        let _permit = self.scan.query.cpu_permit().await;
-        settled.retain(|rows| !rows.weights.is_empty());
-        let states = settled
-            .iter_mut()
-            .map(|it| self.aggregation.states(it, &self.scan.query.interrupt));
-        Ok((
-            self.aggregation
-                .concat(&states.collect::<Result<Vec<_>>>()?)?,
-            missing,
-        ))
+    /// For a request that names its services. Where terms can only narrow what is put to shapes, they
+    /// are worth a round trip unless the segments are small. The footers of both are opened together.
+    async fn starts_with_terms(&self, tile: Tile, services: &[String]) -> bool {
+        if !self.plan.starts_with_terms(true) {
+            return false;
+        }
+        if self.plan.has_one_condition() || services.len() > SERVICES_OPENED_AHEAD_MAX {
+            return true;
+        }
+        let of_terms = self.term_lookups(tile).1;
+        // The step that needs a footer will meet any error again.
+        let (_, are_small) = tokio::join!(
+            self.open_objects(tile, &of_terms),
+            self.has_small_segments(tile, services)
+        );
+        !are_small.unwrap_or(true)
     }
 
     async fn scan_rows(&self, tile: Tile, pending: &Pending) -> Result<()> {

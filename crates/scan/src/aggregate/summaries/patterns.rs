@@ -20,7 +20,7 @@ use stratum_model::{Digest, Extent};
 use stratum_plan::summaries::LeafKind;
 use stratum_summary::{FieldValue, Segment, Truth, UNWANTED};
 
-use super::{SummaryScan, classes::Classified, segments::Object};
+use super::{SummaryScan, classes::Classified, segments::Source};
 use crate::{QueryError, Result, aggregate::weighted::Weighted};
 
 /// What a query knows of the bodies of one class of templates.
@@ -38,13 +38,13 @@ impl SummaryScan {
     /// For each template at the extents: its pattern, and whether that is known.
     pub(super) async fn read_patterns(
         &self,
-        (entry, footer): &Object,
+        source: &Source<'_>,
         extents: &[Extent],
     ) -> Result<RecordBatch> {
-        let query = &self.scan.query;
+        let (query, (entry, footer)) = (&self.scan.query, source.object);
         let read = async {
             let mut blocks = Vec::new();
-            for block in self.fetch_extents(entry, extents).await? {
+            for block in self.fetch_from(source, extents).await? {
                 let (own, footer) = (query.clone(), footer.clone());
                 let mask = async move {
                     let _permit = own.cpu_permit().await;

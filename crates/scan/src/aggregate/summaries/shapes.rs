@@ -8,12 +8,12 @@ use arrow::{
     compute::take,
 };
 use stratum_format::{Column, Fixed, Severity};
-use stratum_model::Nanos;
-use stratum_plan::summaries::{LeafKind, Pending, PeriodAccounts, Periods, Tile};
+use stratum_model::{Entry, Nanos};
+use stratum_plan::summaries::{LeafKind, Pending, Periods, Tile};
 use stratum_summary::{DurationBucket, FieldValue, SegmentName, Truth};
 
 use super::{
-    Open, SummaryScan,
+    Open, Step, SummaryScan,
     patterns::{Content, body_column},
     segments::{Asked, Sums},
     terms::time_column,
@@ -102,6 +102,11 @@ impl<T> Default for Numbered<T> {
 }
 
 impl<T: Clone + Eq + std::hash::Hash> Numbered<T> {
+    fn number_of(&mut self, value: &T) -> u32 {
+        let known = self.numbers.get(value).copied();
+        known.unwrap_or_else(|| self.number(value.clone()))
+    }
+
     pub fn number(&mut self, value: T) -> u32 {
         *self.numbers.entry(value).or_insert_with_key(|value| {
             self.values.push(value.clone());
@@ -111,17 +116,23 @@ impl<T: Clone + Eq + std::hash::Hash> Numbered<T> {
 }
 
 impl Shapes {
-    fn add(&mut self, sums: Sums) {
-        let stream =
-            |(service, values)| (self.services.number(service), self.values.number(values));
-        let streams = Vec::from_iter(sums.streams.into_iter().map(stream));
-        let attributes = sums.attributes.into_iter();
+    /// `times` has the start of each class of ticks.
+    fn add(&mut self, sums: &Sums, times: &[Nanos]) {
+        let stream = |(service, values): &_| {
+            (
+                self.services.number_of(service),
+                self.values.number_of(values),
+            )
+        };
+        let streams = Vec::from_iter(sums.streams.iter().map(stream));
+        let attributes = sums.attributes.iter();
         let attributes =
-            Vec::from_iter(attributes.map(|it| (it.severity, self.values.number(it.values))));
+            Vec::from_iter(attributes.map(|it| (it.severity, self.values.number_of(&it.values))));
         // Most patterns of a segment may have no row that matches, so each is kept once it has one.
         let mut bodies = vec![None; sums.bodies.len().max(1)];
         let mut last = None;
-        for ([stream, content, own, period], rows) in sums.rows {
+        for &(classes, rows) in &sums.rows {
+            let [stream, content, own, period] = classes.map(|it| it as usize);
             let bucket = sums.buckets.get(content).copied().unwrap_or_default();
             let at = if content < bodies.len() { content } else { 0 };
             let keep = || {
@@ -130,7 +141,7 @@ impl Shapes {
             };
             let shape = Shape {
                 service: streams[stream].0,
-                time: sums.times[period],
+                time: times[period],
                 severity: attributes[own].0,
                 bucket: bucket.alike,
                 body: *bodies[at].get_or_insert_with(keep),
@@ -173,24 +184,20 @@ fn segment_names(tile: Tile, wanted: &Pending) -> Vec<(SegmentName, Periods)> {
 
 impl SummaryScan {
     /// Asks the segments of the undecided services, or those of all services if all are undecided.
-    /// Returns the rows that they settle, and what they leave to the scan.
-    pub(super) async fn ask_shapes(
+    pub(super) async fn ask_shapes(self: &Arc<Self>, tile: Tile, wanted: &Pending) -> Result<Step> {
+        let names = segment_names(tile, wanted);
+        let parts = self.parts(tile, names.iter().map(|it| it.0.position()));
+        let count = self.count_shapes(tile, wanted, &parts);
+        self.cached(("shapes", tile, wanted), &parts, count).await
+    }
+
+    async fn count_shapes(
         self: &Arc<Self>,
         tile: Tile,
-        open: &Open,
-        accounts: &mut PeriodAccounts,
-    ) -> Result<(Option<Weighted>, Pending)> {
-        let mut wanted = Pending::everywhere(open.undecided.everywhere);
-        for (name, periods) in &open.undecided.by_service {
-            wanted.add(name, periods.without(open.missing.of(name)));
-        }
-        if wanted.is_empty() {
-            return Ok((None, wanted));
-        }
-        let positions = segment_names(tile, &wanted)
-            .into_iter()
-            .map(|it| it.0.position());
-        let (objects, gaps) = self.open_objects(tile, &Vec::from_iter(positions)).await?;
+        wanted: &Pending,
+        parts: &[Arc<Entry>],
+    ) -> Result<Step> {
+        let (objects, gaps) = self.open_objects(tile, parts).await?;
         // An earlier step may have settled other services here, from parts whose gaps are narrower.
         let gaps = gaps.into_iter().filter(|gap| gap.service.is_none());
         let gaps = gaps.fold(Periods::default(), |all, gap| {
@@ -201,11 +208,7 @@ impl SummaryScan {
 
         // Periods that the output does not show make many more rows. They matter only if some rows
         // turn out to be undecided, to narrow what is left to scan.
-        let mut by_period = self
-            .aggregation
-            .input
-            .columns
-            .contains(&Column::Fixed(Fixed::Time));
+        let mut by_period = self.aggregation.reads(Fixed::Time);
         loop {
             let asked = Arc::new(Asked {
                 tile,
@@ -215,17 +218,16 @@ impl SummaryScan {
             let (mut shapes, memory) = (Shapes::default(), self.scan.query.reserve("shapes"));
             shapes.durations =
                 (self.plan.outputs_durations && !self.plan.groups_by_duration).then(Vec::new);
-            let add = |sums| {
-                shapes.add(sums);
+            let add = |sums: &Sums, times: &[Nanos]| {
+                shapes.add(sums, times);
                 Ok(memory.try_resize(shapes.memory_bytes())?)
             };
             self.read_segments(&asked, &objects, add).await?;
             let _permit = self.scan.query.cpu_permit().await;
             let (passing, undecided) = self.judge_shapes(tile, &shapes)?;
             if by_period || undecided.by_service.is_empty() {
-                let left = in_gaps.with(&undecided);
-                accounts.record(taken, undecided);
-                return Ok((Some(passing), left));
+                let missing = in_gaps;
+                return self.step(passing, Open { undecided, missing });
             }
             by_period = true;
         }

@@ -1,116 +1,152 @@
 //! The first step of a tile: the counts of the request's terms, in every service at once.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use ahash::RandomState;
 use arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampNanosecondArray};
 use stratum_format::{Column, Fixed, Severity};
-use stratum_plan::summaries::{Periods, Tile};
-use stratum_summary::{TermCounts, TermLabel, Truth};
+use stratum_model::Entry;
+use stratum_plan::summaries::{Periods, TermJudge, Tile};
+use stratum_summary::{Lookup, TermCounts, TermLabel, Truth};
 
-use super::{Open, SummaryScan};
+use super::{Open, Step, SummaryScan};
 use crate::{Result, aggregate::weighted::Weighted};
 
 impl SummaryScan {
-    pub(super) async fn ask_terms(&self, tile: Tile) -> Result<(Weighted, Open)> {
-        let (mut lookups, mut terms) = (Vec::new(), Vec::new());
+    /// Each with the number of its term, and the summaries that may have them.
+    pub(super) fn term_lookups(&self, tile: Tile) -> (Vec<(usize, Lookup)>, Vec<Arc<Entry>>) {
+        let mut lookups = Vec::new();
         for (number, term) in self.plan.terms.iter().enumerate() {
-            lookups.extend(term.lookups(tile.resolution, tile.times));
-            terms.resize(lookups.len(), number);
+            let own = term.lookups(tile.resolution, tile.times);
+            lookups.extend(own.map(|lookup| (number, lookup)));
         }
-        let mut counts = TermCounts::new(self.plan.terms.clone(), tile.resolution, tile.times);
-        let memory = self.scan.query.reserve("the counts of terms");
-        let gaps = self.visit_blocks(tile, &lookups, |lookup, block| {
-            counts.add(terms[lookup], &lookups[lookup], block)?;
-            Ok(memory
-                .try_resize(counts.memory_bytes())
-                .map_err(crate::QueryError::from)?)
-        });
+        let parts = self.parts(tile, lookups.iter().map(|it| it.1.position()));
+        (lookups, parts)
+    }
+
+    pub(super) async fn ask_terms(&self, tile: Tile) -> Result<Step> {
+        let (lookups, parts) = self.term_lookups(tile);
+        let count = self.count_terms(tile, &lookups, &parts);
+        self.cached(("terms", tile), &parts, count).await
+    }
+
+    async fn count_terms(
+        &self,
+        tile: Tile,
+        lookups: &[(usize, Lookup)],
+        parts: &[Arc<Entry>],
+    ) -> Result<Step> {
+        let services = self.services.as_deref();
+        let (objects, gaps) = self.open_objects(tile, parts).await?;
         let mut open = Open::default();
-        for gap in gaps.await? {
+        for gap in gaps {
             let periods = tile.periods_in(gap.times);
             match gap.service {
+                Some(name) if services.is_some_and(|it| it.binary_search(&name).is_err()) => {}
                 Some(name) => open.undecided.add(&name, periods),
                 None => open.missing.everywhere = open.missing.everywhere.with(periods),
             }
         }
+        let mut counts = TermCounts::new(&self.plan.terms, services, tile.resolution, tile.times);
+        let memory = self.scan.query.reserve("the counts of terms");
+        (self.add_blocks(&objects, lookups, &mut counts, &memory)).await?;
+
         let _permit = self.scan.query.cpu_permit().await;
-        Ok((self.judge_terms(tile, &counts, &mut open)?, open))
+        let labels = Vec::from_iter(counts.labels());
+        let truths = self.judge_term_labels(&labels)?;
+        let mut judge = TermJudge::new(&self.plan, &truths);
+        // A service's labels are settled together, and the last may leave open what the first did not.
+        let passing = (self.add_up(tile, &counts, &labels, &mut judge, &mut open))
+            .or_else(|| self.add_up(tile, &counts, &labels, &mut judge, &mut open));
+        self.step(passing.expect("nothing more was left open"), open)
     }
 
-    fn judge_terms(&self, tile: Tile, counts: &TermCounts, open: &mut Open) -> Result<Weighted> {
-        let labels = counts.labels();
-        let mut rows = Weighted::new(self.label_columns(labels.iter()), labels.iter().map(|_| 1));
-        let mut truths = Vec::new();
+    /// For each leaf that the service and the severity settle, its truth for each label.
+    fn judge_term_labels(&self, labels: &[TermLabel]) -> Result<Vec<Vec<Truth>>> {
+        let (mut rows, mut truths) = (None, Vec::new());
         for (leaf, formula) in self.plan.leaves.iter().zip(&self.formulas) {
             truths.push(match formula.as_ref().filter(|_| leaf.is_of_label()) {
                 Some(formula) => {
-                    let verdicts = formula.evaluate(&mut rows, &self.scan.query.interrupt)?;
+                    let rows = rows.get_or_insert_with(|| {
+                        Weighted::new(self.label_columns(labels.iter()), labels.iter().map(|_| 1))
+                    });
+                    let verdicts = formula.evaluate(rows, &self.scan.query.interrupt)?;
                     verdicts.as_boolean().iter().map(Truth::from).collect()
                 }
                 None => Vec::new(),
             });
         }
-        let passing_rows = |number: usize| {
-            let truths = &truths;
-            self.plan.passing_rows(
-                move |leaf| truths[leaf][number],
-                labels[number].has_body,
-                counts.periods(number),
-            )
-        };
-        for (number, label) in labels.iter().enumerate() {
-            let mut undecided = Periods::default();
-            passing_rows(number)
-                .enumerate()
-                .filter(|it| it.1.is_none())
-                .for_each(|it| undecided.insert(it.0));
-            open.undecided.add(&label.service, undecided);
-        }
+        Ok(truths)
+    }
 
-        // Counts are added up over whatever the output does not read: most are by time or by
-        // service, and not by both.
-        let reads = |column| {
-            self.aggregation
-                .input
-                .columns
-                .contains(&Column::Fixed(column))
-        };
-        let (by_service, by_time) = (reads(Fixed::Service), reads(Fixed::Time));
-        let mut sums = HashMap::with_hasher(RandomState::new());
-        let mut first_of_severity = [None; Severity::NAMES.len()];
+    /// The rows that pass outside what is `open`. `None` if more had to be left open.
+    ///
+    /// They are added up over whatever the output does not read: most are by time or by service, and
+    /// not by both.
+    fn add_up(
+        &self,
+        tile: Tile,
+        counts: &TermCounts,
+        labels: &[TermLabel],
+        judge: &mut TermJudge,
+        open: &mut Open,
+    ) -> Option<Weighted> {
+        let (buckets, by_service) = (self.buckets(tile), self.aggregation.reads(Fixed::Service));
+        let (mut terms, mut rows) = (Vec::new(), vec![0; tile.period_of(tile.times.max) + 1]);
+        // One label of each group, and the group's sum in each bucket.
+        let (mut examples, mut sums, mut is_final) = (Vec::new(), Vec::<i64>::new(), true);
+        let mut group_of_severity = [None; Severity::NAMES.len()];
         for (number, label) in labels.iter().enumerate() {
-            let is_open = open
-                .undecided
-                .of(&label.service)
-                .with(open.missing.everywhere);
-            let alike =
-                *first_of_severity[usize::from(label.severity.number())].get_or_insert(number);
-            for (period, rows) in passing_rows(number)
-                .enumerate()
-                .filter(|it| !is_open.contains(it.0))
-            {
-                if let Some(rows @ 1..) = rows {
-                    let key = (
-                        if by_service { number } else { alike },
-                        if by_time { period } else { 0 },
-                    );
-                    let sum: &mut i64 = sums.entry(key).or_default();
-                    *sum = sum.wrapping_add(rows);
-                }
+            terms.clear();
+            terms.extend(counts.rows(number));
+            let undecided = judge.count(number, label.has_body, &terms, &mut rows);
+            let left = (open.undecided.of(label.service)).with(open.missing.everywhere);
+            if left.with(undecided) != left {
+                open.undecided.add(label.service, undecided);
+                is_final = false;
+            }
+            if !is_final || rows.iter().all(|&it| it == 0) {
+                continue;
+            }
+            if left != Periods::default() {
+                let periods = rows.iter_mut().enumerate();
+                (periods.filter(|it| left.contains(it.0))).for_each(|(_, count)| *count = 0);
+            }
+            let alike = &mut group_of_severity[usize::from(label.severity.number())];
+            let group = alike.filter(|_| !by_service).unwrap_or_else(|| {
+                examples.push(label);
+                sums.resize(examples.len() * buckets.len(), 0);
+                *alike.insert(examples.len() - 1)
+            });
+            for (sum, periods) in sums[group * buckets.len()..].iter_mut().zip(&buckets) {
+                *sum = (rows[periods.clone()].iter()).fold(*sum, |sum, &it| sum.wrapping_add(it));
             }
         }
-        let mut columns = self.label_columns(sums.keys().map(|key| &labels[key.0]));
-        columns.push(time_column(sums.keys().map(|key| tile.start_of(key.1))));
-        Ok(Weighted::new(columns, sums.into_values()))
+        is_final.then(|| {
+            let places = Vec::from_iter((0..sums.len()).filter(|&it| sums[it] > 0));
+            let start = |place: &usize| tile.start_of(buckets[place % buckets.len()].start);
+            let labels = places.iter().map(|place| examples[place / buckets.len()]);
+            let mut columns = self.label_columns(labels);
+            columns.push(time_column(places.iter().map(start)));
+            Weighted::new(columns, places.iter().map(|&it| sums[it]))
+        })
+    }
+
+    /// The runs of a tile's periods that the output cannot tell apart.
+    fn buckets(&self, tile: Tile) -> Vec<Range<usize>> {
+        let (mut buckets, mut start) = (Vec::new(), 0);
+        while start <= tile.period_of(tile.times.max) {
+            let alike = self.aggregation.times_like(tile.start_of(start));
+            let end = tile.period_of(alike.max.clamp(tile.start_of(start), tile.times.max)) + 1;
+            buckets.push(std::mem::replace(&mut start, end)..end);
+        }
+        buckets
     }
 
     fn label_columns<'a>(
         &self,
-        labels: impl Iterator<Item = &'a TermLabel> + Clone,
+        labels: impl Iterator<Item = &'a TermLabel<'a>> + Clone,
     ) -> Vec<(Column, ArrayRef)> {
-        let services =
-            StringViewArray::from_iter_values(labels.clone().map(|label| &label.service));
+        let services = StringViewArray::from_iter_values(labels.clone().map(|it| it.service));
         vec![
             (Column::Fixed(Fixed::Service), Arc::new(services)),
             self.severity_column(labels.map(|label| label.severity)),
