@@ -40,6 +40,9 @@ pub struct ScanRequest {
     /// The other side of a join on `trace_id`. The scan may leave out any row whose trace that
     /// request does not find, and need not.
     pub joined_to: Option<Box<ScanRequest>>,
+    /// Unless it is empty, whoever merges the partial results merges only those of equal keys, and reads
+    /// percentiles only at these ranks. So all other values may be left out of their states.
+    pub ranks_read: Vec<f64>,
 }
 
 /// The columns of an answer.
@@ -95,6 +98,7 @@ impl ScanRequest {
             order: Vec::new(),
             limit: None,
             joined_to: None,
+            ranks_read: Vec::new(),
         }
     }
 

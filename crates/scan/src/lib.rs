@@ -60,7 +60,7 @@ mod window;
 pub use self::{
     aggregate::{
         AggregateCache, STATES_VERSION, WIDE_INTEGER, average_function, count_function,
-        max_function, min_function, percentile_function, state_schema, sum_function,
+        max_function, min_function, percentile_function, state_schema, sum_function, thinned,
     },
     batch_size::{bytes_of, slices, unshared},
     counters::Counters,

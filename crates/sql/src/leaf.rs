@@ -127,6 +127,8 @@ impl Leaf {
     fn batches_of_slice(&self, cuts: &TimeCuts, task: &DistributedTaskContext) -> BatchStream {
         self.shared.get_or_init(|| {
             let mut request = self.split.request.clone();
+            // Its states are merged with those of the other slices.
+            request.ranks_read.clear();
             request.times = request
                 .times
                 .intersection(cuts.slice(task.task_index, task.task_count));

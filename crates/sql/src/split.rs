@@ -20,7 +20,7 @@ use arrow::{
     datatypes::{DataType, Fields, Schema, SchemaRef},
 };
 use datafusion::{
-    common::{DFSchema, Result},
+    common::{DFSchema, Result, ScalarValue},
     logical_expr::{
         Expr, ExprSchemable, cast, execution_props::ExecutionProps, expr::AggregateFunction, lit,
         when,
@@ -158,6 +158,11 @@ impl<'a> Filtered<'a> {
         if inputs.scalars.iter().any(is_in_vain) {
             return Ok(None);
         }
+        let is_a_key = |input: &Scalar| {
+            let is_it = |key| pushdown::scalar(self.request.signal, key).as_ref() == Some(input);
+            keys.iter().any(is_it)
+        };
+        let ranks_read = ranks_of(calls).filter(|_| inputs.scalars.iter().all(is_a_key));
         if measures.is_empty() && inputs.scalars.is_empty() {
             measures.push(Measure::CountRows);
         }
@@ -167,6 +172,7 @@ impl<'a> Filtered<'a> {
         };
         let request = ScanRequest {
             output,
+            ranks_read: ranks_read.unwrap_or_default(),
             ..self.request.clone()
         };
         let (schema, places) = state_schema(&request)?;
@@ -255,6 +261,18 @@ impl<'a> Filtered<'a> {
             input,
         }))
     }
+}
+
+/// Those of the percentiles among some calls. `None` if one is no plain number.
+fn ranks_of(calls: &[AggregateFunction]) -> Option<Vec<f64>> {
+    let percentiles = calls
+        .iter()
+        .filter(|it| it.func.name() == "approx_percentile_cont");
+    let rank = |call: &AggregateFunction| match call.params.args.get(1)?.as_literal()? {
+        &ScalarValue::Float64(Some(rank @ 0.0..=1.0)) => Some(rank),
+        _ => None,
+    };
+    percentiles.map(rank).collect()
 }
 
 /// How the partial state of one call is made from that of a measure.

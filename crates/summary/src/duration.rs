@@ -7,31 +7,61 @@ use std::ops::RangeInclusive;
 
 /// Within a power of ten, scaled to start at 1,000: where each run of equal buckets starts, their
 /// width, and how many come before.
-const STEPS: [(i64, i64, i64); 4] = [
+const STEPS: [(u64, u64, usize); 4] = [
     (1000, 20, 0),
     (2000, 25, 50),
     (2500, 50, 70),
     (5000, 100, 120),
 ];
-const EDGES_PER_DECADE: i64 = 170;
+const EDGES_PER_DECADE: usize = 170;
 /// Each duration below this has a bucket of its own.
 const EXACT_BELOW: i64 = 1000;
 
-/// A range of durations. Bucket 0 has the negative ones.
+/// In order, up to 10¹⁹.
+static EDGES: [u64; 16 * EDGES_PER_DECADE + 1] = {
+    let (mut edges, mut number) = ([0; 16 * EDGES_PER_DECADE + 1], 0);
+    while number < edges.len() {
+        let (within, mut step) = (number % EDGES_PER_DECADE, STEPS.len() - 1);
+        while STEPS[step].2 > within {
+            step -= 1;
+        }
+        let (start, width, before) = STEPS[step];
+        let power = 10u64.pow((number / EDGES_PER_DECADE) as u32);
+        edges[number] = (start + (within - before) as u64 * width) * power;
+        number += 1;
+    }
+    edges
+};
+
+/// By the place of a number's first bit, and its next seven: the last edge at or below all such numbers.
+/// They are within 0.8% of each other, so at most one more edge is among them.
+static EDGE_BEFORE: [[u16; 128]; 63] = {
+    let (mut table, mut cell, mut number) = ([[0; 128]; 63], 7 * 128, 0);
+    while cell < 63 * 128 {
+        while EDGES[number + 1] <= (128 + cell as u64 % 128) << (cell / 128 - 7) {
+            number += 1;
+        }
+        table[cell / 128][cell % 128] = number as u16;
+        cell += 1;
+    }
+    table
+};
+
+/// A range of durations, by its number in their order. Bucket 0 has the negative ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct DurationBucket(pub(crate) u16);
+pub struct DurationBucket(pub u16);
 
 impl DurationBucket {
     /// The bucket that holds a duration.
+    #[inline]
     pub fn of(nanos: i64) -> Self {
         if nanos < EXACT_BELOW {
             return Self((nanos.max(-1) + 1) as u16);
         }
-        let decade = nanos.ilog10() - 3;
-        let scaled = nanos / 10i64.pow(decade);
-        let (start, width, before) = STEPS[STEPS.partition_point(|step| step.0 <= scaled) - 1];
-        let number = i64::from(decade) * EDGES_PER_DECADE + before + (scaled - start) / width;
-        Self((1 + EXACT_BELOW + 2 * number + i64::from(nanos != edge(number))) as u16)
+        let (nanos, bit) = (nanos as u64, nanos.ilog2() as usize);
+        let before = usize::from(EDGE_BEFORE[bit][(nanos >> (bit - 7)) as usize % 128]);
+        let number = before + usize::from(nanos >= EDGES[before + 1]);
+        Self(1 + EXACT_BELOW as u16 + 2 * number as u16 + u16::from(nanos != EDGES[number]))
     }
 
     /// In order.
@@ -68,9 +98,8 @@ impl DurationBucket {
 }
 
 fn edge(number: i64) -> i64 {
-    let (decade, within) = (number / EDGES_PER_DECADE, number % EDGES_PER_DECADE);
-    let (start, width, before) = STEPS[STEPS.partition_point(|step| step.2 <= within) - 1];
-    (start + (within - before) * width).saturating_mul(10i64.saturating_pow(decade as u32))
+    let edge = EDGES.get(number as usize);
+    edge.and_then(|&it| it.try_into().ok()).unwrap_or(i64::MAX)
 }
 
 #[cfg(test)]
@@ -85,6 +114,14 @@ mod tests {
             let (nanos, bucket) = (bits >> shift, DurationBucket::of(bits >> shift));
             prop_assert!(bucket.durations().contains(&nanos));
             prop_assert!(bucket.middle().is_none_or(|it| (it - nanos).abs() <= nanos / 100 + 1));
+        }
+    }
+
+    #[test]
+    fn each_bucket_holds_its_first_and_its_last_duration() {
+        for bucket in DurationBucket::all() {
+            let ends = <[i64; 2]>::from(bucket.durations().into_inner());
+            assert_eq!(ends.map(DurationBucket::of), [bucket; 2]);
         }
     }
 

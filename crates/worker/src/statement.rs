@@ -21,7 +21,7 @@ use futures::{
 use stratum_memory::Meter;
 use stratum_plan::{Measure, Output, ScanRequest};
 use stratum_scan::{
-    Batches, Counters, Execution, QueryError, Result, bytes_of, condense, unshared,
+    Batches, Counters, Execution, QueryError, Result, bytes_of, condense, thinned, unshared,
 };
 use stratum_sql::Host;
 use tokio::time::{Instant, sleep};
@@ -246,7 +246,11 @@ impl Driver {
         );
         async move {
             let (request, counters) = (request?, Arc::<Counters>::default());
-            let mut rest = host.scan(request.clone(), counters.clone());
+            let mut rest = thinned(
+                &query,
+                &request,
+                host.scan(request.clone(), counters.clone()),
+            );
             let (mut batches, mut bytes) = (Vec::new(), 0);
             while let Some(batch) = rest.try_next().await? {
                 bytes += bytes_of(&batch);

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array},
     compute::{cast, is_not_null, take},
-    datatypes::{DataType, SchemaRef},
+    datatypes::{DataType, Field, SchemaRef},
 };
 use datafusion::physical_plan::aggregates::AggregateMode;
 use futures::{
@@ -141,12 +141,19 @@ impl Layout {
                     let has_value = is_not_null(rows.column(self.key_count + number))?;
                     cast(&has_value, &DataType::Int64)?
                 }
-                None if field.is_nullable() => new_null_array(field.data_type(), rows.num_rows()),
-                // Only a count is never NULL.
-                None => zeros(rows.num_rows()),
+                None => empty_states(field, rows.num_rows()),
             });
         }
         Ok(RecordBatch::try_new(self.counted.clone(), columns)?)
+    }
+}
+
+/// A column of states that add nothing to their groups.
+pub(super) fn empty_states(field: &Field, count: usize) -> ArrayRef {
+    match field.is_nullable() {
+        true => new_null_array(field.data_type(), count),
+        // Only a count is never NULL.
+        false => zeros(count),
     }
 }
 

@@ -62,7 +62,7 @@ impl FloatSums {
     }
 }
 
-fn floats<'a>(
+pub(super) fn floats<'a>(
     values: &'a ArrayRef,
     filter: Option<&'a BooleanArray>,
 ) -> impl Iterator<Item = Option<f64>> {

@@ -17,11 +17,13 @@ mod deduplicate;
 mod distinct;
 mod extremes;
 mod float_sums;
+mod histogram;
 mod operators;
 mod partial;
 mod percentile;
 mod rollups;
 mod summaries;
+mod thinning;
 mod weighted;
 mod widened;
 
@@ -40,6 +42,7 @@ pub use self::{
     extremes::{max_function, min_function},
     operators::state_schema,
     percentile::percentile_function,
+    thinning::thinned,
     widened::{WIDE_INTEGER, average_function, sum_function},
 };
 pub(crate) use self::{
@@ -54,4 +57,4 @@ pub(crate) use self::{
 
 /// Nodes work on one query together only if they agree in this. Raise it when a partial state
 /// changes, or what a function of SQL gives.
-pub const STATES_VERSION: u32 = 4;
+pub const STATES_VERSION: u32 = 5;

@@ -4,46 +4,29 @@
 //! percentile is the first of those at which the count reaches its rank, so the rank is exact and
 //! the value within 1%. States merge by adding, so the answer is the same in whatever order rows are
 //! read, on however many nodes, and whether they are counted one by one or many at a time.
-//!
-//! Each power of ten is cut into 170 buckets, at round numbers. A value on an edge stays as it is,
-//! and so does an integer below 1,000. Any other becomes the middle of its bucket:
-//!
-//! ```text
-//! 200 ms ─▶ 200 ms      203.7 ms ─▶ 203.75 ms      503 ─▶ 503      0.1234 ─▶ 0.123
-//! ```
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, LazyLock},
-};
+use std::sync::{Arc, LazyLock};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Float64Array, Int64Array, ListArray, RecordBatch},
+    array::{ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array, Int64Array, RecordBatch},
     buffer::OffsetBuffer,
     compute::cast,
-    datatypes::{DataType, Field, FieldRef, Float64Type, Schema},
+    datatypes::{DataType, Field, FieldRef, Schema},
 };
 use datafusion::{
     common::{Result, ScalarValue, plan_err},
     functions_aggregate::approx_percentile_cont::ApproxPercentileCont,
     logical_expr::{
-        Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Signature,
+        Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, EmitTo, GroupsAccumulator,
+        Signature,
         function::{AccumulatorArgs, StateFieldsArgs},
     },
 };
 
-/// Within a power of ten, scaled to start at 1,000: from where on buckets have each width.
-const WIDTHS: [(f64, f64); 4] = [(5000.0, 100.0), (2500.0, 50.0), (2000.0, 25.0), (0.0, 20.0)];
-const POWERS: [u64; 13] = {
-    let (mut powers, mut exponent) = ([1; 13], 1);
-    while exponent < powers.len() {
-        powers[exponent] = 10 * powers[exponent - 1];
-        exponent += 1;
-    }
-    powers
+use super::{
+    float_sums::floats,
+    histogram::{Histogram, Rounded, read_state, write_state},
 };
-/// Such as a status or a count of retries.
-const EXACT_INTEGERS_BELOW: f64 = 1000.0;
 
 /// SQL's `approx_percentile_cont`, in place of DataFusion's, and the measure of that name.
 pub fn percentile_function() -> Arc<AggregateUDF> {
@@ -54,102 +37,30 @@ pub fn percentile_function() -> Arc<AggregateUDF> {
 
 /// A state for each value, which stands for as many rows as its weight says.
 pub(super) fn states(values: &Float64Array, weights: &Int64Array) -> ArrayRef {
-    let pairs = values
-        .iter()
-        .zip(weights.values())
-        .filter_map(|(value, &weight)| Some([rounded(value?), weight as f64]));
-    let lengths = values
-        .iter()
-        .map(|value| if value.is_some() { 2 } else { 0 });
-    Arc::new(lists(lengths, pairs.flatten()))
+    let each = values.iter().zip(weights.values());
+    states_of(each.map(|(value, &weight)| value.map(|it| (Rounded::of(it), weight as u64))))
 }
 
-/// A state for each list of values with their weights.
-pub(super) fn states_of_counts<I>(counts: impl Iterator<Item = I> + Clone) -> ArrayRef
-where
-    I: ExactSizeIterator<Item = (f64, i64)>,
-{
-    let pairs = counts
-        .clone()
-        .flatten()
-        .map(|(value, weight)| [rounded(value), weight as f64]);
-    Arc::new(lists(counts.map(|it| 2 * it.len()), pairs.flatten()))
+/// A state for each list of values with their counts.
+pub(super) fn states_of(
+    lists: impl Iterator<Item = impl IntoIterator<Item = (Rounded, u64)>>,
+) -> ArrayRef {
+    let mut bytes = Vec::new();
+    let offsets = OffsetBuffer::from_lengths(lists.map(|counts| {
+        let start = bytes.len();
+        write_state(counts.into_iter(), &mut bytes);
+        bytes.len() - start
+    }));
+    bytes.shrink_to_fit();
+    Arc::new(BinaryArray::new(offsets, bytes.into(), None))
 }
 
 /// Each rounded value in some states, with the number of its state and its count.
 pub(crate) fn counts_of_values(states: &ArrayRef) -> impl Iterator<Item = (usize, f64, u64)> {
-    let states = states.as_list::<i32>();
-    let (numbers, offsets) = (
-        states.values().as_primitive::<Float64Type>().values(),
-        states.offsets(),
-    );
-    let valid = (0..states.len()).filter(|&row| states.is_valid(row));
-    valid.flat_map(move |row| {
-        let pairs = numbers[offsets[row] as usize..offsets[row + 1] as usize].as_chunks();
-        let each = pairs.0.iter();
-        each.map(move |&[value, count]| (row, value, count as u64))
+    let states = states.as_binary::<i32>().iter().enumerate();
+    states.flat_map(|(row, state)| {
+        read_state(state.unwrap_or_default()).map(move |(it, count)| (row, it.value(), count))
     })
-}
-
-/// A state is a list of numbers: a rounded value, its count, the next value, and so on.
-fn lists(
-    lengths: impl IntoIterator<Item = usize>,
-    numbers: impl Iterator<Item = f64>,
-) -> ListArray {
-    let numbers = Arc::new(Float64Array::from_iter_values(numbers));
-    ListArray::new(
-        item().into(),
-        OffsetBuffer::from_lengths(lengths),
-        numbers,
-        None,
-    )
-}
-
-fn item() -> Field {
-    Field::new_list_field(DataType::Float64, true)
-}
-
-fn rounded(value: f64) -> f64 {
-    // Durations are such integers, and this spares them a logarithm and a power.
-    let integer = value as u64;
-    if (10_000..1 << 53).contains(&integer) && integer as f64 == value {
-        let power = POWERS[integer.ilog10() as usize - 3];
-        let below = |(from, _): &(f64, f64)| integer < *from as u64 * power;
-        let width = WIDTHS[WIDTHS.iter().filter(|it| below(it)).count()].1 as u64 * power;
-        let excess = integer % width;
-        return (integer - excess + if excess == 0 { 0 } else { width / 2 }) as f64;
-    }
-    let size = value.abs();
-    if !(1e-300..1e300).contains(&size) || size < EXACT_INTEGERS_BELOW && size.fract() == 0.0 {
-        // Adding 0 makes -0 and 0 one.
-        return value + 0.0;
-    }
-    let exponent = size.log10().floor() as i32 - 3;
-    // The power is exact, where its inverse would not be.
-    let power = 10f64.powi(exponent.abs());
-    let unscaled = |scaled: f64| {
-        if exponent < 0 {
-            scaled / power
-        } else {
-            scaled * power
-        }
-    };
-    let scaled = if exponent < 0 {
-        size * power
-    } else {
-        size / power
-    };
-    let (_, width) = WIDTHS
-        .into_iter()
-        .find(|&(from, _)| scaled >= from)
-        .unwrap_or(WIDTHS[3]);
-    // The logarithm of a value just under a power of ten may round up to it.
-    let width = if scaled < 1000.0 { 10.0 } else { width };
-    let start = (scaled / width).floor() * width;
-    if size == unscaled(start) || size == unscaled(start + width) {
-        return value;
-    }
-    unscaled(start + width / 2.0).copysign(value)
 }
 
 /// It takes what DataFusion's takes. A number of centroids is ignored.
@@ -174,12 +85,84 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        Ok(vec![
-            Field::new_list(format!("{}[counts]", call.name), item(), true).into(),
-        ])
+        let name = format!("{}[counts]", call.name);
+        Ok(vec![Field::new(name, DataType::Binary, true).into()])
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Percentiles::new(call)?)
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(
+        &self,
+        call: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Percentiles::new(call)?)
+    }
+}
+
+/// Those of some groups.
+#[derive(Debug, Default)]
+pub(super) struct Histograms {
+    each: Vec<Histogram>,
+    heap_bytes: usize,
+}
+
+impl Histograms {
+    #[inline]
+    pub fn add(&mut self, group: usize, value: Rounded, rows: u64) {
+        self.each[group].add(value, rows, &mut self.heap_bytes);
+    }
+
+    pub fn grow_to(&mut self, group_count: usize) {
+        self.each.resize_with(group_count, Histogram::default);
+    }
+
+    /// Adds each state to its group.
+    pub fn merge(&mut self, states: &ArrayRef, groups: impl Iterator<Item = usize>) {
+        for (state, group) in states.as_binary::<i32>().iter().zip(groups) {
+            let histogram = &mut self.each[group];
+            for (value, rows) in read_state(state.unwrap_or_default()) {
+                histogram.add(value, rows, &mut self.heap_bytes);
+            }
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Histogram> {
+        self.each.iter()
+    }
+
+    pub fn states(&self) -> ArrayRef {
+        states_of(self.iter().map(Histogram::counts))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.each.capacity() * size_of::<Histogram>() + self.heap_bytes
+    }
+
+    fn take(&mut self, groups: EmitTo) -> Self {
+        let each = groups.take_needed(&mut self.each);
+        let heap_bytes = each.iter().map(Histogram::heap_bytes).sum();
+        self.heap_bytes -= heap_bytes;
+        Self { each, heap_bytes }
+    }
+}
+
+/// The percentile of some groups, or of the only one.
+#[derive(Debug)]
+struct Percentiles {
+    rank: f64,
+    is_descending: bool,
+    data_type: DataType,
+    histograms: Histograms,
+}
+
+impl Percentiles {
+    fn new(call: AccumulatorArgs) -> Result<Box<Self>> {
         if call.is_distinct {
             return Err(crate::QueryError::Invalid(format!(
                 "DISTINCT in {}, beside other aggregates, is not supported: select the distinct values in a subquery",
@@ -200,81 +183,105 @@ impl AggregateUDFImpl for Percentile {
             .order_bys
             .first()
             .is_some_and(|key| key.options.descending);
-        Ok(Box::new(Counts {
+        Ok(Box::new(Self {
             rank,
             is_descending,
             data_type: call.return_type().clone(),
-            of_values: HashMap::default(),
+            histograms: Histograms::default(),
         }))
     }
-}
 
-#[derive(Debug)]
-struct Counts {
-    rank: f64,
-    is_descending: bool,
-    data_type: DataType,
-    /// By the bits of the rounded value.
-    of_values: HashMap<u64, f64, ahash::RandomState>,
-}
-
-impl Counts {
-    /// The first value at which so many rows have been counted.
-    fn reached_after(&self, mut rows: f64) -> Option<f64> {
-        let counts = self
-            .of_values
-            .iter()
-            .map(|(&value, &count)| (f64::from_bits(value), count));
-        let mut counts: Vec<_> = counts.collect();
-        counts.sort_unstable_by(|a, b| {
-            if self.is_descending {
-                b.0.total_cmp(&a.0)
-            } else {
-                a.0.total_cmp(&b.0)
+    fn update(
+        &mut self,
+        values: &ArrayRef,
+        groups: impl Iterator<Item = usize>,
+        filter: Option<&BooleanArray>,
+    ) -> Result<()> {
+        for (value, group) in floats(&cast(values, &DataType::Float64)?, filter).zip(groups) {
+            if let Some(value) = value {
+                self.histograms.add(group, Rounded::of(value), 1);
             }
-        });
-        let reaches = |&(_, count): &(f64, f64)| {
-            rows -= count;
-            rows <= 0.0
-        };
-        counts.into_iter().find(reaches).map(|(value, _)| value)
-    }
-}
-
-impl Accumulator for Counts {
-    fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        let values = cast(&arguments[0], &DataType::Float64)?;
-        for value in values.as_primitive::<Float64Type>().iter().flatten() {
-            *self.of_values.entry(rounded(value).to_bits()).or_default() += 1.0;
         }
         Ok(())
     }
 
+    fn results(&self, histograms: &Histograms) -> Result<ArrayRef> {
+        let at_rank = |it: &Histogram| Some(it.at_ranks(&[self.rank], self.is_descending)?[0].0);
+        let values = histograms.iter().map(|it| at_rank(it).map(Rounded::value));
+        let values = ColumnarValue::Array(Arc::new(Float64Array::from_iter(values)));
+        (values.cast_to(&self.data_type, None)?).into_array(histograms.each.len())
+    }
+}
+
+impl Accumulator for Percentiles {
+    fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
+        self.histograms.grow_to(1);
+        self.update(&arguments[0], std::iter::repeat(0), None)
+    }
+
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        for (_, value, count) in counts_of_values(&states[0]) {
-            *self.of_values.entry(value.to_bits()).or_default() += count as f64;
-        }
+        self.histograms.grow_to(1);
+        self.histograms.merge(&states[0], std::iter::repeat(0));
         Ok(())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let numbers = self
-            .of_values
-            .iter()
-            .flat_map(|(&value, &count)| [f64::from_bits(value), count]);
-        Ok(vec![ScalarValue::List(
-            lists([2 * self.of_values.len()], numbers).into(),
-        )])
+        self.histograms.grow_to(1);
+        Ok(vec![ScalarValue::try_from_array(
+            &self.histograms.states(),
+            0,
+        )?])
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        // A hair less, since 0.07 × 100 is a hair over 7.
-        let rows = self.rank * self.of_values.values().sum::<f64>() * (1.0 - 2.0 * f64::EPSILON);
-        ScalarValue::Float64(self.reached_after(rows)).cast_to(&self.data_type)
+        self.histograms.grow_to(1);
+        ScalarValue::try_from_array(&self.results(&self.histograms)?, 0)
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.of_values.capacity() * 20
+        size_of::<Self>() + self.histograms.memory_bytes()
+    }
+}
+
+impl GroupsAccumulator for Percentiles {
+    fn update_batch(
+        &mut self,
+        arguments: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.histograms.grow_to(group_count);
+        self.update(&arguments[0], groups.iter().copied(), filter)
+    }
+
+    fn convert_to_state(
+        &self,
+        arguments: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
+        let values = cast(&arguments[0], &DataType::Float64)?;
+        let counts = floats(&values, filter).map(|value| value.map(|it| (Rounded::of(it), 1)));
+        Ok(vec![states_of(counts)])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
+        self.histograms.grow_to(count);
+        self.histograms.merge(&states[0], groups.iter().copied());
+        Ok(())
+    }
+
+    fn state(&mut self, groups: EmitTo) -> Result<Vec<ArrayRef>> {
+        Ok(vec![self.histograms.take(groups).states()])
+    }
+
+    fn evaluate(&mut self, groups: EmitTo) -> Result<ArrayRef> {
+        let histograms = self.histograms.take(groups);
+        self.results(&histograms)
+    }
+
+    fn size(&self) -> usize {
+        self.histograms.memory_bytes()
     }
 }
 
@@ -284,33 +291,19 @@ mod tests {
 
     use super::*;
 
-    fn counts(rank: f64) -> Counts {
-        Counts {
+    fn counts(rank: f64) -> Box<dyn Accumulator> {
+        Box::new(Percentiles {
             rank,
             is_descending: false,
             data_type: DataType::Float64,
-            of_values: HashMap::default(),
-        }
-    }
-
-    #[test]
-    fn round_numbers_stay_and_others_go_to_a_middle() {
-        for (value, expected) in [
-            (2e8, 2e8),
-            (203.7e6, 203.75e6),
-            (503.0, 503.0),
-            (0.1234, 0.123),
-            (-1001.0, -1010.0),
-            (0.3, 0.3),
-            (1e15 - 1.0, 0.995e15),
-        ] {
-            assert_eq!(rounded(value), expected, "{value}");
-        }
+            histograms: Histograms::default(),
+        })
     }
 
     fn value() -> impl Strategy<Value = f64> {
         prop_oneof![
             (any::<i64>(), 0..63).prop_map(|(bits, shift)| (bits >> shift) as f64),
+            (0..3_000).prop_map(f64::from),
             -1e3..1e3,
             prop::num::f64::NORMAL
         ]
@@ -319,7 +312,10 @@ mod tests {
     proptest! {
         #[test]
         fn the_rank_is_exact_and_the_value_within_a_hundredth(
-            rows in prop::collection::vec((value(), 1..5i64), 1..200),
+            rows in prop_oneof![
+                prop::collection::vec((value(), 1..5i64), 1..200),
+                prop::collection::vec(((900..30_000).prop_map(f64::from), 1..200i64), 1..500),
+            ],
             percent in 0..=100usize,
         ) {
             let (values, weights): (Vec<f64>, Vec<i64>) = rows.iter().copied().unzip();

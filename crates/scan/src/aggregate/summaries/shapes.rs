@@ -20,13 +20,12 @@ use super::{
 };
 use crate::{
     Result,
-    aggregate::{percentile, weighted::Weighted},
+    aggregate::{histogram::Rounded, percentile::Histograms, weighted::Weighted},
     evaluate::Columns,
 };
 
 /// In a table, and then in columns.
 const BYTES_PER_SHAPE: usize = 192;
-const BYTES_PER_DURATION: usize = 48;
 
 /// Rows that the query cannot tell apart. One of them stands for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -51,39 +50,10 @@ struct Shapes {
     /// By shape.
     rows: Vec<i64>,
     /// Likewise, if the output has percentiles. Kept beside the shapes, they need not be judged.
-    durations: Option<Vec<Durations>>,
-    duration_count: usize,
+    durations: Option<Histograms>,
     bodies: Numbered<Content>,
     /// Each has a value for each of the query's fields.
     values: Numbered<Vec<FieldValue>>,
-}
-
-/// How many rows each bucket has, in order.
-#[derive(Default)]
-struct Durations {
-    rows: Vec<(DurationBucket, i64)>,
-    /// A segment's come in order too, so the next is mostly found here or just after.
-    next: usize,
-}
-
-impl Durations {
-    /// Whether the bucket is new.
-    fn add(&mut self, bucket: DurationBucket, rows: i64) -> bool {
-        if self.next > 0 && self.rows[self.next - 1].0 >= bucket {
-            self.next = self.rows.partition_point(|it| it.0 < bucket);
-        }
-        let at = self.next
-            + self.rows[self.next..]
-                .iter()
-                .take_while(|it| it.0 < bucket)
-                .count();
-        let is_new = self.rows.get(at).is_none_or(|it| it.0 != bucket);
-        if is_new {
-            self.rows.insert(at, (bucket, 0));
-        }
-        (self.rows[at].1, self.next) = (self.rows[at].1 + rows, at + 1);
-        is_new
-    }
 }
 
 /// Values without repeats.
@@ -130,43 +100,47 @@ impl Shapes {
             Vec::from_iter(attributes.map(|it| (it.severity, self.values.number_of(&it.values))));
         // Most patterns of a segment may have no row that matches, so each is kept once it has one.
         let mut bodies = vec![None; sums.bodies.len().max(1)];
+        let bucket_of = |content: u32| sums.buckets.get(content as usize).copied();
+        // Rows that differ only in their durations mostly follow each other.
         let mut last = None;
-        for &(classes, rows) in &sums.rows {
-            let [stream, content, own, period] = classes.map(|it| it as usize);
-            let bucket = sums.buckets.get(content).copied().unwrap_or_default();
-            let at = if content < bodies.len() { content } else { 0 };
-            let keep = || {
-                self.bodies
-                    .number(sums.bodies.get(at).cloned().unwrap_or_default())
-            };
-            let shape = Shape {
-                service: streams[stream].0,
-                time: times[period],
-                severity: attributes[own].0,
-                bucket: bucket.alike,
-                body: *bodies[at].get_or_insert_with(keep),
-                values: [attributes[own].1, streams[stream].1],
-            };
+        for &([stream, content, own, period], rows) in &sums.rows {
+            let bucket = bucket_of(content).unwrap_or_default();
+            let at = Some(content as usize).filter(|&it| it < bodies.len());
+            let (at, alike) = (at.unwrap_or(0), bucket.alike);
             let number = match last {
-                Some((same, number)) if same == shape => number,
-                _ => last.insert((shape, self.shapes.number(shape) as usize)).1,
+                Some((same, number)) if same == (stream, own, period, at, alike) => number,
+                _ => {
+                    let body = || {
+                        self.bodies
+                            .number(sums.bodies.get(at).cloned().unwrap_or_default())
+                    };
+                    let (service, of_stream) = streams[stream as usize];
+                    let (severity, of_row) = attributes[own as usize];
+                    let number = self.shapes.number(Shape {
+                        service,
+                        time: times[period as usize],
+                        severity,
+                        bucket: alike,
+                        body: *bodies[at].get_or_insert_with(body),
+                        values: [of_row, of_stream],
+                    });
+                    let count = self.shapes.values.len();
+                    self.rows.resize(count, 0);
+                    self.durations.iter_mut().for_each(|it| it.grow_to(count));
+                    last.insert(((stream, own, period, at, alike), number as usize))
+                        .1
+                }
             };
-            if number == self.rows.len() {
-                self.rows.push(0);
-                self.durations
-                    .iter_mut()
-                    .for_each(|it| it.push(Durations::default()));
-            }
             self.rows[number] += rows;
             if let Some(all) = &mut self.durations {
-                self.duration_count += usize::from(all[number].add(bucket.own, rows));
+                all.add(number, Rounded::Bucket(bucket.own), rows as u64);
             }
         }
     }
 
     fn memory_bytes(&self) -> usize {
         self.rows.len() * BYTES_PER_SHAPE
-            + self.duration_count * BYTES_PER_DURATION
+            + self.durations.as_ref().map_or(0, Histograms::memory_bytes)
             + (self.values.values.len() + 2 * self.bodies.values.len()) * 256
     }
 }
@@ -245,12 +219,7 @@ impl SummaryScan {
             ));
         }
         let mut rows = Weighted::new(columns, all.rows.iter().copied());
-        rows.durations = all.durations.as_ref().map(|all| {
-            let count = |&(bucket, rows): &(DurationBucket, i64)| {
-                (bucket.middle().unwrap_or(0) as f64, rows)
-            };
-            percentile::states_of_counts(all.iter().map(|it| it.rows.iter().map(count)))
-        });
+        rows.durations = all.durations.as_ref().map(Histograms::states);
         let of_fields = self.judge_fields(&mut rows, shapes, values)?;
         let (mut passing, mut undecided) = (Vec::new(), vec![Periods::default(); services.len()]);
         for (row, shape) in shapes.iter().enumerate() {

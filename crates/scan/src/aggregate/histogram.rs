@@ -1,0 +1,265 @@
+//! How many rows have each rounded value: the state of a percentile.
+//!
+//! Each power of ten is cut into 170 buckets, at round numbers. A value on an edge stays as it is,
+//! and so does an integer below 1,000. Any other becomes the middle of its bucket:
+//!
+//! ```text
+//! 200 ms ─▶ 200 ms      203.7 ms ─▶ 203.75 ms      503 ─▶ 503      0.1234 ─▶ 0.123
+//! ```
+//!
+//! Most values are durations, and those buckets are the ones that summaries count by. So whole
+//! numbers are known by their [`DurationBucket`], and are counted in an array once they are many.
+//!
+//! As bytes, a state is pairs of varints, in no order. The first is one more than the step from the last
+//! bucket, or 0 and then the eight bytes of a float. The second is the count.
+
+use std::sync::LazyLock;
+
+use prost::encoding::{decode_varint, encode_varint};
+use stratum_summary::DurationBucket;
+
+/// Within a power of ten, scaled to start at 1,000: from where on buckets have each width.
+const WIDTHS: [(f64, f64); 4] = [(5000.0, 100.0), (2500.0, 50.0), (2000.0, 25.0), (0.0, 20.0)];
+/// Such as a status or a count of retries.
+const EXACT_INTEGERS_BELOW: f64 = 1000.0;
+
+/// The array may have so many places for each count that is moved into it.
+const PLACES_PER_COUNT_MAX: usize = 8;
+/// Fewer counts are not worth sorting.
+const UNSORTED_MIN: usize = 48;
+
+/// A rounded value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rounded {
+    Bucket(DurationBucket),
+    /// By its bits.
+    Float(u64),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Histogram {
+    /// The counts of consecutive buckets, and the number of the first.
+    array: Vec<u64>,
+    first: u16,
+    /// All other counts. A value may come several times, unless it is among the first `sorted`.
+    listed: Vec<(Rounded, u64)>,
+    sorted: usize,
+}
+
+impl Rounded {
+    #[inline]
+    pub fn of(value: f64) -> Self {
+        let integer = value as i64;
+        match (0..1 << 53).contains(&integer) && integer as f64 == value {
+            true => Self::Bucket(DurationBucket::of(integer)),
+            false => Self::Float(rounded(value).to_bits()),
+        }
+    }
+
+    pub fn value(self) -> f64 {
+        static OF_BUCKETS: LazyLock<Vec<f64>> = LazyLock::new(|| {
+            let middles = DurationBucket::all().map(|it| it.middle().unwrap_or(0));
+            middles.map(|it| rounded(it as f64)).collect()
+        });
+        match self {
+            Self::Bucket(bucket) => OF_BUCKETS[usize::from(bucket.0)],
+            Self::Float(bits) => f64::from_bits(bits),
+        }
+    }
+}
+
+fn rounded(value: f64) -> f64 {
+    let size = value.abs();
+    if !(1e-300..1e300).contains(&size) || size < EXACT_INTEGERS_BELOW && size.fract() == 0.0 {
+        // Adding 0 makes -0 and 0 one.
+        return value + 0.0;
+    }
+    let exponent = size.log10().floor() as i32 - 3;
+    // The power is exact, where its inverse would not be.
+    let power = 10f64.powi(exponent.abs());
+    let unscaled = |scaled: f64| {
+        if exponent < 0 {
+            scaled / power
+        } else {
+            scaled * power
+        }
+    };
+    let scaled = if exponent < 0 {
+        size * power
+    } else {
+        size / power
+    };
+    let (_, width) = WIDTHS
+        .into_iter()
+        .find(|&(from, _)| scaled >= from)
+        .unwrap_or(WIDTHS[3]);
+    // The logarithm of a value just under a power of ten may round up to it.
+    let width = if scaled < 1000.0 { 10.0 } else { width };
+    let start = (scaled / width).floor() * width;
+    if size == unscaled(start) || size == unscaled(start + width) {
+        return value;
+    }
+    unscaled(start + width / 2.0).copysign(value)
+}
+
+impl Histogram {
+    /// Keeps `heap_bytes` up to date, which is a sum of [`Self::heap_bytes`].
+    #[inline]
+    pub fn add(&mut self, value: Rounded, rows: u64, heap_bytes: &mut usize) {
+        match self.place_of(value) {
+            Some(count) => *count += rows,
+            None => {
+                *heap_bytes -= self.heap_bytes();
+                self.listed.push((value, rows));
+                if self.listed.len() >= 2 * self.sorted + UNSORTED_MIN {
+                    self.tidy();
+                }
+                *heap_bytes += self.heap_bytes();
+            }
+        }
+    }
+
+    #[inline]
+    fn place_of(&mut self, value: Rounded) -> Option<&mut u64> {
+        let Rounded::Bucket(bucket) = value else {
+            return None;
+        };
+        (self.array).get_mut(usize::from(bucket.0.wrapping_sub(self.first)))
+    }
+
+    /// Leaves each value once: in the array if that would be dense enough, and else in order.
+    fn tidy(&mut self) {
+        let (mut first, mut end, mut buckets) = (usize::MAX, 0, 0);
+        for (value, _) in &self.listed {
+            if let Rounded::Bucket(DurationBucket(number)) = *value {
+                let number = usize::from(number);
+                (first, end, buckets) = (first.min(number), end.max(number + 1), buckets + 1);
+            }
+        }
+        let (old_first, old_length) = match self.array.len() {
+            0 => (first, 0),
+            length => (usize::from(self.first), length),
+        };
+        (first, end) = (first.min(old_first), end.max(old_first + old_length));
+        let mut listed = std::mem::take(&mut self.listed);
+        if buckets > 0 && end - first <= 2 * old_length + buckets * PLACES_PER_COUNT_MAX {
+            let old = std::mem::replace(&mut self.array, vec![0; end - first]);
+            self.array[old_first - first..][..old_length].copy_from_slice(&old);
+            self.first = first as u16;
+            listed.retain(|&(value, rows)| self.place_of(value).map(|it| *it += rows).is_none());
+        }
+        listed.sort_unstable_by_key(|it| it.0);
+        listed.dedup_by(|next, last| {
+            last.1 += if next.0 == last.0 { next.1 } else { 0 };
+            next.0 == last.0
+        });
+        (self.sorted, self.listed) = (listed.len(), listed);
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.array[..]) + self.listed.capacity() * size_of::<(Rounded, u64)>()
+    }
+
+    /// In no order. A value may come several times.
+    pub fn counts(&self) -> impl Iterator<Item = (Rounded, u64)> {
+        let buckets = (self.first..).map(|number| Rounded::Bucket(DurationBucket(number)));
+        let all = buckets.zip(self.array.iter().copied());
+        all.filter(|it| it.1 > 0).chain(self.listed.iter().copied())
+    }
+
+    /// For each rank, the first value at which the count reaches it, and that count. `None` if there
+    /// are no rows.
+    pub fn at_ranks(&self, ranks: &[f64], is_descending: bool) -> Option<Vec<(Rounded, u64)>> {
+        let mut counts = Vec::from_iter(self.counts().map(|(it, rows)| (it.value(), it, rows)));
+        counts.sort_by(|a, b| a.0.total_cmp(&b.0));
+        if is_descending {
+            counts.reverse();
+        }
+        let mut total = 0;
+        for (.., rows) in &mut counts {
+            total += *rows;
+            *rows = total;
+        }
+        let at_rank = |rank: &f64| {
+            // A hair less, since 0.07 × 100 is a hair over 7.
+            let rows = rank * total as f64 * (1.0 - 2.0 * f64::EPSILON);
+            let found = counts.get(counts.partition_point(|it| (it.2 as f64) < rows))?;
+            Some((found.1, found.2))
+        };
+        ranks.iter().map(at_rank).collect()
+    }
+}
+
+/// Appends a state.
+pub(super) fn write_state(counts: impl Iterator<Item = (Rounded, u64)>, state: &mut Vec<u8>) {
+    let mut last = 0;
+    counts.for_each(|(value, rows)| {
+        match value {
+            Rounded::Bucket(DurationBucket(number)) => {
+                let step = number.wrapping_sub(std::mem::replace(&mut last, number));
+                write_varint(u64::from(step) + 1, state);
+            }
+            Rounded::Float(bits) => {
+                state.push(0);
+                state.extend(bits.to_le_bytes());
+            }
+        }
+        write_varint(rows, state);
+    });
+}
+
+#[inline]
+fn write_varint(number: u64, state: &mut Vec<u8>) {
+    match number {
+        0..0x80 => state.push(number as u8),
+        _ => encode_varint(number, state),
+    }
+}
+
+#[inline]
+pub(super) fn read_state(mut state: &[u8]) -> impl Iterator<Item = (Rounded, u64)> {
+    let mut last = 0u16;
+    std::iter::from_fn(move || {
+        let value = match *state.first()? {
+            0 => {
+                let bits = state.split_off(..9)?.last_chunk()?;
+                Rounded::Float(u64::from_le_bytes(*bits))
+            }
+            _ => {
+                let step = decode_varint(&mut state).ok()? as u16;
+                last = last.wrapping_add(step).wrapping_sub(1);
+                Rounded::Bucket(DurationBucket(last))
+            }
+        };
+        Some((value, decode_varint(&mut state).ok()?))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_numbers_stay_and_others_go_to_a_middle() {
+        for (value, expected) in [
+            (2e8, 2e8),
+            (203.7e6, 203.75e6),
+            (503.0, 503.0),
+            (0.1234, 0.123),
+            (-1001.0, -1010.0),
+            (0.3, 0.3),
+            (1e15 - 1.0, 0.995e15),
+        ] {
+            assert_eq!(Rounded::of(value).value(), expected, "{value}");
+        }
+    }
+
+    #[test]
+    fn a_whole_number_is_rounded_as_any_other() {
+        let buckets = DurationBucket::all().skip(1);
+        let ends = buckets.flat_map(|it| <[i64; 2]>::from(it.durations().into_inner()));
+        for value in ends.take_while(|&it| it < 1 << 49).map(|it| it as f64) {
+            assert_eq!(Rounded::of(value).value(), rounded(value), "{value}");
+        }
+    }
+}
