@@ -36,7 +36,7 @@ pub use encoded::EncodedFile;
 pub use error::FormatError;
 pub use index::{IndexFooter, IndexHit, merge_indexes};
 pub use keys::{Key, KeyClass};
-pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, merge_rollups};
+pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, RollupTotals, merge_rollups};
 pub use rows::{
     Additions, Likeness, Named, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
 };

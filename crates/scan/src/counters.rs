@@ -32,6 +32,7 @@ macro_rules! counters {
 counters! {
     rollup_blocks_read,
     rollup_cells_used,
+    rollup_tiles_from_cache,
     summary_blocks_read,
     summary_cells_used,
     summary_tiles_from_cache,

@@ -182,17 +182,6 @@ impl Counts {
         })
     }
 
-    /// Leaves one cell for each series, whose time means nothing.
-    pub fn add_up_over_time(&mut self) {
-        self.cells.dedup_by(|next, last| {
-            let is_same = next.series == last.series;
-            last.count = last
-                .count
-                .wrapping_add(if is_same { next.count } else { 0 });
-            is_same
-        });
-    }
-
     pub fn len(&self) -> usize {
         self.cells.len()
     }

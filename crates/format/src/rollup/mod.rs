@@ -11,9 +11,11 @@ mod block;
 mod footer;
 mod grain;
 mod tally;
+mod totals;
 
 pub use block::Counts;
 pub use footer::{RollupBlock, RollupFooter};
 pub use grain::Grain;
 pub(crate) use tally::Tally;
 pub use tally::merge_rollups;
+pub use totals::RollupTotals;

@@ -1,6 +1,12 @@
 //! Partial states from rollups: each cell is a row that stands for many.
+//!
+//! A *piece* is what one object has of one tile. Its cells are added up over all that the request does
+//! not read, and its states are cached. So a range that has moved on reads only its ends.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -10,9 +16,9 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_format::{
-    Column, Counts, Fixed, FormatError, Grain, RollupBlock, RollupFooter, Severities,
+    Column, Counts, Fixed, FormatError, Grain, RollupBlock, RollupFooter, RollupTotals, Severities,
 };
-use stratum_model::{Entry, Kind, TimeRange};
+use stratum_model::{Digest, Entry, Kind, TimeRange};
 use stratum_plan::{Counter, RollupPlan, Share};
 use tokio::sync::mpsc;
 
@@ -25,6 +31,10 @@ const THIN_BLOCKS_MAX: usize = 128;
 /// States are held back until every block is known to decode. Rather than hold more than this, the
 /// remaining blocks are decoded twice.
 const HELD_BYTES_MAX: usize = 2 << 20;
+/// A piece with more sums is passed on in parts, and is not cached.
+const SUMS_BYTES_MAX: usize = 2 << 20;
+/// About two milliseconds' work.
+const BLOCKS_PER_PERMIT: usize = 32;
 
 /// Reads the periods that a plan gives to rollups.
 pub(crate) struct RollupScan {
@@ -36,8 +46,20 @@ pub(crate) struct RollupScan {
 
 type Opened = (Arc<Entry>, Arc<RollupFooter>);
 
-/// The wanted blocks of one object, by their place in its footer.
-type Fetched = (Opened, Vec<(usize, Bytes)>);
+struct Piece {
+    times: TimeRange,
+    key: Digest,
+    cached: Option<RecordBatch>,
+    /// If it is not cached: the wanted blocks, by their places in the footer.
+    blocks: Vec<usize>,
+}
+
+/// An object, its pieces, and the bytes of their blocks.
+struct Fetched {
+    object: Opened,
+    pieces: Vec<Piece>,
+    bytes: BTreeMap<usize, Bytes>,
+}
 
 impl RollupScan {
     pub fn new(scan: &Scan, aggregation: &Arc<Aggregation>, plan: RollupPlan) -> Self {
@@ -99,22 +121,14 @@ impl RollupScan {
         covered.map(|file| file.rows).sum()
     }
 
-    fn times(&self, grain: Grain) -> Vec<TimeRange> {
-        self.plan
-            .tiles
-            .iter()
-            .filter(|tile| tile.0 == grain)
-            .map(|tile| tile.1)
-            .collect()
-    }
-
     async fn fetch_all(&mut self, memory: &MemoryReservation) -> Result<Vec<Fetched>> {
         let mut opened = self.open_all().await?;
         // An entry does not tell where in its times its cells are, so an edge that seemed thin may
         // hold most of them.
         let blocks = opened.iter().flat_map(|(_, footer)| footer.blocks());
         if blocks
-            .filter(|block| block.grain == self.plan.finest && self.may_need(block))
+            .filter(|block| block.grain == self.plan.finest)
+            .filter(|block| self.plan.tiles.iter().any(|&it| self.may_need(block, it)))
             .count()
             > THIN_BLOCKS_MAX
         {
@@ -158,27 +172,50 @@ impl RollupScan {
     }
 
     /// For some service.
-    fn may_need(&self, block: &RollupBlock) -> bool {
+    fn may_need(&self, block: &RollupBlock, (grain, times): (Grain, TimeRange)) -> bool {
         let severities = self.scan.filter.severities;
         (if block.is_of_errors {
             severities.meets(Severities::ERRORS)
         } else {
             !severities.is_within(Severities::ERRORS)
-        }) && self
-            .plan
-            .tiles
-            .iter()
-            .any(|&(grain, times)| grain == block.grain && times.overlaps(block.times))
+        }) && grain == block.grain
+            && times.overlaps(block.times)
     }
 
-    async fn fetch(&self, (entry, footer): Opened, memory: &MemoryReservation) -> Result<Fetched> {
+    /// `None` if the object has nothing of the tile.
+    fn piece(&self, (entry, footer): &Opened, tile: (Grain, TimeRange)) -> Option<Piece> {
         let wanted = footer.blocks().iter().enumerate().filter(|(_, block)| {
-            self.may_need(block)
+            self.may_need(block, tile)
                 && (self.services.as_ref())
                     .is_none_or(|names| names.iter().any(|name| block.services.may_contain(name)))
         });
-        let (places, extents): (Vec<_>, Vec<_>) =
-            wanted.map(|(place, block)| (place, block.extent)).unzip();
+        let (blocks, times): (Vec<_>, Vec<_>) = wanted.map(|it| (it.0, it.1.times)).unzip();
+        let times = times
+            .into_iter()
+            .reduce(TimeRange::hull)?
+            .intersection(tile.1);
+        let rows = (&entry.object, tile.0, times);
+        let key = Digest::of(("rollup", self.aggregation.fingerprint, rows));
+        let cache = self.scan.query.resources.aggregate_cache.as_ref();
+        let cached = cache.and_then(|it| it.get(key));
+        Some(Piece {
+            times,
+            key,
+            blocks: if cached.is_some() { Vec::new() } else { blocks },
+            cached,
+        })
+    }
+
+    async fn fetch(&self, object: Opened, memory: &MemoryReservation) -> Result<Fetched> {
+        let (entry, footer) = &object;
+        let pieces = Vec::from_iter(
+            self.plan
+                .tiles
+                .iter()
+                .filter_map(|&it| self.piece(&object, it)),
+        );
+        let places = BTreeSet::from_iter(pieces.iter().flat_map(|it| &it.blocks).copied());
+        let extents = Vec::from_iter(places.iter().map(|&it| footer.blocks()[it].extent));
         memory.try_grow(extents.iter().map(|extent| extent.length as usize).sum())?;
         let query = &self.scan.query;
         let bytes = query
@@ -187,9 +224,13 @@ impl RollupScan {
             .read(&entry.object, &extents, &query.reads)
             .await
             .map_err(QueryError::from);
-        let bytes = bytes.inspect_err(|error| self.report(&entry, error))?;
+        let bytes = bytes.inspect_err(|error| self.report(entry, error))?;
         self.scan.counters.rollup_blocks_read.add(places.len());
-        Ok(((entry, footer), places.into_iter().zip(bytes).collect()))
+        Ok(Fetched {
+            object,
+            pieces,
+            bytes: places.into_iter().zip(bytes).collect(),
+        })
     }
 
     fn report(&self, entry: &Arc<Entry>, error: &QueryError) {
@@ -198,73 +239,120 @@ impl RollupScan {
         }
     }
 
+    fn damaged(&self, entry: &Arc<Entry>, error: FormatError) -> QueryError {
+        let error = error.into();
+        self.report(entry, &error);
+        error
+    }
+
     async fn send_states(
         &self,
         fetched: Vec<Fetched>,
         results: &mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
-        let is_wanted = |service: &str| {
-            self.services.as_ref().is_none_or(|names| {
-                names
-                    .binary_search_by(|name| name.as_str().cmp(service))
-                    .is_ok()
-            })
-        };
-        let is_read = |column: &Fixed| {
-            let column = Column::Fixed(*column);
-            self.aggregation.input.columns.contains(&column) || self.scan.filter.reads(&column)
-        };
-        let columns: Vec<_> = Counts::DIMENSIONS
-            .into_iter()
-            .chain([Fixed::Time])
-            .filter(is_read)
-            .collect();
-        let blocks = fetched.iter().flat_map(|(opened, blocks)| {
-            blocks
-                .iter()
-                .map(move |(place, bytes)| (opened, &opened.1.blocks()[*place], bytes))
-        });
-        let blocks = Vec::from_iter(blocks);
-        let damaged = |entry: &Arc<Entry>, error: FormatError| {
-            let error = error.into();
-            self.report(entry, &error);
-            error
-        };
+        let (query, counters) = (&self.scan.query, &self.scan.counters);
         let (mut held, mut held_bytes, mut are_sound) = (Vec::new(), 0, false);
-        for (number, &((entry, footer), block, bytes)) in blocks.iter().enumerate() {
-            let permit = self.scan.query.cpu_permit().await;
-            let counts = footer.counts(block, bytes, &self.times(block.grain), is_wanted);
-            let mut counts = counts.map_err(|error| damaged(entry, error))?;
-            if !columns.contains(&Fixed::Time) {
-                counts.add_up_over_time();
-            }
-            let mut cells = Weighted::of_rollup(&counts, &columns);
-            let interrupt = &self.scan.query.interrupt;
-            self.scan.filter.test_all(&mut cells, interrupt)?;
-            if cells.len() > 0 {
-                self.scan.counters.rollup_cells_used.add(cells.len());
-                let states = self.aggregation.states(&mut cells, interrupt)?;
-                held_bytes += states.get_array_memory_size();
-                held.push(states);
-            }
-            drop((permit, cells, counts));
-            let rest = &blocks[number + 1..];
-            if !are_sound && (rest.is_empty() || held_bytes > HELD_BYTES_MAX) {
-                for &((entry, footer), block, bytes) in rest {
-                    let _permit = self.scan.query.cpu_permit().await;
-                    (footer.check_block(block, bytes)).map_err(|error| damaged(entry, error))?;
+        // The receiver is dropped only with this task.
+        let send = async |states: Vec<RecordBatch>| {
+            for states in states {
+                counters.rollup_cells_used.add(states.num_rows());
+                if states.num_rows() > 0 {
+                    let _ = results.send(states).await;
                 }
-                are_sound = true;
             }
-            if are_sound {
-                for states in held.drain(..) {
-                    if results.send(states).await.is_err() {
-                        return Ok(());
+        };
+        for of_object in &fetched {
+            for piece in &of_object.pieces {
+                (counters.rollup_tiles_from_cache).add(piece.cached.is_some().into());
+                held.extend(piece.cached.clone());
+                let (mut totals, mut rest) = (RollupTotals::default(), &piece.blocks[..]);
+                let mut cache = query.resources.aggregate_cache.as_ref();
+                while !rest.is_empty() {
+                    let permit = query.cpu_permit().await;
+                    self.add_some(of_object, piece.times, &mut rest, &mut totals)?;
+                    if !rest.is_empty() && totals.memory_bytes() < SUMS_BYTES_MAX {
+                        continue;
+                    }
+                    let mut states = self.states(std::mem::take(&mut totals))?;
+                    if let Some(cache) = cache.take().filter(|_| rest.is_empty()) {
+                        states = cache.insert(piece.key, states)?;
+                    }
+                    drop(permit);
+                    held_bytes += states.get_array_memory_size();
+                    held.push(states);
+                    if held_bytes > HELD_BYTES_MAX {
+                        if !std::mem::replace(&mut are_sound, true) {
+                            self.check(&fetched).await?;
+                        }
+                        send(std::mem::take(&mut held)).await;
                     }
                 }
             }
         }
+        send(held).await;
         Ok(())
+    }
+
+    async fn check(&self, fetched: &[Fetched]) -> Result<()> {
+        for Fetched { object, bytes, .. } in fetched {
+            for blocks in Vec::from_iter(bytes).chunks(BLOCKS_PER_PERMIT) {
+                let ((entry, footer), _permit) = (object, self.scan.query.cpu_permit().await);
+                for &(&place, bytes) in blocks {
+                    let outcome = footer.check_block(&footer.blocks()[place], bytes);
+                    outcome.map_err(|error| self.damaged(entry, error))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of a rollup's that the request reads.
+    fn columns(&self) -> Vec<Fixed> {
+        let is_read =
+            |&it: &Fixed| self.aggregation.reads(it) || self.scan.filter.reads(&Column::Fixed(it));
+        let all = Counts::DIMENSIONS.into_iter().chain([Fixed::Time]);
+        all.filter(is_read).collect()
+    }
+
+    /// Takes the first few of the `blocks`, and adds what they have of `times`.
+    fn add_some(
+        &self,
+        Fetched { object, bytes, .. }: &Fetched,
+        times: TimeRange,
+        blocks: &mut &[usize],
+        totals: &mut RollupTotals,
+    ) -> Result<()> {
+        let ((entry, footer), columns) = (object, self.columns());
+        let is_wanted = |service: &str| {
+            let find = |names: &Vec<String>| names.binary_search_by(|it| it.as_str().cmp(service));
+            self.services.as_ref().is_none_or(|it| find(it).is_ok())
+        };
+        let tests_times = self.scan.filter.reads(&Column::Fixed(Fixed::Time));
+        let times_like = |time| match tests_times {
+            true => TimeRange::at(time),
+            false => self.aggregation.times_like(time),
+        };
+        for _ in 0..BLOCKS_PER_PERMIT {
+            if totals.memory_bytes() < SUMS_BYTES_MAX
+                && let Some(place) = blocks.split_off_first()
+            {
+                let counts =
+                    footer.counts(&footer.blocks()[*place], &bytes[place], &[times], is_wanted);
+                let counts = counts.map_err(|error| self.damaged(entry, error))?;
+                totals.add(&counts, &columns, times_like);
+            }
+        }
+        Ok(())
+    }
+
+    fn states(&self, totals: RollupTotals) -> Result<RecordBatch> {
+        let mut cells = Weighted::of_rollup(&totals.into_counts(), &self.columns());
+        let interrupt = &self.scan.query.interrupt;
+        self.scan.filter.test_all(&mut cells, interrupt)?;
+        match cells.len() {
+            0 => self.aggregation.concat(&[]),
+            _ => self.aggregation.states(&mut cells, interrupt),
+        }
     }
 }
 
