@@ -166,7 +166,7 @@ impl Percentiles {
         if call.is_distinct {
             return Err(crate::QueryError::Invalid(format!(
                 "DISTINCT in {}, beside other aggregates, is not supported: select the distinct values in a subquery",
-                self.name()
+                percentile_function().name()
             ))
             .into());
         }
@@ -176,7 +176,7 @@ impl Percentiles {
         else {
             return plan_err!(
                 "the second argument of {} must be a constant from 0 to 1",
-                self.name()
+                percentile_function().name()
             );
         };
         let is_descending = call

@@ -190,8 +190,8 @@ impl SummaryScan {
                 names: names.clone(),
             });
             let (mut shapes, memory) = (Shapes::default(), self.scan.query.reserve("shapes"));
-            shapes.durations =
-                (self.plan.outputs_durations && !self.plan.groups_by_duration).then(Vec::new);
+            shapes.durations = (self.plan.outputs_durations && !self.plan.groups_by_duration)
+                .then(Histograms::default);
             let add = |sums: &Sums, times: &[Nanos]| {
                 shapes.add(sums, times);
                 Ok(memory.try_resize(shapes.memory_bytes())?)
