@@ -145,7 +145,7 @@ mod tests {
         let found = Vec::from_iter(found.as_string_view().iter().flatten());
         assert_eq!(
             (stratum_scan::STATES_VERSION, found),
-            (4, vec!["1", "2", r"D:\x86\bin", "3]4"])
+            (5, vec!["1", "2", r"D:\x86\bin", "3]4"])
         );
     }
 }

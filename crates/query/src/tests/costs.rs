@@ -173,12 +173,12 @@ async fn a_storm_of_errors_at_the_edge_of_a_count_is_read_by_the_minute() {
         "SELECT count(*) FROM logs WHERE level = 'ERROR' AND time < {}",
         fixture.time(50 * MINUTE + 7)
     );
-    assert_eq!(fixture.lines(&sql).await, ["300000"]);
     let plan = fixture
         .lines(&format!("EXPLAIN ANALYZE {sql}"))
         .await
         .concat();
     assert!(plan.contains("rollup_blocks_read=1,"), "{plan}");
+    assert_eq!(fixture.lines(&sql).await, ["300000"]);
 }
 
 #[tokio::test]
@@ -208,7 +208,9 @@ async fn a_lost_index_or_rollup_costs_time_and_is_marked_to_be_derived_again() {
         ),
     ] {
         let fixture = covered_logs().await;
-        let expected = fixture.lines(&sql).await;
+        // Not from the engine, which would keep its counts, and not miss the rollup.
+        let plain = fixture.plain().sql(&sql).await.unwrap();
+        let expected = super::fixture::lines(&plain.collect().await.unwrap());
         let mut changes = fixture.catalog.changes();
         fixture
             .store
