@@ -29,6 +29,7 @@ mod widened;
 
 pub(crate) use self::{
     blocks::BlockAggregator,
+    cache::Cached,
     deduplicate::deduplicated,
     operators::Operators,
     partial::Aggregation,
@@ -44,15 +45,6 @@ pub use self::{
     percentile::percentile_function,
     thinning::thinned,
     widened::{WIDE_INTEGER, average_function, sum_function},
-};
-pub(crate) use self::{
-    cache::Cached,
-    deduplicate::deduplicated,
-    operators::Operators,
-    partial::Aggregation,
-    percentile::counts_of_values,
-    rollups::{RollupScan, cells_in},
-    summaries::{SummaryScan, Unsettled},
 };
 
 /// Nodes work on one query together only if they agree in this. Raise it when a partial state
