@@ -27,7 +27,7 @@ use stratum_plan::{Measure, Output, Scalar};
 use stratum_summary::DurationBucket;
 use stratum_window::{Dictionary, Field, Selection};
 
-use super::{Aggregation, percentile, weighted::Weighted};
+use super::{Aggregation, histogram::Rounded, percentile, weighted::Weighted};
 use crate::{Columns, Result, Scan, buckets::Buckets, compacted, window::Gathered};
 
 /// Their codes fit one number.
@@ -285,9 +285,7 @@ impl Tally {
         if self.has_percentiles {
             let mut counts = vec![0; DurationBucket::all().count()];
             let each = cells.durations.iter().map(|it| histogram(it, &mut counts));
-            let histograms = each.collect_vec();
-            let histograms = histograms.iter().map(|it| it.iter().copied());
-            rows.durations = Some(percentile::states_of_counts(histograms));
+            rows.durations = Some(percentile::states_of(each));
         }
         Ok(rows)
     }
@@ -310,8 +308,8 @@ fn codes_of(fields: &[&Field], row: usize) -> u64 {
     (fields.iter()).fold(0, |codes, field| codes << 16 | u64::from(field.code(row)))
 }
 
-/// The middle of each bucket that occurs, and how often it does. `counts` is all zeros, before and after.
-fn histogram(durations: &[DurationBucket], counts: &mut [i64]) -> Vec<(f64, i64)> {
+/// Each bucket that occurs, and how often it does. `counts` is all zeros, before and after.
+fn histogram(durations: &[DurationBucket], counts: &mut [u64]) -> Vec<(Rounded, u64)> {
     let mut distinct = Vec::new();
     for &bucket in durations {
         let count = &mut counts[bucket.number()];
@@ -319,8 +317,10 @@ fn histogram(durations: &[DurationBucket], counts: &mut [i64]) -> Vec<(f64, i64)
         *count += 1;
     }
     let counted = |bucket: DurationBucket| {
-        let middle = bucket.middle().expect("a block's buckets are not negative");
-        (middle as f64, std::mem::take(&mut counts[bucket.number()]))
+        (
+            Rounded::Bucket(bucket),
+            std::mem::take(&mut counts[bucket.number()]),
+        )
     };
     distinct.into_iter().map(counted).collect()
 }
