@@ -110,10 +110,12 @@ pub struct RowRange {
     pub tenant: Tenant,
     pub signal: Signal,
     pub times: TimeRanges,
-    /// None, if they may be of any.
+    /// In order. None, if they may be of any.
     pub services: Vec<String>,
+    /// The version by which they were committed, if that is known.
+    pub stored_by: Option<Version>,
 }
-message!(RowRange { 1 tenant, 2 signal, 3 times, 4 services });
+message!(RowRange { 1 tenant, 2 signal, 3 times, 4 services, 5 stored_by });
 
 #[derive(Clone, Debug)]
 pub enum Reply {
@@ -245,7 +247,9 @@ pub struct Heartbeat {
     /// How far the number of `version` is ahead of it.
     pub numbers_skipped: u64,
     /// As in the [`Baseline`](crate::provenance::Baseline).
-    pub times_of_row_ids: Option<TimeRange>,
+    pub times_of_lost_ids: Option<TimeRange>,
+    /// The version of that baseline.
+    pub recovered_as: Option<Version>,
     /// The store's, at `version`.
     pub level: Level,
     /// The highest that the leader knows.
@@ -282,7 +286,8 @@ message!(Heartbeat {
     112 still_commits,
     130 names_holders,
     131 numbers_skipped,
-    170 times_of_row_ids,
+    170 times_of_lost_ids,
+    171 recovered_as,
     180 level,
     181 level_max,
     189 ticket,

@@ -141,10 +141,10 @@ pub struct Baseline {
     /// Those that would be among `file_epochs`, but for a recovery that may have lacked records. Their
     /// files are foreign files. But outside the times of a [`Loss`] they were replaced, or never committed.
     pub doubted_epochs: Vec<Epoch>,
-    /// Of the files whose rows it or an earlier one gave ids of their own.
-    pub times_of_row_ids: Option<TimeRange>,
+    /// Of the files whose ids it or an earlier one may have forgotten.
+    pub times_of_lost_ids: Option<TimeRange>,
 }
-message!(Baseline { 1 version, 2 seen, 3 file_epochs, 4 files, 5 compared, 6 ids, 8 doubted_epochs, 9 times_of_row_ids });
+message!(Baseline { 1 version, 2 seen, 3 file_epochs, 4 files, 5 compared, 6 ids, 8 doubted_epochs, 9 times_of_lost_ids });
 
 impl Baseline {
     /// Whether a `revision` from before the recovery is of a history that it knew nothing of, or that

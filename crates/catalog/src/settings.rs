@@ -17,8 +17,11 @@ pub struct Settings {
     pub query_timeout_max: Duration,
     /// How long a node that has lost the leader goes on answering.
     pub stale_limit: Duration,
+    /// How long short-lived ids are kept, if not for [`Self::USUAL_ID_WINDOW`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id_window: Option<Duration>,
 }
-message!(Settings { 1 retention, 2 grace, 3 snapshot_lifetime, 4 query_timeout_max, 5 stale_limit });
+message!(Settings { 1 retention, 2 grace, 3 snapshot_lifetime, 4 query_timeout_max, 5 stale_limit, 67 id_window });
 
 impl Default for Settings {
     fn default() -> Self {
@@ -28,11 +31,24 @@ impl Default for Settings {
             snapshot_lifetime: Duration::from_mins(10),
             query_timeout_max: Duration::from_mins(5),
             stale_limit: Duration::from_secs(45),
+            id_window: None,
         }
     }
 }
 
 impl Settings {
+    /// Outlasts nearly every queue of a Collector, and keeps a fiftieth of a month's ids.
+    pub const USUAL_ID_WINDOW: Duration = Duration::from_hours(12);
+
+    pub fn id_window(&self) -> Duration {
+        self.id_window.unwrap_or(Self::USUAL_ID_WINDOW)
+    }
+
+    /// The length of a generation of short-lived ids. None can expire sooner than the commit window.
+    pub(crate) fn id_generation(&self) -> Duration {
+        (self.id_window() / 3).max(self.commit_window())
+    }
+
     /// How long after a version is superseded a query may still start on it.
     pub(crate) fn read_window(&self) -> Duration {
         self.stale_limit.saturating_add(self.snapshot_lifetime)

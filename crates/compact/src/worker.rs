@@ -137,7 +137,10 @@ impl Worker {
         let mut entries = self.put(job, outputs).await?;
         let (files, bytes) = (entries.len(), entries.iter().map(|it| it.bytes).sum());
         match job.step {
-            Step::First | Step::Grow | Step::Settle => check_rows(job, &entries, keep_since)?,
+            Step::First | Step::Grow | Step::Settle => {
+                check_rows(job, &entries, keep_since)?;
+                self.catalog.hand_on_age(&job.inputs, &mut entries);
+            }
             Step::Summarize | Step::Rederive | Step::Replace => entries.extend(described_anew(job)),
             Step::Derived => {}
         }

@@ -8,6 +8,8 @@
 
 use stratum_model::{Attributes, Log, Origin, Signal, Span, Tenant, Value, attribute};
 
+pub(crate) const SERVICE_KEY: &str = "service.name";
+
 /// Says what a hash is of.
 #[derive(Clone, Copy)]
 pub(crate) enum Tag {
@@ -24,7 +26,6 @@ pub(crate) enum Tag {
     HalfPair = 11,
     Line = 20,
     Key = 30,
-    Row = 31,
 }
 
 /// Whether a sender has left `value` unset, whichever type it gave it.
@@ -77,14 +78,16 @@ impl Hasher {
         self.finish()
     }
 
-    /// Of a stored row, which `write` adds to the bytes that it is given.
-    pub fn row(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> u128 {
-        write(&mut self.begin(Tag::Row).input);
-        self.finish()
+    /// That of the next occurrence of a record or a pair in its block, which it counts.
+    pub fn occurrence(&mut self, first: u128, count: &mut u32) -> u128 {
+        match std::mem::replace(count, *count + 1) {
+            0 => first,
+            before => self.combine(Tag::Occurrence, [first, before.into()]),
+        }
     }
 
     pub fn service(&mut self, origin: &Origin) -> u128 {
-        let name = attribute(&origin.resource, "service.name");
+        let name = attribute(&origin.resource, SERVICE_KEY);
         let name = name.unwrap_or(&Value::Empty);
         self.begin(Tag::Service).value(name).finish()
     }

@@ -54,6 +54,8 @@ pub(crate) struct Row {
     pub clock: Nanos,
     /// It stated no time, and was given that of its arrival.
     pub is_stamped: bool,
+    /// Every try of it has this time and service, and a row that gives back what was sent.
+    pub is_findable: bool,
     pub names_itself: bool,
     pub names_instance: bool,
     pub equals_previous: bool,
@@ -117,12 +119,6 @@ pub(crate) fn has_certain_times(rows: &[Row]) -> bool {
     let fine_rows = rows.iter().filter(|row| !row.is_on_a_tick);
     has_different_times(fine_rows.clone(), NANOSECOND_TIMES_NEEDED, has_nanoseconds)
         || has_different_times(fine_rows, TIMES_NEEDED, is_fine)
-}
-
-/// Whether a run of `equal` rows in a block of so many `rows`, each of which equals a stored one, are a retry.
-/// One log out of a larger block never is, since threads that log one line do get the same nanosecond.
-pub(crate) fn are_a_retry(equal: &[Row], rows: usize) -> bool {
-    equal.len() == rows || equal.len() > 1 && has_identity(equal)
 }
 
 /// Whether a block shows that its `pieces` may equal stored ones by chance, whatever their times. One

@@ -28,7 +28,7 @@ use stratum_model::{Nanos, Version};
 use stratum_wire::{Error, convert, message};
 
 use crate::{
-    Id, IdKind, Identity, Ids, Part, Receipt, Selection, Shape,
+    Id, IdKind, IdSet, Identity, Ids, Part, Receipt, Selection, Shape,
     evidence::{Row, has_certain_times, has_identity, may_match_by_chance, runs_of, spare_surplus},
     set::{join_hashes, split_hashes, steps, sums},
 };
@@ -50,8 +50,10 @@ pub struct FileIds {
     pub has_deliveries: bool,
     /// The `unique` of the name under which it was uploaded. Those files do not say.
     pub uploaded_as: Option<u64>,
+    /// As in [`Ids::lasting`].
+    lasting: Option<IdSet>,
 }
-message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as });
+message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as, 67 lasting });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RequestIds {
@@ -86,7 +88,7 @@ struct RequestIds {
 }
 message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key });
 
-/// A request's parts, after its own id as if that were a block's. Their groups are not kept.
+/// A request's parts, after its own id as if that were a block's. Their groups and families are not kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Parts(Vec<Part>);
 convert!(Parts as PartColumns, Parts::to_columns, Parts::from_columns);
@@ -170,6 +172,7 @@ impl Parts {
                 shape,
                 group: 0,
                 rows: start as u32..end as u32,
+                is_short_lived: false,
             };
             parts.push(part(Id { time, hash }, shape));
             let sorted = sorted.next_if(|it| it.0 == position);
@@ -197,6 +200,7 @@ impl Rows {
                 | u8::from(row.names_instance) << 2
                 | u8::from(row.equals_previous) << 3
                 | u8::from(row.is_on_a_tick) << 4
+                | u8::from(row.is_findable) << 5
         };
         let rows = self.0.iter();
         (
@@ -215,6 +219,7 @@ impl Rows {
             names_instance: flags & 1 << 2 != 0,
             equals_previous: flags & 1 << 3 != 0,
             is_on_a_tick: flags & 1 << 4 != 0,
+            is_findable: flags & 1 << 5 != 0,
         };
         Ok(Self(izip!(sums(&steps), offsets, flags).map(row).collect()))
     }
@@ -231,9 +236,11 @@ impl FileIds {
                 shape: Shape::Block { refused_before: 0 },
                 group: 0,
                 rows: 0..rows,
+                is_short_lived: false,
             };
             let ungrouped = |part: &Part| Part {
                 group: 0,
+                is_short_lived: false,
                 ..part.clone()
             };
             let parts = request.parts.iter().map(ungrouped);
@@ -274,6 +281,7 @@ impl FileIds {
             asked_after,
             has_deliveries: true,
             uploaded_as: None,
+            lasting: selection.ids.lasting.clone(),
             requests: requests.map(of_request).collect(),
             revised: Ids::from_fn(|kind| {
                 let items = selection.ids[kind].iter();
@@ -292,7 +300,7 @@ impl FileIds {
     /// The same, for a file that is kept beside another try of its requests, which it did not know of.
     /// Its receipts also cover what those that are `stored` do.
     pub fn to_ids_beside(&self, stored: &Ids) -> Ids {
-        Ids::from_fn(|wanted| {
+        let mut ids = Ids::from_fn(|wanted| {
             let parts = self.requests.iter().flat_map(|request| {
                 let parts = request.strong_ids().filter(move |part| part.kind == wanted);
                 parts.map(move |part| (request, part))
@@ -314,7 +322,9 @@ impl FileIds {
                 (id, own.map(widen))
             });
             items.chain(self.revised[wanted].iter()).collect()
-        })
+        });
+        ids.lasting.clone_from(&self.lasting);
+        ids
     }
 
     /// Forgets the ids that also stand for rows of earlier files, which may be lost.

@@ -70,7 +70,7 @@ impl Id {
     }
 }
 
-/// Which set an id is kept in. Every id is kept for as long as any of its rows.
+/// Which set an id is kept in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum IdKind {
     /// A whole request. It has a receipt.

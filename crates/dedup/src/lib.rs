@@ -8,29 +8,34 @@
 //! 1. As a request is decoded, an [`IdentityBuilder`] gives it its [`Identity`].
 //! 2. The ingester asks the catalog's leader about the batch's [`Ids`]. The leader looks them up in
 //!    its [`IdIndex`], and gives the ingester [`Holds`] on those that are new.
-//! 3. From what is [`Known`], a [`Selection`] leaves out the rows that are stored, as far as the
+//! 3. Most ids are kept only for some hours. For records that lie within the answer's [`IdHorizon`], the
+//!    ingester looks for [`EqualRows`] in the data files.
+//! 4. From what is [`Known`], a [`Selection`] leaves out the rows that are stored, as far as the
 //!    rule in `evidence` allows. A request that meets another batch's hold waits.
-//! 4. The commit carries the new ids. The leader looks them up again, and refuses the commit if any
+//! 5. The commit carries the new ids. The leader looks them up again, and refuses the commit if any
 //!    is stored by now.
 //!
 //! Nothing here knows a wire format, a data file, or who leads.
 
 mod digest;
+mod equal_rows;
 mod evidence;
 mod file_ids;
 mod holds;
+mod horizon;
 mod id;
 mod index;
 mod matches;
 mod receipt;
 mod record_ids;
-mod row_ids;
 mod selection;
 mod set;
 mod stored_rows;
 
+pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, Gap};
 pub use file_ids::{FileIds, HeldRows, LatestStamps};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
+pub use horizon::{Cutoff, IdExpiry, IdHorizon};
 pub use id::{Id, IdKind};
 pub use index::{
     Archiver, IdExport, IdIndex, IdObject, Lookup, Manifest, NextPack, Now, Pack, SegmentName,
@@ -42,7 +47,6 @@ pub use record_ids::{
     Identity, IdentityBuilder, Part, Shape, TooManyIds,
     line::{named_line, strip_line},
 };
-pub use row_ids::RowIds;
 pub use selection::{Known, Selection};
 pub use set::{IdSet, Ids, Item};
 pub use stored_rows::StoredRowIds;

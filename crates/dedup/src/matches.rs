@@ -19,16 +19,21 @@ pub struct Match {
 }
 
 impl Known {
-    /// Visits every row that is under a stored id, perhaps several times.
+    /// Whether any id of the request is stored, or may have been.
+    pub fn may_repeat_rows(&self, identity: &Identity) -> bool {
+        let mut has_match = false;
+        self.visit_matches(identity, |_| has_match = true);
+        has_match || !identity.rows_to_find(self.horizon).is_empty()
+    }
+
+    /// Visits every row that is under a stored id or has an equal, perhaps several times.
     pub fn visit_matches(&self, identity: &Identity, mut visit: impl FnMut(Match)) {
         let receipt_of = |kind, id: Id| Some(self.stored[kind].get(id)?.1);
         if let Some(receipt) = (identity.request).and_then(|id| receipt_of(IdKind::Request, id)) {
             visit_rows(identity, 0..identity.rows.len(), receipt, &mut visit);
         }
-        for &(row, id) in &identity.row_ids {
-            if self.stored[IdKind::Record].contains(id) {
-                visit_rows(identity, row as usize..row as usize + 1, None, &mut visit);
-            }
+        for row in identity.equal_rows.iter().map(|it| it.row as usize) {
+            visit_rows(identity, row..row + 1, None, &mut visit);
         }
         for part in &identity.parts {
             let Some(receipt) = receipt_of(part.kind, part.id) else {

@@ -17,6 +17,10 @@
 //! A record or a pair that occurs again in its block gets another id each time. So a stored one
 //! cancels only one of them, and a line that is meant twice is kept twice.
 //!
+//! An id is short-lived if stored rows can stand in for it (`horizon`). That takes records which state
+//! their time and their service, and are stored as they were sent. Nor can rows show that a log lay beside
+//! one that was refused, or one that names itself.
+//!
 //! Every id covers the tenant, the signal and the key. None covers which records were refused as too
 //! old or too new: a receipt tells that.
 
@@ -28,7 +32,8 @@ use stratum_model::{
 
 use crate::{
     Id, IdKind, Item, Receipt,
-    digest::{Hasher, Tag, is_blank},
+    digest::{Hasher, SERVICE_KEY, Tag, is_blank},
+    equal_rows::EqualRow,
     evidence::{Row, has_identity, is_certain, shows_ticks},
 };
 
@@ -54,9 +59,11 @@ pub struct Identity {
     /// Rows that would be stored twice if their block came again in another request. None if there
     /// is a key.
     pub doubtful_rows: u32,
-    /// See `row_ids`. Each follows its row.
-    pub(crate) row_ids: Vec<(u32, Id)>,
+    /// In order. Empty unless stored rows have been searched.
+    pub(crate) equal_rows: Vec<EqualRow>,
     pub(crate) has_idempotency_key: bool,
+    /// See [`IdentityBuilder::require_certainty`].
+    pub(crate) requires_certainty: bool,
     key_hash: Option<u64>,
     /// In order.
     weak_blocks: Vec<deliveries::WeakBlock>,
@@ -88,6 +95,7 @@ pub struct Part {
     /// request itself, and means all of it.
     pub group: u32,
     pub rows: Range<u32>,
+    pub is_short_lived: bool,
 }
 
 /// What a part is, and so what it proves if its id is stored.
@@ -152,7 +160,7 @@ impl Identity {
 
     pub fn memory_bytes(&self) -> usize {
         capacity_bytes(&self.parts)
-            + capacity_bytes(&self.row_ids)
+            + capacity_bytes(&self.equal_rows)
             + capacity_bytes(&self.weak_blocks)
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
@@ -169,7 +177,6 @@ pub struct IdentityBuilder {
     block_hashes: Vec<u128>,
     newest: Option<Nanos>,
     has_block_with_identity: bool,
-    requires_certainty: bool,
     block: Block,
     identity: Identity,
 }
@@ -182,11 +189,12 @@ struct Block {
     records: Vec<Record>,
     aliases: line::Aliases,
     names_instance: bool,
+    states_service: bool,
     origin: OriginHashes,
 }
 
 #[derive(Default)]
-struct OriginHashes {
+pub(crate) struct OriginHashes {
     service: Option<u128>,
     resource: Option<u128>,
     scope: Option<u128>,
@@ -198,7 +206,7 @@ impl OriginHashes {
     }
 
     /// The hash of a log, and its [`Record::neighbourhood`].
-    fn log(
+    pub fn log(
         &mut self,
         hasher: &mut Hasher,
         origin: &Origin,
@@ -216,6 +224,14 @@ impl OriginHashes {
 }
 
 impl Block {
+    /// Any other service is chosen by a node, from what may differ between two tries.
+    fn note_service(&mut self, origin: &Origin) {
+        if self.rows.is_empty() {
+            let service = attribute(&origin.resource, SERVICE_KEY);
+            self.states_service = matches!(service, Some(Value::Text(_)));
+        }
+    }
+
     /// Of the records at these places, in this order.
     fn hash(&self, hasher: &mut Hasher, places: impl Iterator<Item = usize>) -> u128 {
         // A log with a uid may have an observed time that its own hash leaves out. It counts here,
@@ -273,13 +289,13 @@ impl IdentityBuilder {
             block_hashes: Vec::new(),
             newest: None,
             has_block_with_identity: false,
-            requires_certainty: false,
             block: Block::default(),
             identity: Identity {
                 request: None,
                 parts: Vec::new(),
                 doubtful_rows: 0,
-                row_ids: Vec::new(),
+                equal_rows: Vec::new(),
+                requires_certainty: false,
                 has_idempotency_key,
                 key_hash,
                 weak_blocks: Vec::new(),
@@ -295,7 +311,14 @@ impl IdentityBuilder {
 
     /// From now on a block has an identity only if a match would be certain, and its pieces have none.
     pub fn require_certainty(&mut self) {
-        self.requires_certainty = true;
+        self.identity.requires_certainty = true;
+    }
+
+    /// Says of the last log that a parser has made its row, which cannot give back what was sent.
+    pub fn note_rewritten(&mut self) {
+        if let Some(row) = self.block.rows.last_mut() {
+            row.is_findable = false;
+        }
     }
 
     /// Must come before a record whose scope is not that of the last one.
@@ -311,6 +334,7 @@ impl IdentityBuilder {
         time: Nanos,
         verdict: Result<(), Rejection>,
     ) {
+        self.block.note_service(origin);
         if let Some(line) = line::Line::of(log) {
             return self.add_line(origin, &line, time, verdict);
         }
@@ -319,7 +343,7 @@ impl IdentityBuilder {
             block.names_instance = value_of(&origin.resource, INSTANCE_KEY).is_some();
         }
         let uid = value_of(&log.attributes, UID_KEY);
-        let row = Row {
+        let mut row = Row {
             time,
             clock: log.observed_time.unwrap_or(log.time).max(0),
             is_stamped: log.time == 0 && log.observed_time.is_none(),
@@ -333,6 +357,7 @@ impl IdentityBuilder {
         } else {
             !row.is_stamped
         };
+        row.is_findable = has_time && block.states_service;
         let record = Record {
             hash,
             neighbourhood,
@@ -351,10 +376,12 @@ impl IdentityBuilder {
         verdict: Result<(), Rejection>,
     ) {
         let Self { hasher, block, .. } = self;
+        block.note_service(origin);
         let service = block.origin.service(hasher, origin);
         let row = Row {
             time,
             clock: span.start.max(0),
+            is_findable: block.states_service,
             names_itself: true,
             ..Row::default()
         };
@@ -444,8 +471,8 @@ impl IdentityBuilder {
             (block.rows.iter_mut()).for_each(|row| row.is_on_a_tick = true);
         }
         let block_has_identity =
-            block_has_identity && (!self.requires_certainty || is_certain(&block.rows));
-        let has_pairs = block_has_identity && !self.requires_certainty;
+            block_has_identity && (!self.identity.requires_certainty || is_certain(&block.rows));
+        let has_pairs = block_has_identity && !self.identity.requires_certainty;
         let halves = pairs::halves(&mut self.hasher, block, has_pairs);
         self.block_hashes.push(hash);
         self.newest = self.newest.max(newest);
@@ -453,6 +480,8 @@ impl IdentityBuilder {
 
         let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
         let refused_before = refused_before.count() as u32;
+        let is_short_lived = std::iter::zip(&block.rows, &block.records)
+            .all(|(row, record)| row.is_findable && record.has_time && record.is_accepted);
         self.add_aliases(block);
         let rows = self.take_accepted(block);
         self.note_weakness(
@@ -477,6 +506,7 @@ impl IdentityBuilder {
             shape,
             group,
             rows: rows.clone(),
+            is_short_lived,
         };
         let Identity { parts, ranks, .. } = &mut self.identity;
         if !all_name_themselves {

@@ -10,13 +10,14 @@
 use std::{ops::Range, sync::Arc};
 
 use ahash::{AHashMap, AHashSet};
-use itertools::{Either, Itertools};
 use stratum_wire::message;
 
 use crate::{
-    Id, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
-    evidence::{Row, are_a_retry, has_identity, may_match_by_chance, runs_of, spare_surplus},
+    Id, IdHorizon, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
+    evidence::{Row, has_identity, may_match_by_chance, runs_of, spare_surplus},
 };
+
+mod by_rows;
 
 /// What the leader knows of the ids that an ingester is about to store.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,8 +26,10 @@ pub struct Known {
     pub stored: Ids,
     /// Another batch has asked for these lately, and will probably store them.
     pub held: Ids,
+    /// Within this, an id may be missing from `stored` though its rows are durable.
+    pub horizon: IdHorizon,
 }
-message!(Known { 1 stored, 2 held });
+message!(Known { 1 stored, 2 held, 67 horizon });
 
 impl Known {
     pub fn is_empty(&self) -> bool {
@@ -63,7 +66,7 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// `stored` is the leader's answer to [`Selection::question`], or nothing.
+    /// With nothing `stored`, its ids are those to ask the leader about.
     pub fn of(requests: &[&Identity], stored: &Ids) -> Self {
         Self::whole(requests, stored).unwrap_or_else(|| Self::in_turn(requests, stored))
     }
@@ -72,17 +75,16 @@ impl Selection {
     /// retries that have been answered and taken out. In an overload few batches have none, and
     /// taking requests in turn costs several times more.
     fn whole(requests: &[&Identity], stored: &Ids) -> Option<Self> {
+        if requests.iter().any(|it| !it.equal_rows.is_empty()) {
+            return None;
+        }
         let all = Self {
-            ids: Arc::new(distinct_ids(requests)?),
+            ids: with_families(distinct_ids(requests)?, requests),
             kept_rows: vec![None; requests.len()],
             equal_rows: vec![0; requests.len()],
         };
-        let is_affected = || {
-            let asked = all.question(requests);
-            let meets = |kind| asked[kind].intersects(&stored[kind]);
-            IdKind::ALL.into_iter().any(meets)
-        };
-        (stored.is_empty() || !is_affected()).then_some(all)
+        let meets = |kind| all.ids[kind].intersects(&stored[kind]);
+        (!IdKind::ALL.into_iter().any(meets)).then_some(all)
     }
 
     fn in_turn(requests: &[&Identity], stored: &Ids) -> Self {
@@ -94,21 +96,21 @@ impl Selection {
             .map(|(number, request)| batch.add(number, request))
             .unzip();
         Self {
-            ids: Arc::new(batch.into_ids()),
+            ids: with_families(batch.into_ids(), requests),
             kept_rows,
             equal_rows,
         }
     }
+}
 
-    /// The ids to ask the leader about, if this is the selection of `requests` with nothing stored.
-    pub fn question(&self, requests: &[&Identity]) -> Ids {
-        let mut ids = Ids::clone(&self.ids);
-        let of_rows = IdSet::from_ids(requests.iter().flat_map(|it| &it.row_ids).map(|it| it.1));
-        if !of_rows.is_empty() {
-            ids[IdKind::Record] = ids[IdKind::Record].merged(&of_rows);
-        }
-        ids
-    }
+/// Says which of the `ids` of `requests` are lasting. If most are, then all are, so that the list of them
+/// never makes a commit too large.
+fn with_families(mut ids: Ids, requests: &[&Identity]) -> Arc<Ids> {
+    let parts = requests.iter().flat_map(|it| &it.parts);
+    let lasting = parts.clone().filter(|it| !it.is_short_lived);
+    let are_few = 2 * lasting.clone().count() < parts.count();
+    ids.lasting = are_few.then(|| IdSet::from_ids(lasting.map(|it| it.id)));
+    Arc::new(ids)
 }
 
 /// All the ids of `requests`, unless any comes twice.
@@ -157,11 +159,11 @@ impl Identity {
 /// Judges the rows that lie in pieces of stored blocks. Such a piece is a run of `known` pairs. Where
 /// logs of very different ages take turns, only halves of pairs may be known. Then the runs of a block
 /// that have one make a piece together.
-fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate]) {
+fn leave_out_pieces(request: &Identity, known: &[&Part], fates: &mut [Fate]) {
     if known.is_empty() {
         return;
     }
-    let rows = &request.rows;
+    let (rows, mut known) = (&request.rows, known.to_vec());
     known.sort_by_key(|pair| (pair.rows.start, pair.rows.end));
     let pairs = Vec::from_iter(known.iter().map(|it| it.range()));
     known.retain(|part| part.rows.len() == 1);
@@ -196,83 +198,6 @@ fn leave_out_pieces(request: &Identity, mut known: Vec<&Part>, fates: &mut [Fate
     spare_surplus(&mut is_matched, &pairs, &request.twins);
     for at in (0..rows.len()).filter(|&at| is_matched[at]) {
         fates[at] = fates[at].max(verdicts[at]);
-    }
-}
-
-/// Judges the rows that equal live ones, whose other ids a recovery has lost (`row_ids`). As with those ids,
-/// only a whole block or a run of neighbours can be a retry. A row that is left out already is part of such a
-/// run, unless it was stored after the recovery: its neighbours then are known. One that came under the same key
-/// needs no others.
-fn leave_out_equal_rows(request: &Identity, stored: &IdSet, fates: &mut [Fate]) {
-    let (found, absent): (Vec<_>, Vec<_>) =
-        request
-            .row_ids
-            .iter()
-            .partition_map(|&(at, id)| match stored.contains(id) {
-                true => Either::Left(at as usize),
-                false => Either::Right(at as usize),
-            });
-    // A live row that has cancelled one of several equal logs by another id cancels no second.
-    let mut surplus = AHashSet::new();
-    for of_line in request.twins.chunk_by(|a, b| a.0 == b.0) {
-        let rows = of_line.iter().map(|it| it.1 as usize);
-        let live = rows.clone().filter(|it| found.binary_search(it).is_ok());
-        let (kept, left_out): (Vec<_>, Vec<_>) =
-            rows.clone().partition(|&at| fates[at] == Fate::Kept);
-        if let live @ 1.. = live.count() {
-            surplus.extend(kept.into_iter().skip(live.saturating_sub(left_out.len())));
-        }
-    }
-    let mut found = found
-        .into_iter()
-        .filter(|it| !surplus.contains(it))
-        .peekable();
-    let (rows, blocks) = (&request.rows, request.parts.iter());
-    let blocks = blocks.filter(|it| matches!(it.shape, Shape::Block { .. }));
-    let with_twins = AHashSet::from_iter(request.twins.iter().map(|it| it.1 as usize));
-    let fate_of_request = found.peek().map(|_| request.fate_of_match(rows));
-    for block in blocks.map(Part::range).chain(Some(rows.len()..rows.len())) {
-        // Outside such blocks, the id covers the request, or the key of a record that names itself.
-        while let Some(at) = found.next_if(|&at| at < block.start) {
-            fates[at] = fates[at].max(fate_of_request.expect("a row was found"));
-        }
-        let mut new = Vec::new();
-        while let Some(at) = found.next_if(|&at| at < block.end) {
-            match rows[at].names_itself || request.has_idempotency_key {
-                true => fates[at] = Fate::Retry,
-                false => new.push(at),
-            }
-        }
-        if new.is_empty() {
-            continue;
-        }
-        let is_equal = |at: &usize| {
-            new.binary_search(at).is_ok()
-                || fates[*at] != Fate::Kept && absent.binary_search(at).is_err()
-        };
-        let places = Vec::from_iter(block.clone().filter(is_equal));
-        let pieces = places.chunk_by(|a, b| a + 1 == *b).count();
-        let has_twins = block.clone().any(|at| with_twins.contains(&at));
-        // Only a row that is known to differ from every live one ends a run.
-        let may_be_live =
-            |at: usize| surplus.contains(&at) || rows[at].is_stamped && !rows[at].names_itself;
-        for run in places.chunk_by(|a, b| (a + 1..*b).all(may_be_live)) {
-            let mut evidence = Vec::from_iter(run.iter().map(|&at| rows[at]));
-            if evidence.len() < block.len() {
-                // A stored record with a name says nothing of a line that merely travels with it now.
-                evidence.retain(|row| !row.names_itself);
-            }
-            if !are_a_retry(&evidence, block.len()) {
-                continue;
-            }
-            if evidence.len() < block.len() && may_match_by_chance(pieces, has_twins) {
-                evidence.clear();
-            }
-            let fate = request.fate_of_match(&evidence);
-            for &at in run.iter().filter(|it| new.binary_search(it).is_ok()) {
-                fates[at] = fates[at].max(fate);
-            }
-        }
     }
 }
 
@@ -334,9 +259,9 @@ impl Batch<'_> {
                 }
             }
         }
-        leave_out_pieces(request, known_pairs, &mut fates);
-        if !request.row_ids.is_empty() {
-            leave_out_equal_rows(request, &self.stored[IdKind::Record], &mut fates);
+        leave_out_pieces(request, &known_pairs, &mut fates);
+        if !request.equal_rows.is_empty() {
+            by_rows::leave_out(request, &known_pairs, &mut fates);
         }
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;

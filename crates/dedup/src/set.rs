@@ -409,8 +409,11 @@ pub struct Ids {
     records: IdSet,
     /// Only in what an earlier release wrote.
     legacy_blocks: IdSet,
+    /// For a commit: its blocks and records are short-lived, but for those among these. With `None`,
+    /// all are lasting, which is never wrong.
+    pub lasting: Option<IdSet>,
 }
-message!(Ids { 1 requests, 2 legacy_blocks, 3 records, 4 blocks });
+message!(Ids { 1 requests, 2 legacy_blocks, 3 records, 4 blocks, 67 lasting });
 
 impl Ids {
     pub fn from_fn(set_of: impl FnMut(IdKind) -> IdSet) -> Self {
@@ -420,6 +423,19 @@ impl Ids {
             blocks,
             records,
             legacy_blocks: IdSet::default(),
+            lasting: None,
+        }
+    }
+
+    /// Takes out those of a `kind`: the lasting ones, and the short-lived.
+    pub(crate) fn take_families(&mut self, kind: IdKind) -> [IdSet; 2] {
+        let all = std::mem::take(&mut self[kind]);
+        match self.lasting.as_ref().filter(|_| kind != IdKind::Request) {
+            None => [all, IdSet::default()],
+            Some(lasting) if !all.intersects(lasting) => [IdSet::default(), all],
+            Some(lasting) => [true, false].map(|is_lasting| {
+                IdSet::from_sorted(all.iter().filter(|it| lasting.contains(it.0) == is_lasting))
+            }),
         }
     }
 

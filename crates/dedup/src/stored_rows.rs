@@ -1,11 +1,13 @@
-//! Works out ids from the rows of a data file, for a recovery that has lost their own. A record that names
-//! itself gets its id back. Any other gets that of its row (`row_ids`).
+//! Works out ids from the rows of a data file, for a recovery that has lost their own. Only a record that
+//! names itself gets its id back. Any other is known by its row (`equal_rows`).
 
+use ahash::AHashMap;
 use itertools::Itertools;
 use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
 use crate::{
-    Id, IdKind, IdentityBuilder, Ids, RowIds, Shape,
+    Id, IdentityBuilder, Ids, Shape,
+    digest::Hasher,
     record_ids::{line, value_of},
 };
 
@@ -17,9 +19,6 @@ pub struct StoredRowIds {
     tenant: Tenant,
     signal: Signal,
     builder: IdentityBuilder,
-    row_ids: RowIds,
-    of_rows: Vec<Id>,
-    last_time: Nanos,
     records: usize,
     sets: Vec<Ids>,
 }
@@ -33,9 +32,6 @@ impl StoredRowIds {
             tenant: tenant.clone(),
             signal,
             builder: IdentityBuilder::new(tenant, signal, None),
-            row_ids: RowIds::new(tenant, signal),
-            of_rows: Vec::new(),
-            last_time: 0,
             records: 0,
             sets: Vec::new(),
         }
@@ -44,16 +40,6 @@ impl StoredRowIds {
     /// Whether a `log` that came without a key is one for [`Self::add_log`].
     pub fn names_itself(log: &Log) -> bool {
         value_of(&log.attributes, Self::UID_KEY).is_some()
-    }
-
-    /// For a record that has no name, or came under a key. `write` adds its bytes to those that it is given.
-    pub fn add_row(&mut self, time: Nanos, write: impl FnOnce(&mut Vec<u8>)) {
-        // Where equal rows lie apart, too few are known, and a retry is doubled.
-        if std::mem::replace(&mut self.last_time, time) != time {
-            self.row_ids.forget_rows();
-        }
-        self.of_rows.push(self.row_ids.next(time, write));
-        self.end_record();
     }
 
     pub fn add_span(&mut self, origin: &Origin, span: &Span) {
@@ -98,19 +84,18 @@ impl StoredRowIds {
         let identity = std::mem::replace(&mut self.builder, next).finish();
         let identity = identity.expect("a set is small");
         // A block may have had a record several times, and each occurrence has an id of its own.
-        let mut occurrences = RowIds::new(&self.tenant, self.signal);
+        let mut hasher = Hasher::new(&self.tenant, self.signal, None);
+        let mut occurrences = AHashMap::new();
         let named = identity.parts.iter().filter(|it| it.shape == Shape::Named);
         let named = named.unique_by(|it| (it.id, it.rows.start)).map(|part| {
             let (Id { time, hash }, receipt) = part.item(&identity.rows);
-            let hash = occurrences.next_occurrence(hash);
+            let hash = hasher.occurrence(hash, occurrences.entry(hash).or_default());
             (part.kind, (Id { time, hash }, receipt))
         });
         let named = Vec::from_iter(named);
         self.sets.push(Ids::from_fn(|kind| {
-            let of_rows = self.of_rows.iter().filter(|_| kind == IdKind::Record);
-            let named = named.iter().filter(|it| it.0 == kind).map(|it| it.1);
-            named.chain(of_rows.map(|&id| (id, None))).collect()
+            let of_kind = named.iter().filter(|it| it.0 == kind);
+            of_kind.map(|it| it.1).collect()
         }));
-        self.of_rows.clear();
     }
 }

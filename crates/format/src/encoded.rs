@@ -36,6 +36,7 @@ impl EncodedFile {
             nested_keys: self.nested_keys.clone(),
             part: self.part,
             merges: 0,
+            oldest_input: Default::default(),
             covered: false,
             summarized: false,
             retention_days: None,

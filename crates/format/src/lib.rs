@@ -38,6 +38,6 @@ pub use index::{IndexFooter, IndexHit, merge_indexes};
 pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, RollupTotals, merge_rollups};
 pub use rows::{
-    Additions, Likeness, Named, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
+    Additions, Likeness, Restored, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
 };
 pub use severity::{Severities, Severity};

@@ -2,7 +2,8 @@
 //!
 //! 1. Ask the leader about the batch's ids. Requests that it has stored are acknowledged once
 //!    their rows are seen to be there (`retry_check`). Those that meet another batch's hold are put aside
-//!    until the rest are done, and by then are mostly stored.
+//!    until the rest are done, and by then are mostly stored. Records that are too old for their ids to
+//!    have been kept are sought among the stored rows (`row_finder`).
 //! 2. Encode the rows that are not stored yet, and upload the file. It names their ids, and any
 //!    file of the batch that was refused, in case the catalog is ever lost.
 //!    Before the upload the leader confirms the time, if any request relies on it (`time_check`).
@@ -20,8 +21,8 @@
 //! A commit that names a stored id is refused whole, and the batch begins again. Each such round
 //! leaves fewer new ids, so a storm of retries cannot starve a batch.
 //!
-//! So a commit would be right without step 1. But a recovery cannot tell a refused file from a
-//! committed one, and compares it only with the files of the last few minutes. Hence nothing is
+//! But a commit is not checked against ids that have expired. And a recovery cannot tell a refused file
+//! from a committed one, and compares it only with the files of the last few minutes. Hence nothing is
 //! uploaded before the leader has answered, and a file is named by a version from before that
 //! answer: whatever it repeats is then newer than its name.
 
@@ -34,7 +35,7 @@ use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revisi
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
-use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Tenant, TimeRange};
+use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Tenant};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep, timeout};
@@ -48,6 +49,7 @@ use crate::{
     intake::Request,
     pressure::Pressure,
     retry_check::{Claim, RetryChecker},
+    row_finder::RowFinder,
     stalls::Stalls,
     time_check::TimeCheck,
     urgency::Urgency,
@@ -79,6 +81,7 @@ pub(crate) struct Flusher {
     pub catalog: Catalog,
     pub store: Store,
     pub retry_checker: RetryChecker,
+    pub row_finder: RowFinder,
     pub encoding: CpuPool,
     pub pressure: Pressure,
 }
@@ -162,8 +165,9 @@ impl Flusher {
 
     /// Answers each member, or puts it into a later group.
     async fn round(&self, object: ObjectName, flush: &mut Flush, mut members: Vec<Member>) {
+        (members.iter_mut()).for_each(|it| it.request.identity.forget_equal_rows());
         let all = select(&members, &Ids::default());
-        let question = Arc::new(all.question(&identities(&members)));
+        let question = all.ids.clone();
         let history = self.catalog.history();
         let answer = self
             .catalog
@@ -172,14 +176,8 @@ impl Flusher {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
         };
-        // If the `object` is named by a recovered catalog, this node has heard of that catalog's times.
-        let times = self.catalog.times_of_row_ids();
-        let outdated = Vec::from_iter(members.extract_if(.., |it| it.lacks_row_ids(times)));
-        if !outdated.is_empty() {
-            refuse(outdated, WriteError::unavailable(RECOVERED));
-            return flush.groups.push(members);
-        }
-        if known.is_empty() {
+        let is_late = |it: &Member| !it.request.identity.rows_to_find(known.horizon).is_empty();
+        if known.is_empty() && !members.iter().any(is_late) {
             return self.store(object, flush, members, all).await;
         }
         drop(all);
@@ -223,26 +221,40 @@ impl Flusher {
         futures::join!(answer_retries, store_new);
     }
 
-    /// Refuses the members whose stored rows may be lost, and returns the others. If that takes long,
-    /// those that repeat nothing go on alone.
+    /// Finds the stored rows of late members. Refuses the members whose stored rows may be lost, and
+    /// returns the others. If that takes long, those that need neither go on alone.
     async fn retry_check(
         &self,
         tenant: &Tenant,
         (known, history): (&Known, Option<Revision>),
-        members: Vec<Member>,
+        mut members: Vec<Member>,
         flush: &mut Flush,
     ) -> Vec<Member> {
-        let (with_claims, claims, mut passed) = split_by_claim(members, known);
-        let check = self.retry_checker.check(tenant, history, claims);
-        let verdicts = match passed.is_empty() {
-            true => Ok(check.await),
-            false => timeout(RETRY_CHECK_WAIT_MAX, check).await,
+        let needs_files = |it: &Member| known.may_repeat_rows(&it.request.identity);
+        let are_others_waiting = !members.iter().all(needs_files);
+        let check = async {
+            let mut requests = Vec::from_iter(members.iter_mut().map(|it| &mut it.request));
+            let found = (self.row_finder).find(tenant, history, known.horizon, &mut requests);
+            let mut verdicts = found.await;
+            let claims = std::iter::zip(&mut verdicts, &members).filter(|it| it.0.is_ok());
+            let claims = claims.filter_map(|it| Some((it.0, Claim::of(&it.1.request, known)?)));
+            let (places, claims): (Vec<_>, _) = claims.unzip();
+            let checked = self.retry_checker.check(tenant, history, claims).await;
+            std::iter::zip(places, checked).for_each(|(place, verdict)| *place = verdict);
+            verdicts
+        };
+        let verdicts = match are_others_waiting {
+            true => timeout(RETRY_CHECK_WAIT_MAX, check).await,
+            false => Ok(check.await),
         };
         match verdicts {
-            Ok(verdicts) => passed.extend(refuse_unsound(with_claims, verdicts)),
-            Err(_) => flush.groups.insert(0, with_claims),
+            Ok(verdicts) => refuse_unsound(members, verdicts),
+            Err(_) => {
+                let slow = members.extract_if(.., |it| needs_files(it)).collect();
+                flush.groups.insert(0, slow);
+                members
+            }
         }
-        passed
     }
 
     /// `object` was named before the leader was asked.
@@ -536,12 +548,6 @@ impl Member {
 
     fn has_no_id(&self) -> bool {
         self.request.identity.request.is_none()
-    }
-
-    /// Whether it was decoded before a recovery from which on records of these `times` are known by their rows.
-    fn lacks_row_ids(&self, times: Option<TimeRange>) -> bool {
-        let own = self.request.times_of_row_ids;
-        times.is_some_and(|times| !own.is_some_and(|it| it.covers(times)))
     }
 
     fn is_withdrawn(&self) -> bool {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::{Either, ready};
 use stratum_catalog::Catalog;
-use stratum_dedup::{IdentityBuilder, RowIds};
+use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
 use stratum_store::Store;
 use stratum_telemetry::span;
@@ -24,6 +24,7 @@ use crate::{
     memory::Budget,
     pressure::Pressure,
     retry_check::RetryChecker,
+    row_finder::RowFinder,
     time_check::RejectionCheck,
 };
 
@@ -69,6 +70,7 @@ impl Ingester {
         let batcher = Batcher {
             flusher: Flusher {
                 retry_checker: RetryChecker::new(catalog.clone(), store.clone()),
+                row_finder: RowFinder::new(catalog.clone(), store.clone(), &config),
                 catalog,
                 store,
                 encoding: CpuPool::new(config.cores),
@@ -208,13 +210,11 @@ impl Ingester {
             envelope.idempotency_key.as_deref(),
         );
         let (signal, catalog) = (envelope.signal, &self.batcher.flusher.catalog);
-        let times = catalog.times_of_row_ids();
-        let row_ids = times.map(|times| (RowIds::new(&envelope.tenant, signal), times));
         let random = catalog.random() as u32;
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
             decode(&mut intake)?;
-            intake.finish(random, row_ids)
+            intake.finish(random)
         };
         let request = self.decoding.run(&envelope.tenant, job).await??;
         metrics::counter!("stratum_ingest_doubtful_records_total")

@@ -2,9 +2,9 @@
 //! they come.
 
 use stratum_catalog::Clock;
-use stratum_dedup::{Identity, IdentityBuilder, RowIds, TooManyIds};
-use stratum_format::{Additions, Likeness, Rows, RowsBuilder};
-use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, TimeRange};
+use stratum_dedup::{Identity, IdentityBuilder, TooManyIds};
+use stratum_format::{Additions, Rows, RowsBuilder};
+use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
 use crate::{Reservation, WriteError, cpu_limit::CpuLimit, urgency::Urgency};
 
@@ -66,8 +66,6 @@ pub(crate) struct Request {
     pub relies_on: Option<Clock>,
     /// The latest time of a record that was found too old.
     pub newest_too_old: Option<Nanos>,
-    /// Within which its rows were given ids of their own.
-    pub times_of_row_ids: Option<TimeRange>,
     pub urgency: Urgency,
     _memory: Reservation,
 }
@@ -165,7 +163,7 @@ impl Intake {
     }
 
     /// Stores `row`, under the identity of what was `sent` from that source. The row cannot give that back, so its
-    /// retries are known only by their ids.
+    /// ids are kept for as long as it is.
     pub fn push_rewritten_log(
         &mut self,
         (source, sent): (&Origin, Sent),
@@ -178,6 +176,7 @@ impl Intake {
             Sent::Unnamed(log) => log,
         };
         self.identity.add_log(source, &sent, time, verdict);
+        self.identity.note_rewritten();
         row.time = time;
         self.push(origin, verdict, |builder| builder.push_log(&row))?;
         Ok(verdict)
@@ -207,12 +206,8 @@ impl Intake {
 
     /// The decoder's buffers must be gone by now.
     ///
-    /// `random` stands for a request that has no id. Rows get their `row_ids` within the times beside those.
-    pub(crate) fn finish(
-        mut self,
-        random: u32,
-        row_ids: Option<(RowIds, TimeRange)>,
-    ) -> Result<Request, WriteError> {
+    /// `random` stands for a request that has no id.
+    pub(crate) fn finish(mut self, random: u32) -> Result<Request, WriteError> {
         if !self.builder.is_empty() {
             self.end_part();
         }
@@ -230,15 +225,9 @@ impl Intake {
             ended_blocks,
             ..
         } = self;
-        let mut identity = identity.finish().map_err(too_many_ids)?;
+        let identity = identity.finish().map_err(too_many_ids)?;
         if let Some(mut deliveries) = identity.deliveries(random) {
             parts = Vec::from_iter(parts.into_iter().map(|it| it.delivered(&mut deliveries)));
-        }
-        let times_of_row_ids = row_ids.as_ref().map(|it| it.1);
-        if let Some((ids, times)) = row_ids {
-            let rows = parts.iter().flat_map(Rows::iter);
-            let writers = rows.map(|row| move |bytes: &mut _| row.write(Likeness::Retry, bytes));
-            ids.give_to(&mut identity, times, writers);
         }
         let part_bytes: usize = parts.iter().map(Rows::memory_bytes).sum();
         // A request that fits at all is let through, if need be with the whole budget to itself.
@@ -254,7 +243,6 @@ impl Intake {
             parts,
             relies_on: is_relied_on.then_some(clock),
             newest_too_old,
-            times_of_row_ids,
             _memory: memory,
         })
     }

@@ -4,7 +4,7 @@
 //! 1. An [`Ack`] follows a durable commit of the request's rows, by this write or by an earlier one
 //!    (`ack`), whose files are then seen to be sound (`retry_check`).
 //! 2. A request with an id is stored once, however many copies arrive and wherever
-//!    (`stratum_dedup`, `copies`, `flush`).
+//!    (`stratum_dedup`, `copies`, `flush`), and however late (`row_finder`).
 //! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU
 //!    (`memory`, `cpu_pool`).
 //!
@@ -25,9 +25,11 @@ mod linger;
 mod memory;
 mod pressure;
 mod retry_check;
+mod row_finder;
 mod slow_retry_checks;
 mod stalls;
 mod time_check;
+mod times;
 mod urgency;
 
 pub use ack::Ack;

@@ -38,6 +38,7 @@ use crate::{
     WriteError,
     intake::Request,
     slow_retry_checks::{Check, Checks, SlowRetryChecks, UNFINISHED_LIFETIME},
+    times::Times,
 };
 
 /// Outlasts a takeover. What has been read by then need not be read for the next try.
@@ -65,34 +66,6 @@ pub(crate) struct Claim {
     times_by_service: BTreeMap<String, Times>,
     /// Those at which they may be under another service. Only the presence of such files is checked.
     times_of_any_service: Times,
-}
-
-/// Ranges in order, with gaps between them. Unlike [`TimeRanges`] it keeps every gap, or a few rows that
-/// lie days apart would have all that is stored between them read.
-#[derive(Hash)]
-struct Times(Vec<TimeRange>);
-
-impl Times {
-    fn of(mut ranges: Vec<TimeRange>) -> Self {
-        ranges.sort_unstable_by_key(|it| it.min);
-        ranges.dedup_by(|next, last| {
-            let joins = next.min <= last.max;
-            if joins {
-                *last = last.hull(*next);
-            }
-            joins
-        });
-        Self(ranges)
-    }
-
-    fn overlaps(&self, range: TimeRange) -> bool {
-        let first = self.0.partition_point(|it| it.max < range.min);
-        self.0.get(first).is_some_and(|it| it.overlaps(range))
-    }
-
-    fn meet(&self, others: &TimeRanges) -> bool {
-        others.ranges().iter().any(|it| self.overlaps(*it))
-    }
 }
 
 impl Claim {
@@ -146,7 +119,7 @@ fn add(ranges: &mut Vec<TimeRange>, times: TimeRange) {
 
 fn row_range(tenant: &Tenant, claims: &[Arc<Claim>]) -> RowRange {
     let all = || claims.iter().flat_map(|it| &it.times_by_service);
-    let of_any_service = |it: &Arc<Claim>| !it.times_of_any_service.0.is_empty();
+    let of_any_service = |it: &Arc<Claim>| it.times_of_any_service.iter().next().is_some();
     let services = match claims.iter().any(of_any_service) {
         true => BTreeSet::new(),
         false => all().map(|(name, _)| name.clone()).collect(),
@@ -154,8 +127,9 @@ fn row_range(tenant: &Tenant, claims: &[Arc<Claim>]) -> RowRange {
     RowRange {
         tenant: tenant.clone(),
         signal: claims[0].signal,
-        times: TimeRanges::covering(all().flat_map(|(_, times)| &times.0).copied()),
+        times: TimeRanges::covering(all().flat_map(|(_, times)| times.iter())),
         services: services.into_iter().collect(),
+        stored_by: None,
     }
 }
 
@@ -254,7 +228,9 @@ impl RetryChecker {
                 _ if is_kept => keep(UNFINISHED_LIFETIME),
                 _ => {}
             }
-            fault?.map_or(Ok(()), |(_, error)| Err(self.refusal(error)))
+            fault?.map_or(Ok(()), |(_, error)| {
+                Err(refusal(&self.reader.store, "were", error))
+            })
         };
         retry_check.claims.iter().map(verdict).collect()
     }
@@ -346,16 +322,24 @@ impl RetryChecker {
         tokio::spawn(task);
         handle.shared()
     }
+}
 
-    fn refusal(&self, error: &StoreError) -> WriteError {
-        let (StoreError::Missing(_) | StoreError::Damaged(_)) = error else {
-            return WriteError::unavailable(error);
-        };
-        self.reader.store.report_loss(error);
-        WriteError::Unavailable(format!(
-            "these records were stored before, but may be lost: {error}. Put that file back, or \
-             stop every node and run `stratum recover --keep-all`"
-        ))
+/// For records that "were", or "may have been", stored in a file that gives this `error`.
+pub(crate) fn refusal(store: &Store, were: &str, error: &StoreError) -> WriteError {
+    let (StoreError::Missing(_) | StoreError::Damaged(_)) = error else {
+        return WriteError::unavailable(error);
+    };
+    store.report_loss(error);
+    WriteError::Unavailable(format!(
+        "these records {were} stored before, but may be lost: {error}. Put that file back, or \
+         stop every node and run `stratum recover --keep-all`"
+    ))
+}
+
+pub(crate) fn unreadable(file: &ObjectName, error: FormatError) -> StoreError {
+    match error {
+        FormatError::Damaged { .. } => StoreError::Damaged(file.clone()),
+        error => StoreError::Config(error.to_string()),
     }
 }
 
@@ -398,10 +382,8 @@ impl Reader {
             let footer = [file.footer];
             let _held = self.reserve(file.footer.length).await;
             let read = self.store.read_uncached(object, &footer, reads).await?;
-            let footer = Footer::decode(file, &read[0]).map_err(|error| match error {
-                FormatError::Damaged { .. } => StoreError::Damaged(object.clone()),
-                error => StoreError::Config(error.to_string()),
-            })?;
+            let footer =
+                Footer::decode(file, &read[0]).map_err(|error| unreadable(object, error))?;
             let groups = BTreeSet::from_iter(claims.iter().flat_map(|it| it.groups_in(&footer)));
             let extents = |group: usize| Vec::from_iter(footer.groups()[group].extents());
             Ok(Vec::from_iter(

@@ -28,11 +28,14 @@ use crate::{
     memory::Budget,
     pressure::{self, Pressure},
     retry_check::RetryChecker,
+    row_finder::RowFinder,
     *,
 };
 
 mod adoption;
+mod equal_rows;
 mod flushes;
+mod late_retries;
 mod slow_retries;
 mod times;
 
@@ -77,22 +80,17 @@ impl Cluster {
     }
 
     fn ingester(&self, flush_interval: Duration) -> Ingester {
-        let config = Config {
-            flush_interval,
-            memory_bytes: 16 << 20,
-            peak_memory_bytes: 0,
-            cores: 2,
-        };
         Ingester::new(
             self.catalog.clone(),
             Store::from_object_store(self.bucket.clone()),
-            config,
+            config(flush_interval),
         )
     }
 
     fn flusher(&self) -> Flusher {
         let store = Store::from_object_store(self.bucket.clone());
         Flusher {
+            row_finder: RowFinder::new(self.catalog.clone(), store.clone(), &config(NEVER)),
             retry_checker: RetryChecker::new(self.catalog.clone(), store.clone()),
             catalog: self.catalog.clone(),
             store,
@@ -113,7 +111,7 @@ impl Cluster {
         for &time in times {
             push(&mut intake, "a", time).unwrap();
         }
-        let request = intake.finish(0, None).unwrap();
+        let request = intake.finish(0).unwrap();
         let (reply, promise) = Arc::<Copies>::default().enter(&request);
         (
             Member {
@@ -134,6 +132,15 @@ impl Cluster {
             .unwrap()
             .totals(&Tenant::default());
         (totals.files, totals.rows)
+    }
+}
+
+fn config(flush_interval: Duration) -> Config {
+    Config {
+        flush_interval,
+        memory_bytes: 16 << 20,
+        peak_memory_bytes: 0,
+        cores: 2,
     }
 }
 

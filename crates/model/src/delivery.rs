@@ -20,16 +20,30 @@ impl Delivery {
     pub const SEPARATOR: char = '@';
     /// After the separator, in the text of a [`Self::Key`].
     pub const KEY_LETTER: char = 'k';
-    /// The same, of a [`Self::Block`].
-    pub const BLOCK_LETTER: char = 'b';
+    const REQUEST_LETTER: char = 'r';
+    const BLOCK_LETTER: char = 'b';
 
     pub fn write(self, out: &mut String) {
         let (letter, bytes) = match self {
             Self::Key(hash) => (Self::KEY_LETTER, &hash.to_le_bytes()[..]),
-            Self::Request(hash) => ('r', &hash.to_le_bytes()[..]),
+            Self::Request(hash) => (Self::REQUEST_LETTER, &hash.to_le_bytes()[..]),
             Self::Block(hash) => (Self::BLOCK_LETTER, &hash.to_le_bytes()[..]),
         };
         out.extend([Self::SEPARATOR, letter]);
         URL_SAFE_NO_PAD.encode_string(bytes, out);
+    }
+
+    /// From what [`Self::write`] puts after the separator.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (mut letters, mut bytes) = (text.chars(), [0; 8]);
+        let letter = letters.next()?;
+        (URL_SAFE_NO_PAD.decode_slice(letters.as_str(), &mut bytes)).ok()?;
+        let hash = u64::from_le_bytes(bytes);
+        match letter {
+            Self::KEY_LETTER => Some(Self::Key(hash)),
+            Self::REQUEST_LETTER => Some(Self::Request(hash as u32)),
+            Self::BLOCK_LETTER => Some(Self::Block(hash as u32)),
+            _ => None,
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use stratum_wire::{message, oneof};
 
-use crate::{Extent, Kind, NestedKeys, ObjectName, Signal, TimeRanges, token};
+use crate::{Extent, Kind, NestedKeys, ObjectName, Signal, TimeRanges, Version, token};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -24,6 +24,8 @@ pub struct Entry {
     pub part: Part,
     /// How many merges lie behind it: 0 for a file that an ingester flushed.
     pub merges: u8,
+    /// For merged data: the least [`Self::oldest_version`] of its inputs. 0 if that is not known.
+    pub oldest_input: Version,
     /// For data: whether its rows are in the indexes and rollups of the same snapshot. Those hold
     /// no other rows.
     pub covered: bool,
@@ -59,9 +61,18 @@ message!(Entry {
     51 group_bytes,
     20 token_version,
     60 nested_keys,
+    67 oldest_input,
 });
 
 impl Entry {
+    /// No row of this data file was committed before this version.
+    pub fn oldest_version(&self) -> Version {
+        match self.merges {
+            0 => self.object.began,
+            _ => self.oldest_input,
+        }
+    }
+
     /// What has yet to be derived again from this data file.
     pub fn wanted(&self) -> Derivatives {
         match self.rederiving {

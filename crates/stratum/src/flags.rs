@@ -165,6 +165,9 @@ pub struct Flags {
     /// For a new store: how long a node that cannot reach the catalog still answers [default: 45s]
     #[arg(long, env = "STRATUM_STALE_LIMIT", value_parser = parse_duration)]
     pub stale_limit: Option<Duration>,
+    /// For a new store: how long most ids are kept. Older retries are found among the rows, which costs reads [default: 12h]
+    #[arg(long, env = "STRATUM_ID_WINDOW", value_parser = parse_duration)]
+    pub id_window: Option<Duration>,
     /// The file that `stratum key new` writes. Read again whenever it changes
     #[arg(long, env = "STRATUM_KEYS", value_name = "FILE")]
     pub keys: Option<PathBuf>,

@@ -20,6 +20,7 @@ pub fn for_new_store(flags: &Flags) -> Settings {
         snapshot_lifetime: flags.snapshot_lifetime.unwrap_or(default.snapshot_lifetime),
         query_timeout_max: flags.query_timeout_max.unwrap_or(default.query_timeout_max),
         stale_limit: flags.stale_limit.unwrap_or(default.stale_limit),
+        id_window: flags.id_window,
     }
 }
 
@@ -56,6 +57,7 @@ pub async fn check(flags: &Flags, catalog: &Catalog) -> anyhow::Result<()> {
             created.query_timeout_max,
         ),
         ("--stale-limit", flags.stale_limit, created.stale_limit),
+        ("--id-window", flags.id_window, created.id_window()),
     ] {
         if differs(given, stored).is_some() {
             let stored = format_duration(stored);

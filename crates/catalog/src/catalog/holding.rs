@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_dedup::{Ids, Known};
-use stratum_model::{Entry, Tenant, TimeRange};
+use stratum_dedup::{Cutoff, Ids, Known};
+use stratum_model::{Entry, Tenant};
 
 use super::handle::{ATTEMPT_TIMEOUT, Catalog};
 use crate::{
@@ -35,10 +35,12 @@ impl Catalog {
         self.link.context.host.random()
     }
 
-    /// The times at which a recovery has given rows their own ids, for want of those of their requests.
-    /// Until a leader has been heard, they may be any.
-    pub fn times_of_row_ids(&self) -> Option<TimeRange> {
-        (self.latest()).map_or(Some(TimeRange::ALL), |it| it.heartbeat.times_of_row_ids)
+    /// Covers the ids that recoveries have forgotten. If a file is named by a recovered catalog, this node
+    /// has heard of that catalog's.
+    fn forgotten_ids(&self) -> Result<Cutoff> {
+        let heartbeat = self.latest()?.heartbeat;
+        let newest_row = heartbeat.times_of_lost_ids.map(|it| it.max);
+        Ok(Cutoff::through(heartbeat.recovered_as, newest_row))
     }
 
     /// Stands for the history in which [`Self::hold`] answers next, if a leader has been heard.
@@ -71,7 +73,8 @@ impl Catalog {
     }
 
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It
-    /// makes one attempt. A commit is checked whether or not this was called.
+    /// makes one attempt. A commit is checked too, but not against the ids within the answer's horizon. So name
+    /// its file first.
     pub async fn hold(
         &self,
         Holder(holder, tenant): Holder,
@@ -95,7 +98,10 @@ impl Catalog {
         )
         .await?
         {
-            Reply::Known(known) => Ok(*known),
+            Reply::Known(mut known) => {
+                known.horizon.lost = known.horizon.lost.join(self.forgotten_ids()?);
+                Ok(*known)
+            }
             _ => Err(Link::misunderstood()),
         }
     }

@@ -156,6 +156,18 @@ impl Catalog {
         CommitOutcome::of(self.apply(OperationId { began, unique }, change).await?)
     }
 
+    /// Notes in the data files among the `outputs` of a merge how old the rows of its `inputs` are. A late
+    /// record is sought in any that does not say.
+    pub fn hand_on_age(&self, inputs: &[Arc<Entry>], outputs: &mut [Entry]) {
+        let is_data = |entry: &Entry| entry.object.kind == Kind::Data;
+        let inputs = inputs.iter().filter(|it| is_data(it));
+        if let Some(oldest) = inputs.map(|it| it.oldest_version()).min()
+            && self.level() >= Level::SHORT_LIVED_IDS
+        {
+            (outputs.iter_mut().filter(|it| is_data(it))).for_each(|it| it.oldest_input = oldest);
+        }
+    }
+
     /// Replaces entries in one step, if each of `remove` equals a live one. Either list may be
     /// empty. An added entry names a new object, or that of a removed entry to describe it anew.
     pub async fn swap(&self, remove: Vec<Arc<Entry>>, add: Vec<Entry>) -> Result<SwapOutcome> {

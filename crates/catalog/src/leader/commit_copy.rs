@@ -31,6 +31,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use itertools::Itertools;
+use stratum_dedup::Cutoff;
 use stratum_model::{Nanos, ObjectName, Version};
 use stratum_wire::message;
 use tokio::time::sleep;
@@ -89,8 +90,10 @@ pub struct CommitCopy {
     /// Of a recovery: the rows for which the ids of its `epochs` do not count.
     pub losses: Vec<Loss>,
     pub level: Level,
+    /// Short-lived ids within this may have been dropped.
+    pub id_cutoff: Cutoff,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 180 level });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 180 level, 67 id_cutoff });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -115,6 +118,7 @@ impl CommitCopy {
             time: Some(head.clock.reached(head.uptime)),
             losses: Vec::new(),
             level: head.level,
+            id_cutoff: head.timeline.id_cutoff(),
         }
     }
 }

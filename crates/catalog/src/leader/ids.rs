@@ -125,7 +125,7 @@ impl StoredIds {
         let Some(_admitted) = self.admit(tenant, ids) else {
             return Reply::Overloaded;
         };
-        let mut find = pin!(self.index.find(ids, self.dropped_before()));
+        let mut find = pin!(self.index.answer(ids, self.dropped_before()));
         let found = match timeout(SLOW_LOOK_UP, &mut find).await {
             Ok(found) => found,
             Err(_) => {
@@ -133,14 +133,14 @@ impl StoredIds {
                 find.await
             }
         };
-        let Some(stored) = logged(found) else {
+        let Some(known) = logged(found) else {
             return Reply::Overloaded;
         };
         let held = self
             .holds
             .lock()
-            .take(holder, ids, &stored, clocks.uptime());
-        Reply::Known(Box::new(Known { stored, held }))
+            .take(holder, ids, &known.stored, clocks.uptime());
+        Reply::Known(Box::new(Known { held, ..known }))
     }
 
     /// Repeats a slow look-up for the cache's sake, one at a time. On a narrow link a single read may
@@ -230,9 +230,11 @@ impl StoredIds {
             Box::pin(async move { leadership.until_seen_afresh().await })
         });
         loop {
+            let head = self.context.replica.get().map(|it| it.head().clone());
             let now = Now {
                 uptime: clocks.uptime(),
                 dropped_before: self.dropped_before(),
+                expiry: head.and_then(|it| it.id_expiry(&self.context.settings)),
             };
             match archiver.step(now).await {
                 Ok(true) => self.copy_manifest().await,

@@ -4,7 +4,7 @@
 //! else has led up to then, so no other leader has answered a commit that this reply misses, and
 //! any later one will find what this one wrote.
 
-use std::{
+use std::{collections::BTreeMap, 
     pin::pin,
     sync::{
         Arc,
@@ -250,11 +250,13 @@ impl Leader {
     }
 
     fn files_overlapping(&self, rows: &RowRange) -> Vec<Arc<Entry>> {
-        let (snapshot, services) = (self.state().snapshot(), &rows.services);
+        let snapshot = self.state().snapshot();
+let services = BTreeMap::from_iter(rows.services.iter().map(|it| (it.clone(), ())));
         let of_times = |&times| snapshot.entries(&rows.tenant, rows.signal, Kind::Data, times);
         let files = rows.times.ranges().iter().flat_map(of_times);
         let may_hold = |file: &Arc<Entry>| {
-            services.is_empty() || services.iter().any(|it| file.services.may_contain(it))
+            rows.stored_by.is_none_or(|it| file.oldest_version() <= it)
+                && (services.is_empty() || file.services.among(&services).next().is_some())
         };
         let files = files.filter(may_hold);
         files.unique_by(|it| it.object.clone()).collect()
@@ -295,7 +297,8 @@ impl Leader {
             is_merely_slow: self.leadership.is_merely_slow(),
             still_commits: self.leadership.still_commits(),
             peers_digest: self.membership.lock().peers_digest,
-            times_of_row_ids: self.epochs.baseline.times_of_row_ids,
+            times_of_lost_ids: self.epochs.baseline.times_of_lost_ids,
+            recovered_as: Some(self.epochs.baseline.version),
             ..stored
         }
     }
@@ -334,7 +337,8 @@ impl Heartbeat {
             former_ids_before: head.former_ids_before,
             stamped_until: head.clock.stamped_until,
             names_holders: true,
-            times_of_row_ids: None,
+            times_of_lost_ids: None,
+            recovered_as: None,
             level: head.level,
             level_max: Level::NEWEST.number(),
             numbers_skipped: head.number().0.saturating_sub(head.version.0),

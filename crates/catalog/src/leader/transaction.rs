@@ -10,7 +10,7 @@ use crate::{
     env::Batch,
     protocol::{Change, Operation, Outcome},
     settings::Settings,
-    state::{Head, Observation, Position, Record, Skip, Stage, State},
+    state::{Head, Level, Observation, Position, Record, Skip, Stage, State},
 };
 
 /// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each
@@ -184,6 +184,7 @@ impl Transaction {
             version,
             uptime,
             retention,
+            level,
             ..
         } = self.head;
         let settings = Settings {
@@ -217,6 +218,9 @@ impl Transaction {
             }
             let rows_end = end_of_expired_entries(&self.state, next);
             timeline.tick(version, uptime, expire_before, rows_end, &settings);
+            if level >= Level::SHORT_LIVED_IDS {
+                timeline.advance_id_window((version, now), uptime, &settings);
+            }
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
             self.expire_classes(undisputed.saturating_sub(nanos(settings.grace)));

@@ -33,7 +33,7 @@ mod valid_ids;
 use std::{collections::HashSet, ops::Range, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
-use stratum_dedup::{Ids, Manifest, Pack};
+use stratum_dedup::{Cutoff, Ids, Manifest, Pack};
 use stratum_model::{Nanos, Version};
 use stratum_store::Store;
 use tokio::time::sleep;
@@ -140,6 +140,9 @@ pub(crate) async fn recover_in(
         let ids = RecoveredIds::new(context, kept, (surviving.newest, epoch), dropped_before);
         let (segments, ids) = ids.add_all(&sources, &rebuilt.flushed, files).await?;
         let mut segments = Arc::unwrap_or_clone(segments);
+        // A file that is listed by its own account does not say how old its rows are.
+        let before = state.head().timeline.id_cutoff().before;
+        segments.note_expired(Cutoff { version, before });
         let folded = segments.fold(bucket.id_segments(), version, context.host.random());
         folded.await.map_err(CatalogError::unavailable)?;
         leadership.until_valid().await?;

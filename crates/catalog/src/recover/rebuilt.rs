@@ -7,6 +7,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use stratum_dedup::Cutoff;
 use stratum_model::{DAY, Entry, Kind, Nanos, TimeRange, Version, nanos};
 
 use super::{
@@ -172,7 +173,7 @@ impl<'a> Rebuilt<'a> {
         })
     }
 
-    /// `epoch` is that of the segments that it writes. The rows of the `hashed` files have been given ids.
+    /// `epoch` is that of the segments that it writes. The `hashed` files may have lost their ids.
     pub fn baseline(
         &self,
         surviving: &SurvivingObjects,
@@ -184,10 +185,10 @@ impl<'a> Rebuilt<'a> {
             .checkpoints
             .iter()
             .filter_map(|it| it.history.as_ref());
-        let earlier = earlier.filter_map(|it| it.baseline.times_of_row_ids);
+        let earlier = earlier.filter_map(|it| it.baseline.times_of_lost_ids);
         let hashed = hashed.iter().map(|it| it.times.hull());
         let mut baseline = Baseline {
-            times_of_row_ids: hashed.chain(earlier).reduce(TimeRange::hull),
+            times_of_lost_ids: hashed.chain(earlier).reduce(TimeRange::hull),
             version: *version,
             seen: surviving.seen.clone(),
             ids: self.valid_ids.clone(),
@@ -279,8 +280,14 @@ impl<'a> Rebuilt<'a> {
                 entry: entry.clone(),
             });
         }
+        let mut id_cutoff = surviving.id_cutoff();
+        if !surviving.last_commit.is_current && level >= Level::SHORT_LIVED_IDS {
+            let data = live.iter().filter(|it| it.object.kind == Kind::Data);
+            let newest_row = data.map(|it| it.times.hull().max).max();
+            id_cutoff = id_cutoff.join(Cutoff::through(Some(surviving.newest), newest_row));
+        }
         // The version can be read as a snapshot, and must then hide what has expired.
-        let mut timeline = Timeline::starting_at(version, surviving.dropped_before());
+        let mut timeline = Timeline::starting_at(version, surviving.dropped_before(), id_cutoff);
         // As after a stop, a time that is far from the last must hold for the grace before it is believed.
         let last = surviving.last_commit.copies.iter().filter_map(|it| it.time);
         let last = last

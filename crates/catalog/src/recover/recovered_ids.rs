@@ -34,7 +34,7 @@ pub struct Sources {
     pub forgotten: Manifest,
     /// The checkpoint's.
     saved: Vec<Ids>,
-    /// The files whose records may have lost their ids. They get others, from their rows.
+    /// The files whose records may have lost their ids. Those that name themselves get them again.
     pub to_hash: Vec<Arc<Entry>>,
     pub forgets_any: bool,
 }
@@ -245,6 +245,7 @@ impl RecoveredIds {
         let now = Now {
             uptime: Duration::ZERO,
             dropped_before: self.dropped_before,
+            expiry: None,
         };
         let archived = tokio::select! {
             biased;

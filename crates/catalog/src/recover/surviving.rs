@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use stratum_dedup::{Ids, Manifest};
+use stratum_dedup::{Cutoff, Ids, Manifest};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Tenant, Version};
 
 use super::{
@@ -286,11 +286,20 @@ impl SurvivingObjects {
             .fold(Nanos::MIN, Ord::max)
     }
 
+    /// Short-lived ids within this may have been dropped. So may others, if the last commit is lost.
+    pub fn id_cutoff(&self) -> Cutoff {
+        let copied = self.last_commit.copies.iter().map(|it| it.id_cutoff);
+        let saved = self.checkpoints.iter().flat_map(|it| &it.segments);
+        let all = copied.chain(saved.map(|it| it.horizon().expired));
+        all.fold(Cutoff::default(), Cutoff::join)
+    }
+
     /// A checkpoint of format 3 names no segments, so then only the loss of all shows.
     pub fn ids_lost_before(&self) -> Option<Version> {
         let checkpoint = self.checkpoints.first()?;
         if let Some(named) = &checkpoint.segments {
-            let lacks = self.segments.lacks_any_of(named, self.dropped_before());
+            let lacks =
+                (self.segments).lacks_any_of(named, self.dropped_before(), self.id_cutoff());
             return lacks.then_some(checkpoint.version);
         }
         let has_ids = self.segments.names().next().is_some() || !checkpoint.ids.is_empty();

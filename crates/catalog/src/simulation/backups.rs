@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use imbl::OrdMap;
 use parking_lot::Mutex;
-use stratum_dedup::{Id, IdIndex, IdKind, Ids, Pack};
+use stratum_dedup::{Cutoff, Id, IdIndex, IdKind, Ids, Pack};
 use stratum_model::{Entry, Nanos, ObjectName, Version};
 use tokio::{
     sync::oneshot,
@@ -20,7 +20,7 @@ use super::{
     cluster::{Cluster, Role},
     copies::copy_store,
     faults,
-    rebuilding_ids::{at_once, load_ids},
+    rebuilding_ids::{at_once, load_ids, newest_row},
     salvage::{OPERATOR, recover},
     scenarios::seconds,
     universe::{Place, Universe},
@@ -222,7 +222,8 @@ fn live_in(source: &Universe, shared: Version, own: &Image) -> OrdMap<ObjectName
     live
 }
 
-/// Of all that the `source` has ever stored, the `restored` store must know those up to `version`.
+/// Of all that the `source` has ever stored, the `restored` store must know those up to `version`, or
+/// say that they have expired.
 fn check_ids(
     source: &Universe,
     restored: &Universe,
@@ -236,21 +237,37 @@ fn check_ids(
     let own = own.into_iter().map(|it| Pack { version, ..it });
     let packs = Vec::from_iter(packs.chain(own));
     let all = Ids::from_fn(|kind| packs.iter().flat_map(|it| it.ids[kind].iter()).collect());
-    let found_by = |index: &IdIndex| -> BTreeSet<(IdKind, Id)> {
-        let found = at_once(index.find(&all, dropped_before)).unwrap();
-        found.iter().collect()
-    };
     let (_, index) = load_ids(&restored.stored.lock()).unwrap();
     // It has no segments, so it reads nothing.
     let truth = IdIndex::new(Arc::new(SimulatedBucket::new(Universe::new(0), 0)), 0);
     for pack in packs.iter().filter(|it| it.version <= version) {
         truth.replay(pack.clone());
     }
-    assert_eq!(
-        found_by(&index),
-        found_by(&truth),
-        "other ids than {version}'s"
+    let [answer, truth] =
+        [index, truth].map(|it| at_once(it.answer(&all, dropped_before)).unwrap());
+    let is_true = |(kind, id): (IdKind, Id)| truth.stored[kind].contains(id);
+    assert!(
+        answer.stored.iter().all(is_true),
+        "later ids than {version}'s"
     );
+    for Pack {
+        version: added,
+        ids,
+    } in packs.iter().filter(|it| it.version <= version)
+    {
+        for (kind, id) in ids
+            .iter()
+            .filter(|it| is_true(*it) && !answer.stored[it.0].contains(it.1))
+        {
+            let own = Cutoff::through(Some(*added), ids[kind].get(id).map(newest_row));
+            let is_short_lived = ids.lasting.as_ref().is_some_and(|it| !it.contains(id));
+            assert!(
+                kind != IdKind::Request && is_short_lived && answer.horizon.expired.covers(own),
+                "it lacks an id of {added}"
+            );
+            source.note("backup without expired ids");
+        }
+    }
 }
 
 struct Files {

@@ -51,6 +51,7 @@ pub fn begin_with(
         snapshot_lifetime: universe.millis(500..6000),
         query_timeout_max: universe.millis(500..4000),
         stale_limit: universe.millis(500..5000),
+        id_window: universe.id_window.get().copied(),
     };
     universe.network.lock().flakiness =
         universe.pick(&[0.0, 0.002, 0.01, 0.03]).unwrap_or_default();
@@ -119,6 +120,9 @@ pub fn put_to_work(member: Member, quiet: &CancellationToken) {
     });
     if member.role != Role::Ingest {
         member.keep_doing(1500, quiet, |worker| async move { worker.compact().await });
+    }
+    // Stories of expiring ids are about writes, and are run for very many seeds.
+    if member.role != Role::Ingest && member.worker.universe.id_window.get().is_none() {
         member.keep_doing(800, quiet, |worker| async move {
             worker.query().await.map(drop)
         });

@@ -19,6 +19,7 @@ mod contract;
 mod copies;
 mod faults;
 mod fuzz;
+mod late_retries;
 mod lost_lists;
 mod metadata_db;
 mod odd_buckets;

@@ -89,6 +89,8 @@ pub struct Oracle {
     pub rejected_events: HashSet<u64>,
     /// Events that a recovery has doubled, or whose ids were lost.
     may_be_doubled: HashSet<u64>,
+    /// In a story that loses them while nodes run.
+    pub loses_ids: bool,
     last_rebuilt: (usize, Option<Version>, usize, Nanos, u64),
     versions: BTreeMap<Version, Truth>,
     /// The time of each event's latest row, and the version that stored it.
@@ -454,6 +456,11 @@ impl Oracle {
             clock.now > now - HOUR || self.misdated_through.is_some_and(|it| version <= Some(it)),
             "records are stamped with a time long past"
         );
+    }
+
+    /// The `event` states no time, so no row can show that it is a retry.
+    pub fn was_stamped(&mut self, event: u64) {
+        self.may_be_doubled.extend(self.loses_ids.then_some(event));
     }
 
     pub fn has_stored(&self, event: u64) -> bool {

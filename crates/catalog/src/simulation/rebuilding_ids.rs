@@ -39,7 +39,7 @@ pub struct IdEvidence {
     rows: HashMap<Key, Vec<Row>>,
 }
 
-fn newest_row((id, receipt): Item) -> Nanos {
+pub fn newest_row((id, receipt): Item) -> Nanos {
     receipt.map_or(id.coarse_time_end(), |it| it.newest_row)
 }
 

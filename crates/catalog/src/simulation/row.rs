@@ -1,6 +1,6 @@
 //! What is stored of one event, and when two such rows pass for equal.
 
-use stratum_dedup::{Ids, StoredRowIds};
+use stratum_dedup::{Fingerprint, Fingerprinter, Ids, StoredRowIds};
 use stratum_model::{Delivery, Log, Nanos, Origin, Signal, Tenant, Value};
 
 use crate::Equality;
@@ -37,14 +37,21 @@ impl Row {
         (by != Equality::OnlyName || self.names_itself()).then_some(likeness)
     }
 
-    /// The bytes from which it gets an id where its own are lost. A retry may be cut into other blocks.
-    pub fn write(&self, bytes: &mut Vec<u8>) {
-        let delivery = (self.delivery).filter(|it| !matches!(it, Delivery::Block(_)));
-        bytes.extend(format!("{:?}", (self.time, self.text, self.has_uid, delivery)).bytes());
+    pub fn fingerprint(&self, fingerprinter: &mut Fingerprinter) -> Fingerprint {
+        let log = log(self.time, self.text, self.has_uid);
+        fingerprinter.log(&origin(), &log, self.delivery)
     }
 
     fn names_itself(&self) -> bool {
         self.has_uid && self.delivery.is_none()
+    }
+}
+
+/// That of every log.
+pub fn origin() -> Origin<'static> {
+    Origin {
+        resource: vec![("service.name".into(), "".into())],
+        ..Origin::default()
     }
 }
 
@@ -59,14 +66,10 @@ pub fn log(time: Nanos, text: u64, has_uid: bool) -> Log<'static> {
 }
 
 /// Those that follow from a file's `rows`.
-pub fn ids_of(mut rows: Vec<Row>) -> Vec<Ids> {
-    rows.sort_by_key(|row| row.time);
+pub fn ids_of(rows: Vec<Row>) -> Vec<Ids> {
     let mut ids = StoredRowIds::new(&Tenant::default(), Signal::Logs);
-    for row in rows {
-        match row.names_itself() {
-            true => ids.add_log(&Origin::default(), log(row.time, row.text, true)),
-            false => ids.add_row(row.time, |bytes| row.write(bytes)),
-        }
+    for row in rows.iter().filter(|it| it.names_itself()) {
+        ids.add_log(&origin(), log(row.time, row.text, true));
     }
     ids.finish()
 }

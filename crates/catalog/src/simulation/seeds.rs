@@ -15,7 +15,7 @@ use super::{
     cluster::{Run, simulate},
     copies,
     faults::{self, story},
-    lost_lists, odd_buckets, salvage, sickness,
+    late_retries, lost_lists, odd_buckets, salvage, sickness,
     universe::Universe,
 };
 
@@ -186,6 +186,26 @@ fn the_invariants_hold_across_recoveries_whatever_else_is_lost() {
 #[test]
 fn a_backup_is_one_snapshot_whatever_the_faults() {
     check_few(backups::story, &backups::EVENTS);
+}
+
+#[test]
+fn retries_are_known_after_their_ids_have_expired() {
+    check_few(late_retries::story, &late_retries::EVENTS);
+}
+
+#[test]
+fn retries_are_known_after_their_ids_are_lost() {
+    check_few(late_retries::with_losses, &late_retries::EVENTS);
+}
+
+#[test]
+fn a_recovery_knows_which_ids_have_expired() {
+    check_few(late_retries::with_recoveries, &late_retries::EVENTS);
+}
+
+#[test]
+fn a_backup_knows_which_ids_have_expired() {
+    check_few(late_retries::with_backups, &["backup without expired ids"]);
 }
 
 /// Of a long story. Each of the `events` must happen in some run.

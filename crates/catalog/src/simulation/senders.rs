@@ -2,8 +2,8 @@
 //! new events that only look like retries. Each event has a number that no node sees, by which the
 //! oracle knows a double or a loss.
 
-use stratum_dedup::{Identity, IdentityBuilder, RowIds};
-use stratum_model::{Nanos, Origin, Rejection, SECOND, Signal, Tenant, TimeRange};
+use stratum_dedup::{Identity, IdentityBuilder};
+use stratum_model::{Nanos, Rejection, SECOND, Signal, Tenant};
 
 use super::{
     row::{self, Row},
@@ -32,12 +32,7 @@ pub struct Request {
 
 impl Request {
     /// As an ingester decodes it at the time `now`.
-    pub fn decode(
-        &self,
-        universe: &Universe,
-        now: Nanos,
-        times_of_row_ids: Option<TimeRange>,
-    ) -> (Identity, Vec<Row>) {
+    pub fn decode(&self, universe: &Universe, now: Nanos) -> (Identity, Vec<Row>) {
         let key = self.key.map(u64::to_le_bytes);
         let key = key.as_ref().map(|key| &key[..]);
         let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
@@ -47,6 +42,9 @@ impl Request {
             let has_stamps = block.iter().any(|event| event.time.is_none());
             for event in block {
                 let time = event.time.unwrap_or(now);
+                if event.time.is_none() {
+                    universe.oracle.lock().was_stamped(event.number);
+                }
                 let by_time = if time < now {
                     Rejection::TooOld
                 } else {
@@ -57,12 +55,7 @@ impl Request {
                 });
                 let rejection = marginal.or(event.is_refused.then_some(by_time));
                 let log = row::log(event.time.unwrap_or(0), event.text, event.has_uid);
-                builder.add_log(
-                    &Origin::default(),
-                    &log,
-                    time,
-                    rejection.map_or(Ok(()), Err),
-                );
+                builder.add_log(&row::origin(), &log, time, rejection.map_or(Ok(()), Err));
                 // A real stamp is of a nanosecond that no other request has. This clock is coarser.
                 let is_told_by_stamp = event.time.is_none() && !event.has_uid;
                 rows.extend(rejection.is_none().then_some(Row {
@@ -77,16 +70,12 @@ impl Request {
             }
             builder.end_block().unwrap();
         }
-        let mut identity = builder.finish().unwrap();
+        let identity = builder.finish().unwrap();
         let random = rows.first().map_or(0, |row| row.event as u32);
         for (row, delivery) in
             (rows.iter_mut()).zip(identity.deliveries(random).into_iter().flatten())
         {
             row.delivery = delivery;
-        }
-        if let Some(times) = times_of_row_ids {
-            let writers = rows.iter().map(|row| |bytes: &mut _| row.write(bytes));
-            RowIds::new(&Tenant::default(), Signal::Logs).give_to(&mut identity, times, writers);
         }
         (identity, rows)
     }
@@ -114,7 +103,7 @@ impl Senders {
     /// `now` is the true time.
     pub fn next_request(&mut self, universe: &Universe, now: Nanos) -> Request {
         let retry = match universe.roll(0..10) {
-            0 => pick_mostly_recent(universe, &self.keyed),
+            0 => pick_earlier(universe, &self.keyed),
             1 => self.earlier(universe),
             2 | 3 => self.regrouped(universe, now),
             _ => None,
@@ -173,7 +162,7 @@ impl Senders {
     }
 
     fn earlier(&self, universe: &Universe) -> Option<Request> {
-        pick_mostly_recent(universe, &self.unkeyed)
+        pick_earlier(universe, &self.unkeyed)
     }
 
     /// Earlier blocks, some of them cut, beside a new one perhaps. No cut falls inside the twos
@@ -255,8 +244,10 @@ impl Senders {
     }
 }
 
-fn pick_mostly_recent<T: Clone>(universe: &Universe, sent: &[T]) -> Option<T> {
-    let first = if universe.chance(0.7) {
+/// Where ids expire, more must be old.
+fn pick_earlier<T: Clone>(universe: &Universe, sent: &[T]) -> Option<T> {
+    let share_of_recent = universe.id_window.get().map_or(0.7, |_| 0.3);
+    let first = if universe.chance(share_of_recent) {
         sent.len().saturating_sub(4)
     } else {
         0

@@ -110,6 +110,8 @@ pub struct Universe {
     /// The chance that bytes are garbled as they are read. Where it is set, the oracle does not
     /// judge.
     pub garbling: OnceLock<f64>,
+    /// Set if short-lived ids are to expire within the story.
+    pub id_window: OnceLock<Duration>,
 }
 
 impl Universe {
@@ -123,6 +125,7 @@ impl Universe {
             seen: Mutex::default(),
             panic: Mutex::default(),
             garbling: OnceLock::new(),
+            id_window: OnceLock::new(),
         })
     }
 

@@ -3,9 +3,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use itertools::{Itertools, izip};
 use parking_lot::Mutex;
-use stratum_dedup::{FileIds, Identity, Ids, Known, Selection};
+use stratum_dedup::{
+    EqualRows, FileIds, Fingerprinter, IdHorizon, Identity, Ids, Known, Selection,
+};
 use stratum_model::{
     Entry, Extent, Kind, Lineage, ObjectName, Part, Signal, SnapshotNumber, Tenant, TimeRange,
     TimeRanges, Version,
@@ -14,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, row::Row, senders::Senders, universe::Universe};
 use crate::{
-    CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Result, Snapshot, SwapOutcome, Upload,
+    CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Result, Revision, RowRange, Snapshot, SwapOutcome, Upload,
 };
 
 /// A decoded request.
@@ -59,7 +62,8 @@ impl Worker {
         let (mut requests, mut was_refused) = (self.next_batch(clock), false);
         let mut refused = Vec::<ObjectName>::new();
         loop {
-            let always_asks = self.clients.lock().always_asks;
+            // A commit is not checked against ids that have expired.
+            let always_asks = self.clients.lock().always_asks || universe.id_window.get().is_some();
             let name = always_asks.then(|| self.new_object()).transpose()?;
             if let Some((name, first)) = name.as_ref().zip(refused.first())
                 && name.began.may_be_recovered_since(first.began)
@@ -71,8 +75,7 @@ impl Worker {
             // The commit must be right without asking first, and whoever holds its ids.
             let (mut known, mut asked_after) = (Known::default(), None);
             if always_asks || was_refused || universe.chance(0.5) {
-                let identities = Vec::from_iter(requests.iter().map(|it| &it.0));
-                let ids = Arc::new(select(&requests, &known.stored).question(&identities));
+                let (ids, history) = (select(&requests, &known.stored).ids, self.catalog.history());
                 // A real ingester records the version in the name, which it chose just now.
                 asked_after = (name.as_ref().map(|it| it.began)).or(self
                     .catalog
@@ -83,6 +86,12 @@ impl Worker {
                     .catalog
                     .hold(holder.clone(), ids, Duration::from_secs(4))
                     .await?;
+                for request in requests
+                    .iter_mut()
+                    .filter(|it| known.receipt(&it.0).is_none())
+                {
+                    self.find_rows(request, &known, history).await?;
+                }
             }
             for request in requests.extract_if(.., |it| known.receipt(&it.0).is_some()) {
                 universe.note("stored request");
@@ -97,7 +106,7 @@ impl Worker {
             }
             uploaded.extend(name.clone());
             let (outcome, had_rows) = self
-                .commit(&requests, &known.stored, name, asked_after, &mut refused)
+                .commit(&requests, &known, name, asked_after, &mut refused)
                 .await?;
             match outcome {
                 CommitOutcome::Committed(_) => {
@@ -124,6 +133,56 @@ impl Worker {
         }
     }
 
+    /// As an ingester's `row_finder`.
+    async fn find_rows(
+        &self,
+        (identity, rows): &mut Request,
+        &Known {
+            ref stored,
+            horizon,
+            ..
+        }: &Known,
+        history: Option<Revision>,
+    ) -> Result<()> {
+        let (tenant, signal) = (Tenant::default(), Signal::Logs);
+        let late = identity.rows_to_find(horizon).into_iter();
+        let late = late.map(|at| (at, rows[at as usize])).collect_vec();
+        if late.is_empty() {
+            return Ok(());
+        }
+        let times = late.iter().map(|it| it.1.time).collect_vec();
+        let mut fingerprinter = Fingerprinter::new(&tenant, signal);
+        let late = late
+            .iter()
+            .map(|it| (it.0, it.1.fingerprint(&mut fingerprinter)));
+        let late = late.collect_vec();
+        let range = RowRange {
+            tenant,
+            signal,
+            times: TimeRanges::of_times(times.clone()),
+            services: Vec::new(),
+            stored_by: Some(identity.newest_version_to_read(horizon)),
+        };
+        let mut equal = EqualRows::of(late.iter().map(|it| it.1));
+        let files = self.catalog.files_overlapping(range, history).await?;
+        let reads = files
+            .iter()
+            .map(|it| self.bucket.download(it.object.clone()));
+        for stored in try_join_all(reads.collect_vec()).await? {
+            let stored = stored.ok_or_else(|| CatalogError::unavailable("it was replaced"))?;
+            for row in stored.iter().filter(|row| times.contains(&row.time)) {
+                self.universe.note("read of stored rows");
+                equal.add(row.fingerprint(&mut fingerprinter));
+            }
+        }
+        let by_ids = Selection::of(&[identity], stored).kept_rows;
+        equal.note_in(identity, &late, horizon);
+        if Selection::of(&[identity], stored).kept_rows != by_ids {
+            self.universe.note("retry known only by rows");
+        }
+        Ok(())
+    }
+
     fn next_batch(&self, clock: Clock) -> Vec<Request> {
         let universe = &self.universe;
         universe.oracle.lock().check_clock(
@@ -135,8 +194,7 @@ impl Worker {
         for _ in 0..universe.roll(1..4) {
             let senders = &mut self.clients.lock().senders;
             let request = senders.next_request(universe, universe.true_time());
-            let (identity, rows) =
-                request.decode(universe, clock.now, self.catalog.times_of_row_ids());
+            let (identity, rows) = request.decode(universe, clock.now);
             if request
                 .oldest()
                 .is_none_or(|time| time >= clock.oldest_accepted)
@@ -151,7 +209,9 @@ impl Worker {
     async fn commit(
         &self,
         requests: &[Request],
-        stored: &Ids,
+        Known {
+            stored, horizon, ..
+        }: &Known,
         name: Option<ObjectName>,
         asked_after: Option<Version>,
         refused: &mut Vec<ObjectName>,
@@ -164,7 +224,7 @@ impl Worker {
             ids: stratum_wire::encode(&file_ids).into(),
             ..Lineage::default()
         };
-        self.note_rejections(requests, &selection);
+        self.note_rejections(requests, &selection, *horizon);
         let Selection { ids, kept_rows, .. } = selection;
         if ids.iter().any(|(kind, id)| stored[kind].contains(id)) {
             self.universe.note("receipt revised");
@@ -209,12 +269,10 @@ impl Worker {
         Ok((outcome, true))
     }
 
-    /// Rows forget their neighbours. So once their ids are lost, a new line that equals one of them passes for
+    /// Rows forget their neighbours. So once their ids are gone, a new line that equals one of them passes for
     /// a retry if it is a whole block, or the line beside it does too. That is allowed only if the reply counts it.
-    fn note_rejections(&self, requests: &[Request], selection: &Selection) {
-        let Some(times) = self.catalog.times_of_row_ids() else {
-            return;
-        };
+    fn note_rejections(&self, requests: &[Request], selection: &Selection, horizon: IdHorizon) {
+        let times = TimeRange::until(horizon.expired.join(horizon.lost).before - 1);
         let mut oracle = self.universe.oracle.lock();
         for ((_, rows), kept, &equal_rows) in
             izip!(requests, &selection.kept_rows, &selection.equal_rows)
@@ -271,11 +329,12 @@ impl Worker {
                     .filter(|row| row.time >= snapshot.dropped_before()),
             );
         }
-        let output = if rows.is_empty() {
+        let mut output = if rows.is_empty() {
             None
         } else {
             Some(self.upload(rows, Lineage::of_merge(&inputs)).await?)
         };
+        self.catalog.hand_on_age(&inputs, output.as_mut_slice());
         let outcome = self
             .catalog
             .swap(inputs, output.clone().into_iter().collect())
@@ -399,6 +458,7 @@ impl Worker {
             setback: None,
             group_bytes: 0,
             nested_keys: Default::default(),
+            oldest_input: Default::default(),
             footer: Extent::of(0, format!("{rows:?}").as_bytes()),
         };
         self.dawdle().await;

@@ -7,7 +7,8 @@
 use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use stratum_model::{Kind, Nanos, SnapshotNumber, Version};
+use stratum_dedup::IdExpiry;
+use stratum_model::{Kind, Nanos, SnapshotNumber, TimeRange, Version, nanos};
 use stratum_wire::message;
 
 use super::{
@@ -19,6 +20,7 @@ use super::{
     snapshot::Snapshot,
     timeline::Timeline,
 };
+use crate::settings::Settings;
 
 /// The catalog at one version. Clones share their memory.
 #[derive(Clone, Default)]
@@ -72,6 +74,15 @@ impl Head {
 
     pub fn expired_before(&self) -> Nanos {
         self.timeline.expired_before(self.version)
+    }
+
+    /// `None` while a node of an earlier release may take writes, which would not look at rows.
+    pub fn id_expiry(&self, settings: &Settings) -> Option<IdExpiry> {
+        let (now, length) = (self.clock.time(self.uptime), settings.id_generation());
+        (self.level >= Level::SHORT_LIVED_IDS).then(|| IdExpiry {
+            cutoff: self.timeline.id_cutoff(),
+            generation: TimeRange::window(now, nanos(length)).max,
+        })
     }
 }
 

@@ -30,6 +30,8 @@ impl Level {
     pub const ARRIVAL_ORDER: Self = Self(1);
     /// A small file may travel inside its commit, and the last version may hold it in the bucket's stead.
     pub const CARRIED_FILES: Self = Self(1);
+    /// Most ids expire before their rows, and the entry of a merged file says how old its rows are.
+    pub const SHORT_LIVED_IDS: Self = Self(1);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
 

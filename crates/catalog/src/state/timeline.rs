@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use stratum_dedup::Cutoff;
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
@@ -24,8 +25,11 @@ pub struct Timeline {
     pub collected: Version,
     /// The least `expired_before` of the last grace period, as far as there were rows to drop.
     dropped_before: Delayed,
+    /// The version and the time of an id window ago.
+    window_version: Delayed,
+    window_time: Delayed,
 }
-message!(Timeline { 1 marks, 2 read_floor, 3 commit_floor, 4 collected, 5 dropped_before });
+message!(Timeline { 1 marks, 2 read_floor, 3 commit_floor, 4 collected, 5 dropped_before, 67 window_version, 68 window_time });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Mark {
@@ -38,13 +42,15 @@ message!(Mark { 1 version, 2 uptime, 3 expired_before });
 
 impl Timeline {
     /// For a catalog that knows of no version before `version`.
-    pub fn starting_at(version: Version, dropped_before: Nanos) -> Self {
+    pub fn starting_at(version: Version, dropped_before: Nanos, id_cutoff: Cutoff) -> Self {
         Self {
             marks: Vec::new(),
             read_floor: version,
             commit_floor: version,
             collected: version,
             dropped_before: Delayed::at(dropped_before),
+            window_version: Delayed::at(id_cutoff.version.0 as i64),
+            window_time: Delayed::at(id_cutoff.before),
         }
     }
 
@@ -68,6 +74,30 @@ impl Timeline {
     /// grows.
     pub fn dropped_before(&self) -> Nanos {
         self.dropped_before.settled().unwrap_or(Nanos::MIN)
+    }
+
+    /// Short-lived ids within this may be dropped. It only grows.
+    ///
+    /// It stays below the commit floor. Otherwise one copy of a request could be committed, and its ids
+    /// expire, while another is paused between its look-up and its commit.
+    pub fn id_cutoff(&self) -> Cutoff {
+        let version = self.window_version.settled().unwrap_or(0) as u64;
+        Cutoff {
+            version: Version(version.min(self.commit_floor.0.saturating_sub(1))),
+            before: self.window_time.settled().unwrap_or(0),
+        }
+    }
+
+    /// For a tick, which makes `version` at the `time`.
+    pub fn advance_id_window(
+        &mut self,
+        (version, time): (Version, Nanos),
+        uptime: Duration,
+        settings: &Settings,
+    ) {
+        let window = settings.id_window();
+        (self.window_version).propose(version.0 as i64, uptime, window);
+        self.window_time.propose(time, uptime, window);
     }
 
     /// What a tick would make of `expire_before`. Rows do not come back for a reading's jitter.

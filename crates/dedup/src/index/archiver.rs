@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
-use stratum_model::Version;
+use stratum_model::{MINUTE, Nanos, Version};
 use tokio::{sync::oneshot, task::yield_now};
 
 use super::{
@@ -24,7 +24,7 @@ use super::{
     objects::{LIST_OR_DELETE_TIMEOUT, Result, within},
     pace::Pace,
     repairer::Repairer,
-    segment::{Segment, SegmentWriter},
+    segment::{Segment, SegmentWriter, Tree},
 };
 use crate::{
     IdKind, IdSet,
@@ -46,6 +46,9 @@ const PAGES: usize = 256;
 /// In level 0, where every look-up may meet them all. If merges fall so far behind, they go first,
 /// and commits are refused once the memtable is full.
 const UNMERGED_SEGMENTS_MAX: usize = 256;
+/// The id of a row that is dated further beyond the end of its generation becomes a lasting one. Under a
+/// short window, one wrong clock would otherwise keep a segment of each of thousands of generations.
+const AHEAD_MAX: Nanos = 10 * MINUTE;
 /// Archiving waits for the sweep.
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -89,7 +92,7 @@ impl Archiver {
             edit.relist(&self.index.reader, relisting.list, found)
                 .await?;
         }
-        edit.replace(edit.manifest.expired(now), Vec::new());
+        edit.expire(now);
         if let Some((segments, through)) = self.flush_if_due(now).await? {
             edit.add_flushed(segments, through);
         }
@@ -104,6 +107,8 @@ impl Archiver {
     async fn flush_if_due(&mut self, now: Now) -> Result<Option<(Vec<Segment>, Version)>> {
         let manifest = self.index.manifest();
         let unmerged = (manifest.segments.iter()).filter(|it| it.level == 0 && !it.is_legacy());
+        // No merge takes the last few of a generation that has ended.
+        let unmerged = unmerged.filter(|it| [None, now.generation()].contains(&it.generation));
         let has_room = unmerged.count() < UNMERGED_SEGMENTS_MAX || self.do_merges_fail;
         let Some(frozen) = has_room.then(|| self.freeze_if_due(now)).flatten() else {
             return Ok(None);
@@ -114,15 +119,33 @@ impl Archiver {
     /// Makes segments of level 0.
     async fn write(&mut self, memtable: &Memtable, now: Now) -> Result<Vec<Segment>> {
         let mut segments = Vec::new();
-        let legacy = (memtable.has_legacy_parts).then_some((IdKind::Record, true));
-        let usual = IdKind::ALL.map(|kind| (kind, false));
-        for (kind, is_legacy) in usual.into_iter().chain(legacy) {
-            let items = IdSet::union(memtable.sets(kind));
-            let items: Items = Box::new(items.filter(move |it| is_legacy_part(it) == is_legacy));
-            let mut output = Output::new(self, kind, 0, now);
-            output.keeps_all = is_legacy;
-            output.extend(items).await?;
-            segments.extend(output.finish().await?);
+        for kind in IdKind::ALL {
+            let mut dated_ahead = Vec::new();
+            let mut lasting = Vec::from_iter(memtable.lasting.of(kind));
+            if let Some(generation) = now.generation() {
+                let items = IdSet::union(memtable.short_lived.of(kind));
+                let items: Items = Box::new(items.filter(|item| {
+                    let is_timely = set::newest_row(item) <= generation.saturating_add(AHEAD_MAX);
+                    dated_ahead.extend((!is_timely).then_some(*item));
+                    is_timely
+                }));
+                let output = Output::new(self, (kind, Some(generation)), 0, now);
+                segments.extend(output.write_all(items).await?);
+            } else {
+                lasting.extend(memtable.short_lived.of(kind));
+            }
+            let dated_ahead = IdSet::from_sorted(dated_ahead);
+            lasting.push(&dated_ahead);
+            let items: Items = Box::new(IdSet::union(lasting).filter(|it| !is_legacy_part(it)));
+            let output = Output::new(self, (kind, None), 0, now);
+            segments.extend(output.write_all(items).await?);
+        }
+        if memtable.has_legacy_parts {
+            let items: Items =
+                Box::new(IdSet::union(memtable.sets(IdKind::Record)).filter(is_legacy_part));
+            let mut output = Output::new(self, (IdKind::Record, None), 0, now);
+            output.keeps_all = true;
+            segments.extend(output.write_all(items).await?);
         }
         Ok(segments)
     }
@@ -209,7 +232,7 @@ impl Archiver {
         }
         let newer: Items = Box::new(set::merge(inputs.iter().map(|pages| items(pages))));
         let mut newer = newer.peekable();
-        let mut output = Output::new(self, merge.newer[0].kind, merge.into, now);
+        let mut output = Output::new(self, merge.newer[0].tree(), merge.into, now);
         for segment in &merge.older {
             let pages = counted(segment, index.reader.all_pages(segment).await?);
             let union: Items = {
@@ -220,8 +243,7 @@ impl Archiver {
             };
             output.extend(union).await?;
         }
-        output.extend(Box::new(newer)).await?;
-        output.finish().await
+        output.write_all(Box::new(newer)).await
     }
 
     /// Makes the next manifest durable, and then deletes what it no longer lists. Returns whether it
@@ -330,7 +352,7 @@ fn items(pages: &[IdSet]) -> impl Iterator<Item = Item> {
 /// Cuts sorted items into pages and segments, and uploads each segment when it is full.
 struct Output<'a> {
     archiver: &'a mut Archiver,
-    kind: IdKind,
+    tree: Tree,
     level: u8,
     now: Now,
     /// Otherwise it drops the ids whose rows are gone.
@@ -341,10 +363,10 @@ struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    fn new(archiver: &'a mut Archiver, kind: IdKind, level: u8, now: Now) -> Self {
+    fn new(archiver: &'a mut Archiver, tree: Tree, level: u8, now: Now) -> Self {
         Self {
             archiver,
-            kind,
+            tree,
             level,
             now,
             keeps_all: false,
@@ -355,7 +377,7 @@ impl<'a> Output<'a> {
     }
 
     async fn extend(&mut self, items: Items<'_>) -> Result<()> {
-        let segment_ids = self.archiver.segment_ids(self.kind);
+        let segment_ids = self.archiver.segment_ids(self.tree.0);
         // A memtable of the usual size makes one segment of each kind.
         let ids_max = segment_ids
             * if self.level == 0 {
@@ -382,7 +404,9 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    async fn finish(mut self) -> Result<Vec<Segment>> {
+    /// These are the last `items`.
+    async fn write_all(mut self, items: Items<'_>) -> Result<Vec<Segment>> {
+        self.extend(items).await?;
         if !self.page.is_empty() {
             self.end_page();
         }
@@ -394,13 +418,13 @@ impl<'a> Output<'a> {
     fn end_page(&mut self) -> u64 {
         let Self {
             archiver,
-            kind,
+            tree,
             level,
             ..
         } = self;
         let writer = self
             .writer
-            .get_or_insert_with(|| SegmentWriter::new(archiver.new_name(), *kind, *level));
+            .get_or_insert_with(|| SegmentWriter::new(archiver.new_name(), *tree, *level));
         let (extent, page) = writer.add(IdSet::from_sorted(self.page.drain(..)));
         // What later merges write is mostly old, and would push out what is recent.
         if *level <= 1 && !writer.segment.last.is_timeless() {

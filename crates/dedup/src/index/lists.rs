@@ -25,6 +25,7 @@ use super::{
     reader::{Reader, lost},
     segment::{Segment, SegmentWriter},
 };
+use crate::Cutoff;
 
 const LISTS_AT_ONCE_MAX: usize = 32;
 /// In one change, which then deletes about a thousand segments. When the retention is shortened,
@@ -65,11 +66,22 @@ impl Edit {
         (self.manifest.archived_through, self.has_changed) = (through, true);
     }
 
+    /// Removes the expired segments that the manifest lists itself.
+    pub fn expire(&mut self, now: Now) {
+        let expired = self.manifest.expired(now);
+        let short_lived = (self.manifest.segments.iter()).filter(|it| it.generation.is_some());
+        let cutoffs = short_lived.filter(|it| expired.contains(&it.name));
+        let cutoff = cutoffs.map(Segment::cutoff).reduce(Cutoff::join);
+        self.manifest.note_expired(cutoff.unwrap_or_default());
+        self.replace(expired, Vec::new());
+    }
+
     /// Removes some of the expired segments that lie beneath lists.
     pub async fn expire_in_lists(&mut self, reader: &Reader, now: Now) -> Result<()> {
         let has_expired = |it: &&Segment| {
-            it.list
-                .is_some_and(|it| it.first_to_expire < now.dropped_before)
+            it.list.is_some_and(|list| {
+                list.first_to_expire < now.dropped_before || it.is_past(now.cutoff())
+            })
         };
         for _ in 0..EXPIRING_LISTS_MAX {
             let lists = self.manifest.segments.iter().filter(has_expired);
@@ -77,7 +89,7 @@ impl Edit {
                 break;
             };
             self.open(reader, lowest).await?;
-            self.replace(self.manifest.expired(now), Vec::new());
+            self.expire(now);
         }
         Ok(())
     }
@@ -86,9 +98,9 @@ impl Edit {
     /// the lists above its inputs and in its way.
     pub async fn prepare(&mut self, reader: &Reader, choice: Merge) -> Result<Merge> {
         let merge = refine(reader, &self.manifest, choice).await?;
-        let (kind, range) = (merge.newer[0].kind, hull(&merge.newer));
+        let (tree, range) = (merge.newer[0].tree(), hull(&merge.newer));
         let is_in_the_way = |it: &&Segment| {
-            (it.list.is_some() && it.kind == kind && it.name != merge.newer[0].name)
+            (it.list.is_some() && it.tree() == tree && it.name != merge.newer[0].name)
                 && (merge.into - 1..=merge.into).contains(&it.level)
                 && range.as_ref().is_some_and(|range| it.overlaps(range))
         };
@@ -176,10 +188,12 @@ pub(super) fn run_to_fold(manifest: &Manifest, entries_max: usize) -> Option<Vec
     let mut counts = BTreeMap::<_, usize>::new();
     let entries = manifest.segments.iter();
     for it in entries.filter(|it| it.level > 0 && !it.is_legacy()) {
-        *counts.entry((it.height(), it.kind, it.level)).or_default() += 1;
+        *counts
+            .entry((it.height(), it.tree(), it.level))
+            .or_default() += 1;
     }
-    let ((height, kind, level), _) = counts.into_iter().find(|it| it.1 > entries_max)?;
-    let level = manifest.level(kind, level);
+    let ((height, tree, level), _) = counts.into_iter().find(|it| it.1 > entries_max)?;
+    let level = manifest.level(tree, level);
     let count = |run: &&[Segment]| run.iter().filter(|it| it.height() == height).count();
     let runs = level.split(|it| it.height() > height);
     runs.max_by_key(count).map(<[_]>::to_vec)
@@ -188,11 +202,11 @@ pub(super) fn run_to_fold(manifest: &Manifest, entries_max: usize) -> Option<Vec
 /// Goes down both levels together, and at each height chooses again what rewrites least. What a
 /// tall list overlaps says little of what any one segment beneath it does.
 async fn refine(reader: &Reader, manifest: &Manifest, mut merge: Merge) -> Result<Merge> {
-    let (kind, into) = (merge.newer[0].kind, merge.into);
-    let mut older = manifest.level(kind, into);
+    let (tree, into) = (merge.newer[0].tree(), merge.into);
+    let mut older = manifest.level(tree, into);
     let mut choices = match into {
         1 => merge.newer.clone(),
-        _ => manifest.level(kind, into - 1),
+        _ => manifest.level(tree, into - 1),
     };
     while !merge.older.is_empty() {
         let height = choices.iter().map(Segment::height).max().unwrap_or(0);

@@ -5,6 +5,8 @@
 //! segments do not overlap, and each level holds eight times the one before. A look-up then meets
 //! one segment a level, and a month at 10,000 ids a second has six levels. Since ids mostly come in
 //! the order of their times, a segment often moves on without being rewritten.
+//!
+//! Each generation of short-lived ids has such levels too, and three or four of those are alive.
 
 use std::{collections::HashSet, ops::RangeInclusive, time::Duration};
 
@@ -12,8 +14,11 @@ use itertools::Itertools;
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
-use super::{objects::SegmentName, segment::Segment};
-use crate::{Id, IdKind};
+use super::{
+    objects::SegmentName,
+    segment::{Segment, Tree},
+};
+use crate::{Cutoff, Id, IdExpiry, IdHorizon, IdKind};
 
 /// How long the legacy ids of blocks and records are kept, in the leaders' uptime.
 const LEGACY_PARTS_LIFETIME: Duration = Duration::from_hours(1);
@@ -33,8 +38,12 @@ pub struct Manifest {
     pub(super) swept_through: Option<SegmentName>,
     /// The newest row under any id that was lost in both copies, and whose segment is listed no longer.
     pub(super) lost_through: Option<Nanos>,
+    /// Those ids were committed by this version. Earlier releases do not say.
+    pub(super) lost_by: Option<Version>,
+    /// Covers the short-lived ids that are gone. It never falls.
+    pub(super) cutoff: Cutoff,
 }
-message!(Manifest { 1 archived_through, 2 segments, 3 swept_through, 4 lost_through });
+message!(Manifest { 1 archived_through, 2 segments, 3 swept_through, 4 lost_through, 67 lost_by, 68 cutoff });
 
 /// The times by which ids are archived, and expire.
 #[derive(Clone, Copy, Debug)]
@@ -43,9 +52,21 @@ pub struct Now {
     pub uptime: Duration,
     /// Rows before this time are gone for good.
     pub dropped_before: Nanos,
+    /// With `None`, all ids are archived as lasting ones.
+    pub expiry: Option<IdExpiry>,
 }
 
-/// Segments of one kind that are to be replaced by their union, in the level `into`.
+impl Now {
+    pub(super) fn cutoff(self) -> Cutoff {
+        self.expiry.unwrap_or_default().cutoff
+    }
+
+    pub(super) fn generation(self) -> Option<Nanos> {
+        self.expiry.map(|it| it.generation)
+    }
+}
+
+/// Segments of one tree that are to be replaced by their union, in the level `into`.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Merge {
     /// From the level before. They are few or small enough to be read at once.
@@ -60,6 +81,21 @@ impl Manifest {
     pub(super) fn note_found(&mut self, entry: &Segment, ids: u64) {
         if ids < entry.ids {
             self.lost_through = self.lost_through.max(entry.newest_row);
+            let version = entry.name.began.max(self.archived_through);
+            self.lost_by = self.lost_by.max(Some(version));
+        }
+    }
+
+    /// Says that short-lived ids within the `cutoff` may be gone.
+    pub fn note_expired(&mut self, cutoff: Cutoff) {
+        self.cutoff = self.cutoff.join(cutoff);
+    }
+
+    /// Which ids it is known to lack.
+    pub fn horizon(&self) -> IdHorizon {
+        IdHorizon {
+            expired: self.cutoff,
+            lost: Cutoff::through(self.lost_by, self.lost_through),
         }
     }
 
@@ -77,7 +113,8 @@ impl Manifest {
     /// A list is never among them: it must be opened first.
     pub(super) fn expired(&self, now: Now) -> HashSet<SegmentName> {
         let has_expired = |segment: &&Segment| match segment.newest_row {
-            Some(newest_row) => newest_row < now.dropped_before && segment.list.is_none(),
+            Some(_) if segment.list.is_some() => false,
+            Some(newest_row) => newest_row < now.dropped_before || segment.is_past(now.cutoff()),
             None => now.uptime.saturating_sub(segment.written_at) > LEGACY_PARTS_LIFETIME,
         };
         self.segments
@@ -90,23 +127,21 @@ impl Manifest {
     /// The merge for the level that is furthest over its size, if any is. A full segment has
     /// `segment_ids`. Its inputs may be lists.
     pub(super) fn next_merge(&self, segment_ids: impl Fn(IdKind) -> usize) -> Option<Merge> {
-        let merges = IdKind::ALL.map(|kind| self.next_merge_of(kind, segment_ids(kind)));
-        let fullest = merges
-            .into_iter()
-            .flatten()
-            .max_by(|a, b| a.0.total_cmp(&b.0));
+        let trees = self.segments.iter().map(Segment::tree).sorted().dedup();
+        let merges = trees.filter_map(|tree| self.next_merge_of(tree, segment_ids(tree.0)));
+        let fullest = merges.max_by(|a, b| a.0.total_cmp(&b.0));
         fullest.map(|(_, merge)| merge)
     }
 
     /// With how many times its size the level is.
-    fn next_merge_of(&self, kind: IdKind, segment_ids: usize) -> Option<(f64, Merge)> {
-        let of_kind = self
+    fn next_merge_of(&self, tree: Tree, segment_ids: usize) -> Option<(f64, Merge)> {
+        let of_tree = self
             .segments
             .iter()
-            .filter(|it| it.kind == kind && !it.is_legacy());
+            .filter(|it| it.tree() == tree && !it.is_legacy());
         let mut levels =
-            vec![Vec::new(); usize::from(of_kind.clone().map(|it| it.level).max()?) + 2];
-        for segment in of_kind.sorted_by_key(|segment| segment.first) {
+            vec![Vec::new(); usize::from(of_tree.clone().map(|it| it.level).max()?) + 2];
+        for segment in of_tree.sorted_by_key(|segment| segment.first) {
             levels[usize::from(segment.level)].push(segment);
         }
         let ids = |segments: &[&Segment]| {
@@ -141,9 +176,10 @@ impl Manifest {
     }
 
     /// In order.
-    pub(super) fn level(&self, kind: IdKind, level: u8) -> Vec<Segment> {
+    pub(super) fn level(&self, tree: Tree, level: u8) -> Vec<Segment> {
         let entries = self.segments.iter();
-        let entries = entries.filter(|it| it.kind == kind && it.level == level && !it.is_legacy());
+        let entries =
+            entries.filter(|it| it.tree() == tree && it.level == level && !it.is_legacy());
         entries.cloned().sorted_by_key(|it| it.first).collect()
     }
 }

@@ -13,9 +13,8 @@ const MERGED_IDS_MAX: usize = 64 << 10;
 /// Clones share their sets, so a look-up takes one and needs no lock.
 #[derive(Clone, Default)]
 pub struct Memtable {
-    /// By kind. Small sets are merged as they come, like the digits of a binary counter, so they
-    /// stay few.
-    sets: [Vec<Arc<IdSet>>; 3],
+    pub lasting: Sets,
+    pub short_lived: Sets,
     /// How many versions added to it.
     pub versions: usize,
     pub first_version: Version,
@@ -40,16 +39,9 @@ impl Memtable {
     pub fn insert(&mut self, mut ids: Ids) {
         self.has_legacy_parts |= ids.gather_legacy_parts();
         for kind in IdKind::ALL {
-            let (sets, mut set) = (
-                &mut self.sets[kind as usize],
-                std::mem::take(&mut ids[kind]),
-            );
-            while let Some(last) = sets.pop_if(|last| {
-                last.len() <= 2 * set.len() && last.len() + set.len() <= MERGED_IDS_MAX
-            }) {
-                set = last.merged(&set);
-            }
-            sets.extend((!set.is_empty()).then(|| Arc::new(set)));
+            let [lasting, short_lived] = ids.take_families(kind);
+            self.lasting.insert(kind, lasting);
+            self.short_lived.insert(kind, short_lived);
         }
     }
 
@@ -58,25 +50,57 @@ impl Memtable {
         self.versions > 0 && self.first_version <= version
     }
 
-    pub fn into_ids(mut self) -> Ids {
-        Ids::from_fn(|kind| {
-            let sets = self.sets[kind as usize]
-                .drain(..)
-                .rev()
-                .map(Arc::unwrap_or_clone);
-            sets.tree_reduce(|a, b| a.merged(&b)).unwrap_or_default()
-        })
+    pub fn into_ids(self) -> Ids {
+        let (lasting, mut all) = (self.lasting.into_ids(), self.short_lived.into_ids());
+        if all.is_empty() {
+            return lasting;
+        }
+        for kind in IdKind::ALL
+            .into_iter()
+            .filter(|it| !lasting[*it].is_empty())
+        {
+            all[kind] = all[kind].merged(&lasting[kind]);
+        }
+        let parts = lasting.iter().filter(|it| it.0 != IdKind::Request);
+        all.lasting = Some(IdSet::from_ids(parts.map(|it| it.1)));
+        all
     }
 
     pub fn sets(&self, kind: IdKind) -> impl Iterator<Item = &IdSet> {
-        self.sets[kind as usize].iter().map(|set| &**set)
+        self.lasting.of(kind).chain(self.short_lived.of(kind))
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.sets
-            .iter()
-            .flatten()
-            .map(|set| set.memory_bytes())
-            .sum()
+        let sets = IdKind::ALL.into_iter().flat_map(|kind| self.sets(kind));
+        sets.map(IdSet::memory_bytes).sum()
+    }
+}
+
+/// The ids of one family, by kind. Small sets are merged as they come, like the digits of a binary
+/// counter, so they stay few.
+#[derive(Clone, Default)]
+pub struct Sets([Vec<Arc<IdSet>>; 3]);
+
+impl Sets {
+    pub fn of(&self, kind: IdKind) -> impl Iterator<Item = &IdSet> {
+        self.0[kind as usize].iter().map(|set| &**set)
+    }
+
+    fn insert(&mut self, kind: IdKind, mut set: IdSet) {
+        let sets = &mut self.0[kind as usize];
+        while let Some(last) = sets
+            .pop_if(|last| last.len() <= 2 * set.len() && last.len() + set.len() <= MERGED_IDS_MAX)
+        {
+            set = last.merged(&set);
+        }
+        sets.extend((!set.is_empty()).then(|| Arc::new(set)));
+    }
+
+    fn into_ids(mut self) -> Ids {
+        Ids::from_fn(|kind| {
+            let sets = self.0[kind as usize].drain(..).rev();
+            let sets = sets.map(Arc::unwrap_or_clone);
+            sets.tree_reduce(|a, b| a.merged(&b)).unwrap_or_default()
+        })
     }
 }

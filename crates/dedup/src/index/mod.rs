@@ -17,7 +17,7 @@
 //! more.
 //!
 //! Invariant: every id that is durable and has not expired is in the memtables or in a segment
-//! beneath the manifest, and nothing else is.
+//! beneath the manifest, and nothing else is. An answer says which may have expired or been lost.
 
 mod archiver;
 mod cache;
@@ -61,7 +61,7 @@ use self::{
     memtable::Memtable, objects::Result, reader::Reader, search::Search, validation::PackList,
 };
 use crate::{
-    IdKind, Ids, Item,
+    IdKind, Ids, Item, Known,
     set::{is_legacy_part, newest_row},
 };
 
@@ -261,6 +261,11 @@ impl IdIndex {
     /// rows are all before `dropped_before` counts as absent, whether or not a merge has dropped it
     /// yet.
     pub async fn find(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {
+        Ok(self.answer(wanted, dropped_before).await?.stored)
+    }
+
+    /// As [`Self::find`], with the horizon within which that may have missed some.
+    pub async fn answer(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Known> {
         match self.find_once(wanted, dropped_before).await {
             // A segment may have been replaced while it was read.
             Err(_) => {
@@ -286,12 +291,14 @@ impl IdIndex {
         Ok(Lookup { found_any, later })
     }
 
-    async fn find_once(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Ids> {
+    async fn find_once(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Known> {
         let tables = self.tables.lock().clone();
         let is_listed = |root| self.manifest().names().any(|name| name == root);
         let search = Search::new(&self.reader, wanted, &is_listed);
         let archived = search.run(&tables.manifest).await?;
-        Ok(Ids::from_fn(|kind: IdKind| {
+        let mut horizon = tables.manifest.horizon();
+        horizon.lost = horizon.lost.join(search.lost());
+        let stored = Ids::from_fn(|kind: IdKind| {
             let sets = tables.active.sets(kind).chain(tables.frozen.sets(kind));
             let archived = archived[kind as usize].iter().copied();
             let items = sets
@@ -300,6 +307,11 @@ impl IdIndex {
             items
                 .filter(|item| newest_row(item) >= dropped_before || is_legacy_part(item))
                 .collect()
-        }))
+        });
+        Ok(Known {
+            stored,
+            horizon,
+            ..Known::default()
+        })
     }
 }

@@ -7,7 +7,7 @@
 //! manifest takes none of the old lists, and is folded into new ones.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
 };
 
@@ -26,10 +26,10 @@ use super::{
     objects::{Result, SegmentName, SegmentStore, Unavailable, with_copies},
     reader::Reader,
     section::Section,
-    segment::{Footer, Segment, TRAILER_BYTES},
+    segment::{Footer, Segment, TRAILER_BYTES, Tree},
 };
 use crate::{
-    Id, IdKind, IdSet, Ids, Item,
+    Cutoff, Id, IdKind, IdSet, Ids, Item,
     set::{is_legacy_part, newest_row},
 };
 
@@ -56,8 +56,8 @@ impl Manifest {
         let damaged = damaged.map(|((name, _), _)| *name).collect();
         let mut segments: Vec<_> = described.into_iter().flatten().collect();
         segments.retain(|it| it.list.is_none());
-        for kind in IdKind::ALL {
-            assign_levels(&mut segments, kind);
+        for tree in BTreeSet::from_iter(segments.iter().map(Segment::tree)) {
+            assign_levels(&mut segments, tree);
         }
         let manifest = Self {
             archived_through,
@@ -87,15 +87,16 @@ impl Manifest {
 
     /// Of one that was rebuilt: whether an entry of an `older` one is gone, though it has not expired,
     /// and no segment can have come of merging it. Or that one's leader had found ids gone.
-    pub fn lacks_any_of(&self, older: &Self, dropped_before: Nanos) -> bool {
-        let unexpired = |it: &&Segment| it.newest_row.is_some_and(|it| it >= dropped_before);
+    pub fn lacks_any_of(&self, older: &Self, dropped_before: Nanos, cutoff: Cutoff) -> bool {
+        let unexpired =
+            |it: &&Segment| it.newest_row >= Some(dropped_before) && !it.is_past(cutoff);
         let named: HashSet<_> = older.names().collect();
         older.lost_through >= Some(dropped_before)
             || older.segments.iter().filter(unexpired).any(|old| {
                 let began = old.list.map_or(old.name.began, |it| it.began.0);
                 let may_hold = |it: &Segment| {
                     (it.name == old.name || !named.contains(&it.name))
-                        && it.kind == old.kind
+                        && it.tree() == old.tree()
                         && it.name.began >= began
                         && it.overlaps(&old.range())
                 };
@@ -303,14 +304,14 @@ fn footer_extent(trailer: &[u8], end: u64) -> Option<Extent> {
     })
 }
 
-/// Puts each segment of `kind`, oldest first, into the last level in which it overlaps no other.
+/// Puts each segment of a `tree`, oldest first, into the last level in which it overlaps no other.
 /// Any order of levels gives the same answers; this one leaves little to merge.
-fn assign_levels(segments: &mut [Segment], kind: IdKind) {
-    let is_of_kind = |segment: &Segment| segment.kind == kind && !segment.is_legacy();
-    let last_level = level_for(segments.iter().filter(|it| is_of_kind(it)).count());
+fn assign_levels(segments: &mut [Segment], tree: Tree) {
+    let is_of_tree = |segment: &Segment| segment.tree() == tree && !segment.is_legacy();
+    let last_level = level_for(segments.iter().filter(|it| is_of_tree(it)).count());
     // The first and the last id of each segment, by level.
     let mut levels = vec![BTreeMap::<Id, Id>::new(); usize::from(last_level) + 1];
-    for segment in segments.iter_mut().filter(|it| is_of_kind(it)) {
+    for segment in segments.iter_mut().filter(|it| is_of_tree(it)) {
         let has_room = |&level: &u8| {
             let before = levels[usize::from(level)]
                 .range(..=segment.last)

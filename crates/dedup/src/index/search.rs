@@ -22,6 +22,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use stratum_model::Extent;
 use tokio::sync::Semaphore;
 
@@ -34,7 +35,7 @@ use super::{
     section::Section,
     segment::{Footer, PageEntry, Segment},
 };
-use crate::{IdSet, Ids, Item};
+use crate::{Cutoff, IdSet, Ids, Item};
 
 /// Each read that waits holds memory, so these two bound what one look-up holds.
 const SEGMENTS_AT_ONCE_MAX: usize = 256;
@@ -54,6 +55,7 @@ pub(super) struct Search<'a> {
     reads: AtomicUsize,
     /// Bounds its places in the queue for turns, so that look-ups get theirs in rotation.
     queued: Semaphore,
+    lost: Mutex<Cutoff>,
 }
 
 /// A segment or a list, and the manifest's entry that it is or lies beneath.
@@ -74,7 +76,26 @@ impl<'a> Search<'a> {
             is_listed,
             reads: AtomicUsize::new(0),
             queued: Semaphore::new(BULK_GETS_IN_FLIGHT_MAX),
+            lost: Mutex::default(),
         }
+    }
+
+    /// Covers the segments that it has had to do without, wholly or in part.
+    pub fn lost(&self) -> Cutoff {
+        *self.lost.lock()
+    }
+
+    fn note_lost(&self, segment: &Segment) {
+        let mut lost = self.lost.lock();
+        *lost = lost.join(segment.cutoff());
+    }
+
+    /// A page is empty only if it is lost.
+    fn matching(&self, segment: &Segment, page: &IdSet, wanted: &IdSet) -> Vec<Item> {
+        if page.is_empty() {
+            self.note_lost(segment);
+        }
+        page.matching(wanted)
     }
 
     /// The items that are wanted, by kind.
@@ -111,7 +132,11 @@ impl<'a> Search<'a> {
         let filter = segment.filter.map(|extent| (segment.name, extent.offset));
         let filter = filter.and_then(|key| reader.pages.get::<Filter>(key));
         let passed = filter.map(|filter| self.passed_by(&filter, segment));
-        if passed.as_ref().is_some_and(IdSet::is_empty) || reader.troubles.is_passed_over(segment) {
+        if passed.as_ref().is_some_and(IdSet::is_empty) {
+            return Ok((place, Vec::new(), Vec::new()));
+        }
+        if reader.troubles.is_passed_over(segment) {
+            self.note_lost(segment);
             return Ok((place, Vec::new(), Vec::new()));
         }
         if segment.list.is_some() {
@@ -124,6 +149,9 @@ impl<'a> Search<'a> {
         let footer: Arc<Footer> = self
             .read(&reader.footers, &place, segment.footer, 1)
             .await?;
+        if footer.pages.is_empty() {
+            self.note_lost(segment);
+        }
         let items = self.search_pages(&place, &footer.pages, passed).await?;
         Ok((place, Vec::new(), items))
     }
@@ -146,7 +174,7 @@ impl<'a> Search<'a> {
             .filter(|it| wanted.has_any_in(it.first..=it.last))
         {
             match cache.get::<IdSet>((segment.name, page.extent.offset)) {
-                Some(page) => found.extend(page.matching(&wanted)),
+                Some(page) => found.extend(self.matching(segment, &page, &wanted)),
                 None => unread.push(*page),
             }
         }
@@ -163,7 +191,7 @@ impl<'a> Search<'a> {
                 reads.push(self.read::<IdSet>(cache, place, page.extent, 1));
             }
             match reads.next().await {
-                Some(page) => found.extend(page?.matching(&wanted)),
+                Some(page) => found.extend(self.matching(segment, &*page?, &wanted)),
                 None => return Ok(found),
             }
         }

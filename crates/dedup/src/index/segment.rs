@@ -23,7 +23,7 @@ use super::{
     section::Section,
 };
 use crate::{
-    Id, IdKind, IdSet,
+    Cutoff, Id, IdKind, IdSet,
     set::{is_legacy_part, newest_row},
 };
 
@@ -54,7 +54,12 @@ pub struct Segment {
     /// Earlier releases wrote none.
     pub filter: Option<Extent>,
     pub list: Option<List>,
+    /// `None` for lasting ids.
+    pub generation: Option<Nanos>,
 }
+
+/// A kind and a generation. Each has levels of its own, and only segments of one are merged.
+pub type Tree = (IdKind, Option<Nanos>);
 
 /// What else is known of all that lies beneath a list, without reading it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -82,9 +87,11 @@ struct StoredSegment {
     written_at: Option<Duration>,
     filter: Option<Extent>,
     list: Option<List>,
+    generation: Option<Nanos>,
 }
 message!(StoredSegment {
-    1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at, 10 filter, 11 list
+    1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at, 10 filter, 11 list,
+    12 generation
 });
 convert!(
     Segment as StoredSegment,
@@ -100,6 +107,7 @@ convert!(
         written_at: it.is_legacy().then_some(it.written_at),
         filter: it.filter,
         list: it.list,
+        generation: it.generation,
     },
     |it| Ok(Segment {
         name: it.name,
@@ -113,10 +121,26 @@ convert!(
         written_at: it.written_at.unwrap_or_default(),
         filter: it.filter,
         list: it.list,
+        generation: it.generation,
     })
 );
 
 impl Segment {
+    pub fn tree(&self) -> Tree {
+        (self.kind, self.generation)
+    }
+
+    /// Covers all its ids.
+    pub fn cutoff(&self) -> Cutoff {
+        let version = self.list.map_or(self.name.began, |it| it.began.1);
+        Cutoff::through(Some(version), self.newest_row)
+    }
+
+    /// Whether all its ids are short-lived, and within the `cutoff`.
+    pub fn is_past(&self, cutoff: Cutoff) -> bool {
+        self.generation.is_some() && cutoff.covers(self.cutoff())
+    }
+
     /// 0 unless it is a list.
     pub fn height(&self) -> u8 {
         self.list.map_or(0, |list| list.height)
@@ -126,9 +150,9 @@ impl Segment {
         self.first <= *range.end() && *range.start() <= self.last
     }
 
-    /// Whether `other` is of its kind, and within its range.
+    /// Whether `other` is of its tree, and within its range.
     pub fn encloses(&self, other: &Self) -> bool {
-        self.kind == other.kind && self.first <= other.first && other.last <= self.last
+        self.tree() == other.tree() && self.first <= other.first && other.last <= self.last
     }
 
     /// Whether it is a list, and `name` is of the right age to lie beneath it.
@@ -178,8 +202,9 @@ pub struct Footer {
     filter: Option<Extent>,
     /// Of a list, in order. They have the level of the list, whichever they state.
     pub entries: Vec<Segment>,
+    generation: Option<Nanos>,
 }
-message!(Footer { 1 version, 2 kind, 3 pages, 4 ids, 5 newest_row, 6 filter, 7 entries });
+message!(Footer { 1 version, 2 kind, 3 pages, 4 ids, 5 newest_row, 6 filter, 7 entries, 8 generation });
 
 impl Footer {
     /// Its segment or list, in level 0, unless that is empty. The footer itself lies at `extent`.
@@ -200,6 +225,7 @@ impl Footer {
             written_at: Duration::ZERO,
             filter: self.filter,
             list: None,
+            generation: self.generation,
         })
     }
 
@@ -230,6 +256,7 @@ impl Footer {
             footer: extent,
             newest_row: entries.filter_map(|it| it.newest_row).max(),
             list: Some(list),
+            generation: self.generation,
             ..Segment::default()
         })
     }
@@ -287,17 +314,19 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub fn new(name: SegmentName, kind: IdKind, level: u8) -> Self {
+    pub fn new(name: SegmentName, (kind, generation): Tree, level: u8) -> Self {
         Self {
             segment: Segment {
                 name,
                 kind,
                 level,
+                generation,
                 ..Segment::default()
             },
             footer: Footer {
                 version: SEGMENT_VERSION,
                 kind,
+                generation,
                 ..Footer::default()
             },
             keys: Vec::new(),
@@ -337,7 +366,7 @@ impl SegmentWriter {
 
     /// A list of `entries`, which are neighbours in one level. There must be some.
     pub fn list(name: SegmentName, entries: Vec<Segment>) -> Written {
-        let mut writer = Self::new(name, entries[0].kind, entries[0].level);
+        let mut writer = Self::new(name, entries[0].tree(), entries[0].level);
         (writer.footer.version, writer.footer.entries) = (LIST_VERSION, entries);
         writer.seal()
     }

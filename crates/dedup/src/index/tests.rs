@@ -2,6 +2,7 @@
 
 mod archiving;
 mod damage;
+mod expiry;
 mod gateways;
 mod lists;
 mod reads;
@@ -175,6 +176,7 @@ impl Leader {
             Now {
                 uptime: Duration::ZERO,
                 dropped_before: 0,
+                expiry: None,
             },
             memory_bytes,
         )

@@ -15,11 +15,7 @@ use ahash::AHashMap;
 use stratum_model::{Log, Nanos, Origin, Rejection, Value};
 
 use super::{Block, IdentityBuilder, Part, Record, Shape, UID_KEY, first_bytes, id, value_of};
-use crate::{
-    IdKind,
-    digest::{Tag, is_blank},
-    evidence::Row,
-};
+use crate::{IdKind, digest::is_blank, evidence::Row};
 
 pub(crate) const KEY: &str = "stratum.line";
 
@@ -101,6 +97,8 @@ impl IdentityBuilder {
             time,
             clock: log.observed_time.unwrap_or(log.time).max(0),
             is_stamped: log.time == 0 && log.observed_time.is_none(),
+            // By its program's uid, under which it may have come without a loader.
+            is_findable: line.own_uid.is_some() && log.time != 0 && block.states_service,
             names_itself: true,
             ..Row::default()
         };
@@ -128,11 +126,8 @@ impl IdentityBuilder {
         }));
         let mut occurrences = AHashMap::new();
         for alias in block.aliases.0.drain(..) {
-            let before: &mut u32 = occurrences.entry(alias.hash).or_default();
-            let hash = match std::mem::replace(before, *before + 1) {
-                0 => alias.hash,
-                before => (self.hasher).combine(Tag::Occurrence, [alias.hash, before.into()]),
-            };
+            let count = occurrences.entry(alias.hash).or_default();
+            let hash = self.hasher.occurrence(alias.hash, count);
             let kind = alias.time.map_or(IdKind::Block, |_| IdKind::Record);
             identity.parts.push(Part {
                 kind,
@@ -144,6 +139,7 @@ impl IdentityBuilder {
                     first_row
                 },
                 rows: rows[alias.place]..rows[alias.place] + 1,
+                is_short_lived: false,
             });
         }
     }
@@ -177,7 +173,7 @@ mod tests {
             let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
             builder.add_log(&Origin::default(), log, log.time.max(1), Ok(()));
             let requests = [&builder.finish().unwrap()];
-            let asked = Selection::of(&requests, &Ids::default()).question(&requests);
+            let asked = Selection::of(&requests, &Ids::default()).ids;
             let known = Ids::from_fn(|kind| {
                 let items = stored[kind].iter();
                 items.filter(|it| asked[kind].contains(it.0)).collect()

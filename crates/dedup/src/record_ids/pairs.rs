@@ -66,6 +66,7 @@ impl IdentityBuilder {
         first_row: u32,
         group: u32,
     ) -> Result<(), TooManyIds> {
+        let has_pairs = !self.identity.requires_certainty;
         let Identity { rows, parts, .. } = &mut self.identity;
         let rows = &rows[first_row as usize..];
         let mut copies = later_copies(records, rows);
@@ -79,11 +80,11 @@ impl IdentityBuilder {
             let pair = last.checked_sub(1).map(|first| (Shape::Pair, first));
             let pair =
                 pair.filter(|&(_, first)| !(rows[first].names_itself && rows[last].names_itself));
-            let pair = pair.filter(|_| !self.requires_certainty);
+            let pair = pair.filter(|_| has_pairs);
             let named = rows[last].names_itself.then_some((Shape::Named, last));
             for (shape, first) in pair.into_iter().chain(named) {
                 let (records, rows) = (&records[first..=last], &rows[first..=last]);
-                let mut hash = match records {
+                let hash = match records {
                     [record] => record.hash,
                     _ => (self.hasher).combine(Tag::Pair, records.iter().map(|it| it.hash)),
                 };
@@ -91,10 +92,9 @@ impl IdentityBuilder {
                 let entry = occurrences.entry(hash.to_le_bytes());
                 let (before, earliest) = entry.or_insert((0u32, start));
                 if *before > 0 {
-                    hash = (self.hasher).combine(Tag::Occurrence, [hash, (*before).into()]);
                     repeats.extend((shape == Shape::Pair).then_some((*earliest, start)));
                 }
-                *before += 1;
+                let hash = self.hasher.occurrence(hash, before);
                 let times = std::iter::zip(records, rows).filter(|(record, _)| record.has_time);
                 let newest = times.map(|(_, row)| row.time).max();
                 let kind = if records.iter().all(|record| record.has_time) {
@@ -102,12 +102,15 @@ impl IdentityBuilder {
                 } else {
                     IdKind::Block
                 };
+                let is_shown_by_its_row =
+                    |row: &Row| row.is_findable && row.names_itself == (shape == Shape::Named);
                 parts.push(Part {
                     kind,
                     id: id(kind, newest, records[0].neighbourhood, hash),
                     shape,
                     group,
                     rows: start..first_row + last as u32 + 1,
+                    is_short_lived: kind == IdKind::Record && rows.iter().all(is_shown_by_its_row),
                 });
             }
             while let Some((_, id)) = halves.next_if(|it| it.0 == last && has_room_for_halves) {
@@ -118,6 +121,7 @@ impl IdentityBuilder {
                     shape: Shape::Pair,
                     group,
                     rows: row..row + 1,
+                    is_short_lived: false,
                 });
             }
             if parts.len() > PARTS_MAX {

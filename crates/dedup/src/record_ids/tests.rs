@@ -2,12 +2,23 @@ use proptest::prelude::*;
 use stratum_model::{EntityRef, SpanId, SpanKind, TraceId};
 
 use super::*;
+use crate::{Fingerprint, Fingerprinter};
 
 /// Blocks are separated by `|`, and records by spaces. A record is a body, `@` and a time in
 /// nanoseconds. These bodies are special: `span`; `uid`, a log that has one; `instance`, a log of a
 /// resource that names its instance; and `seen`, a log that was observed at 5,000. A log that is too
 /// old has `!` before it, and one that is too new has it after. One at 0 is stamped at 500.
-pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identity {
+pub(crate) fn identity_in(builder: IdentityBuilder, request: &str) -> Identity {
+    decode(builder, request, &[]).0
+}
+
+/// The same, with the fingerprint of each row. Every record has this `resource` too.
+pub(crate) fn decode(
+    mut builder: IdentityBuilder,
+    request: &str,
+    resource: &[(&'static str, &'static str)],
+) -> (Identity, Vec<Fingerprint>) {
+    let mut rows = Vec::new();
     for block in request.split('|') {
         for record in block.split_whitespace() {
             let verdict = match record {
@@ -21,12 +32,14 @@ pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identi
             let only_for = |name, key: &'static str| {
                 Vec::from_iter((body == name).then(|| (key.into(), "x".into())))
             };
-            let origin = Origin {
+            let mut origin = Origin {
                 resource: only_for("instance", INSTANCE_KEY),
                 ..Origin::default()
             };
+            (origin.resource).extend(resource.iter().map(|it| (it.0.into(), it.1.into())));
             if body == "span" {
                 builder.add_span(&origin, &span(time), time, verdict);
+                rows.extend(verdict.is_ok().then(|| (origin, Err(span(time)))));
             } else {
                 let log = Log {
                     time,
@@ -37,11 +50,19 @@ pub(crate) fn identity_in(mut builder: IdentityBuilder, request: &str) -> Identi
                 };
                 let time = if time == 0 { 500 } else { time };
                 builder.add_log(&origin, &log, time, verdict);
+                rows.extend(verdict.is_ok().then_some((origin, Ok(Log { time, ..log }))));
             }
         }
         builder.end_block().unwrap();
     }
-    builder.finish().unwrap()
+    let identity = builder.finish().unwrap();
+    let mut fingerprinter = Fingerprinter::new(&Tenant::default(), Signal::Logs);
+    let mut deliveries = Vec::from_iter(identity.deliveries(0).into_iter().flatten()).into_iter();
+    let fingerprints = rows.iter().map(|(origin, record)| match record {
+        Ok(log) => fingerprinter.log(origin, log, deliveries.next().flatten()),
+        Err(span) => fingerprinter.span(origin, span, deliveries.next().flatten()),
+    });
+    (identity, fingerprints.collect())
 }
 
 pub(crate) fn identity(request: &str) -> Identity {

@@ -1,11 +1,13 @@
 use itertools::Itertools;
-use stratum_model::{Nanos, SECOND, Signal, Tenant, TimeRange};
+use stratum_model::{Nanos, SECOND, Signal, Tenant};
 
 use super::*;
 use crate::{
     IdentityBuilder,
     record_ids::tests::{identity, identity_in, lines},
 };
+
+mod by_rows;
 
 const MILLISECOND: Nanos = 1_000_000;
 
@@ -38,64 +40,6 @@ fn check(requests: &[&str], expected: &[&str]) {
     let one_by_one = requests.chunks(1).flat_map(|it| store(&mut stored, it));
     assert_eq!(one_by_one.collect_vec(), expected, "one by one");
     assert_eq!(store(&mut Ids::default(), &requests), expected, "together");
-}
-
-/// The marks of a `retry`, if the `live` rows have ids of their own, and no others are stored but those of the
-/// request that is `known`. Each row here is its text.
-fn after_a_recovery(live: &str, known: &str, retry: &str) -> String {
-    let (tenant, signal) = (Tenant::default(), Signal::Logs);
-    let write = |row: &str| {
-        let row = row.to_owned();
-        move |bytes: &mut Vec<u8>| bytes.extend(row.bytes())
-    };
-    let mut ids = crate::StoredRowIds::new(&tenant, signal);
-    for row in live.split_whitespace() {
-        ids.add_row(row.split_once('@').unwrap().1.parse().unwrap(), write(row));
-    }
-    let (mut stored, mut request) = (ids.finish().remove(0), identity(retry));
-    let rows = retry.split_whitespace().filter(|it| *it != "|").map(write);
-    crate::RowIds::new(&tenant, signal).give_to(&mut request, TimeRange::ALL, rows);
-    store(&mut stored, &[identity(known)]);
-    store(&mut stored, &[request]).remove(0)
-}
-
-#[test]
-fn rows_that_have_lost_their_ids_make_a_retry_by_the_same_rule() {
-    let check = |live, retry, expected| assert_eq!(after_a_recovery(live, "", retry), expected);
-    let live = "a@1001 b@1002 c@1003 d@1004 e@1005";
-    check(live, live, "-----");
-    check(live, "c@1003 a@1001 e@1005 | x@1006", "---+");
-    check(live, "c@1003 d@1004 e@1005 f@1006", "---+");
-    // Chance could explain these, so the sender is told.
-    check(live, "a@1001", "-1");
-    check(live, "a@1001 b@1002 x@1003", "--+2");
-    check(live, "a@1001 b@1002 x@1003 d@1004 e@1005", "--+--4");
-    // A log without a time has no equal row, so it does not part its neighbours.
-    check(live, "a@1001 x@0 b@1002", "-+-2");
-    // And these are no retries.
-    check(live, "a@1001 x@1002", "++");
-    check("a@1000 b@2000", "a@1000 b@2000", "++");
-    check("a@1000 b@2000", "a@1000 b@2000 x@2001", "+++");
-    check(live, "a@1001 a@1001 b@1002", "-+-2");
-    let retry = format!("c@1003 {live}");
-    assert_eq!(after_a_recovery(live, live, &retry), "+-----5");
-}
-
-#[test]
-fn scattered_lines_that_equal_live_rows_are_kept_as_they_are_by_ids() {
-    let live = "a@1001 b@1002 c@1003 d@1004 e@1005";
-    for (new, expected) in [
-        ("a@1001 x@1002 c@1003", "+++"),
-        ("a@1001 x@1002 c@1003 x@1004 e@1005", "+++++"),
-        ("a@1001 x@1002 x@1002 c@1003", "++++"),
-        ("a@1001 b@1002 x@1003 d@1004", "--++2"),
-    ] {
-        check(&[live, new], &["+++++", expected]);
-        assert_eq!(after_a_recovery(live, "", new), expected);
-    }
-    let (later, new) = ("x@1002 y@1003", "x@1002 y@1003 d@1004");
-    check(&[live, later, new], &["+++++", "++", "--+2"]);
-    assert_eq!(after_a_recovery(live, later, new), "--+2");
 }
 
 #[test]

@@ -32,6 +32,7 @@ mod merge;
 mod merge_order;
 mod page;
 mod reader;
+mod records;
 mod repeats;
 mod schema;
 #[cfg(test)]

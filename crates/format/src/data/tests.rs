@@ -620,11 +620,7 @@ fn a_row_and_its_delivery_are_alike_in_their_request_and_after_a_merge() {
     let merged = data_of(merge_files(&[flushed], &MergeOptions::BY_DAY).unwrap());
     assert_same(read_spans(&merged[0]), spans);
 
-    let cases = [
-        (Likeness::Content, 3000),
-        (Likeness::Retry, 1498),
-        (Likeness::Record, 749),
-    ];
+    let cases = [(Likeness::Content, 3000), (Likeness::Record, 749)];
     for (likeness, as_if_undelivered) in cases {
         let write = |row: Row| {
             let mut bytes = Vec::new();

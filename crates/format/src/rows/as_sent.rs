@@ -255,7 +255,7 @@ mod tests {
             Some("s{[yiy]}yy@kAQAAAAAAAAA")
         );
         let name = Likeness::Name("log.record.uid");
-        for likeness in [Likeness::Content, Likeness::Retry, Likeness::Record, name] {
+        for likeness in [Likeness::Content, Likeness::Record, name] {
             let [parsed, unparsed, verbatim] = [&parsed, &unparsed, &verbatim].map(|rows| {
                 let mut bytes = Vec::new();
                 rows.iter().next().unwrap().write(likeness, &mut bytes);

@@ -16,9 +16,6 @@ use crate::{AttributeMap, Fixed, Storage};
 pub enum Likeness {
     /// None.
     Content,
-    /// All but that of a block, since a retry may be cut into other blocks. Nor does the order of any map's
-    /// keys count.
-    Retry,
     /// All.
     Record,
     /// All. But of a span, or a log with this uid attribute, that came without a key, only the name and the time count.
@@ -58,6 +55,10 @@ impl Rows {
 }
 
 impl Row<'_> {
+    pub fn delivery(self) -> Option<Delivery> {
+        Delivery::parse(self.table.types(self.number).1)
+    }
+
     /// Only rows that are alike give the same bytes.
     pub fn write(self, likeness: Likeness, bytes: &mut Vec<u8>) {
         self.table.write_row(self.number, likeness, bytes);
@@ -75,7 +76,6 @@ impl Table {
         types.split_once(Delivery::SEPARATOR).unwrap_or((types, ""))
     }
 
-    /// Stored ids depend on every byte of this.
     fn write_row(&self, row: usize, likeness: Likeness, bytes: &mut Vec<u8>) {
         fn write(value: Option<impl AsRef<[u8]>>, bytes: &mut Vec<u8>) {
             let value = value.as_ref().map(AsRef::as_ref);
@@ -86,32 +86,23 @@ impl Table {
             return sent.table().write_row(0, likeness, bytes);
         }
         let (signatures, delivery) = self.types(row);
-        let counts = match likeness {
-            Likeness::Content => false,
-            Likeness::Retry => !delivery.starts_with(Delivery::BLOCK_LETTER),
-            Likeness::Record | Likeness::Name(_) => true,
-        };
+        let counts = likeness != Likeness::Content;
         if let Likeness::Name(uid_key) = likeness
             && let Some(name) = self.name(row, uid_key)
         {
             write(None::<&str>, bytes);
             return write(Some(name), bytes);
         }
-        let origin = self.text_at(Fixed::Origin, row).unwrap_or_default();
-        let is_nested =
-            likeness == Likeness::Retry && (signatures.contains('{') || origin.contains('{'));
-        let sorted = is_nested
-            .then(|| self.values_with_sorted_keys(row))
-            .flatten();
-        write(Some(sorted.as_deref().unwrap_or(signatures)), bytes);
+        write(Some(signatures), bytes);
         write(Some(if counts { delivery } else { "" }), bytes);
         let columns = Fixed::of(self.signal).iter().copied();
-        let is_written = |column: &Fixed| match column {
-            Fixed::Template | Fixed::Types | Fixed::Arrival | Fixed::Place => true,
-            Fixed::Body | Fixed::Events | Fixed::Links | Fixed::Origin => sorted.is_some(),
-            _ => false,
+        let is_ours = |it: &Fixed| {
+            matches!(
+                it,
+                Fixed::Template | Fixed::Types | Fixed::Arrival | Fixed::Place
+            )
         };
-        for column in columns.filter(|it| !is_written(it)) {
+        for column in columns.filter(|it| !is_ours(it)) {
             match column.storage() {
                 Storage::Time | Storage::Integer => {
                     write(self.integer(column, row).map(i64::to_le_bytes), bytes)
@@ -119,9 +110,6 @@ impl Table {
                 Storage::Label | Storage::Prose => write(self.text_at(column, row), bytes),
                 Storage::Id(_) => bytes.extend(self.id(column, row).to_le_bytes()),
             }
-        }
-        if sorted.is_some() {
-            return;
         }
         for map in AttributeMap::ALL.map(|it| self.attribute_map(it)) {
             let pairs = map.of_row(row).iter();

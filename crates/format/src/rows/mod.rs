@@ -18,7 +18,7 @@ pub use as_sent::{Additions, bytes_as_text};
 pub use builder::{RowsBuilder, SERVICE_BYTES_MAX};
 pub use likeness::Likeness;
 pub(crate) use order::{RowRef, SortKey, sorted};
-pub use restore::Named;
+pub use restore::Restored;
 pub use row::Row;
 pub(crate) use source::Source;
 pub use table::Rows;

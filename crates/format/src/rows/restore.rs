@@ -14,21 +14,31 @@ use super::{
 };
 use crate::{AttributeMap, Fixed, column::HOST_KEY};
 
-/// A record that names itself.
-pub enum Named {
-    /// With its uid as its only attribute.
+/// The record of a row, without what a node has added to it. A log has the time of its row.
+pub enum Restored {
     Log(Log<'static>),
     Span(Span<'static>),
 }
 
 impl Row<'_> {
-    /// If it is a span or a log with a `uid_key`, and is not known to have come under a key.
-    pub fn named(self, uid_key: &str) -> Option<(Origin<'static>, Named)> {
+    /// `None` if the columns contradict each other.
+    pub fn restore(self) -> Option<(Origin<'static>, Restored)> {
+        let Self { table, number } = self;
+        let record = match table.signal {
+            Signal::Logs => Restored::Log(table.log(number)?),
+            Signal::Spans => Restored::Span(table.span(number)?),
+        };
+        Some((table.origin(number)?, record))
+    }
+
+    /// If it is a span or a log with a `uid_key`, and is not known to have come under a key. Such a log
+    /// has no other attribute.
+    pub fn named(self, uid_key: &str) -> Option<(Origin<'static>, Restored)> {
         let Self { table, number } = self;
         let record = match table.signal {
             _ if table.came_under_a_key(number) => None,
-            Signal::Logs => table.log_with_uid(number, uid_key).map(Named::Log),
-            Signal::Spans => table.span(number).map(Named::Span),
+            Signal::Logs => table.log_with_uid(number, uid_key).map(Restored::Log),
+            Signal::Spans => table.span(number).map(Restored::Span),
         }?;
         Some((table.origin(number)?, record))
     }
@@ -63,41 +73,17 @@ impl Table {
         let service = self.text_at(Fixed::Service, row);
         let (table, number) = (self, row);
         match (Row { table, number }).named(uid_key)?.1 {
-            Named::Span(it) => {
+            Restored::Span(it) => {
                 let ids = (it.trace_id, it.span_id, it.parent_span_id);
                 let rest = (it.start, it.duration_ns, it.kind, it.name);
                 Some(format!("{:?}", (service, ids, rest)))
             }
-            Named::Log(it) => {
+            Restored::Log(it) => {
                 let uid = it.attributes.into_iter().next()?.1;
                 let is_named = matches!(&uid, Value::Text(text) if !text.trim().is_empty());
                 is_named.then(|| format!("{:?}", (service, uid, it.time, it.body, it.event_name)))
             }
         }
-    }
-
-    /// A text with all that can hold a map: the attributes, the body or the events and links, and the origin. It
-    /// begins as no signatures do.
-    pub(super) fn values_with_sorted_keys(&self, row: usize) -> Option<String> {
-        let mut signature = self.restorer(row)?;
-        let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
-        let mut origin = self.origin(row)?;
-        let mut values = vec![
-            Value::Map(attributes),
-            Value::Map(std::mem::take(&mut origin.resource)),
-        ];
-        let columns = [Fixed::Body, Fixed::Events, Fixed::Links].into_iter();
-        for column in columns.filter(|it| Fixed::of(self.signal).contains(it)) {
-            let text = self.text_at(column, row).unwrap_or_default();
-            values.push(signature.next(text)?);
-        }
-        values.push(Value::Map(std::mem::take(&mut origin.scope_attributes)));
-        let mut values = Value::Array(values);
-        sort_keys(&mut values);
-        let mut text = format!(" {}", values.to_text());
-        values.write_signature(&mut text);
-        details::write_origin(details::rest_of_origin(&origin).as_ref(), &mut text);
-        Some(text)
     }
 
     fn mark(&self, row: usize) -> Option<Mark<'_>> {
@@ -228,17 +214,5 @@ impl Table {
             .unwrap_or_default()
             .to_owned()
             .into()
-    }
-}
-
-/// The values of a repeated key stay in the order in which they were sent.
-fn sort_keys(value: &mut Value) {
-    match value {
-        Value::Array(items) => items.iter_mut().for_each(sort_keys),
-        Value::Map(fields) => {
-            fields.sort_by(|a, b| a.0.cmp(&b.0));
-            fields.iter_mut().for_each(|it| sort_keys(&mut it.1));
-        }
-        _ => {}
     }
 }

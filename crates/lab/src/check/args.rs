@@ -52,6 +52,10 @@ pub struct Args {
     /// The server [default: `stratum`, beside this program].
     #[arg(long)]
     server: Option<PathBuf>,
+    /// Begin with this earlier release. From the third fault on, each is preceded by the upgrade of a node,
+    /// and at last of the store.
+    #[arg(long, value_name = "SERVER")]
+    pub(super) upgrade_from: Option<PathBuf>,
     /// Use this S3 server, with the AWS_* credentials if they are set, and not the stand-in.
     #[arg(long, value_name = "http://HOST:PORT")]
     pub(super) s3_endpoint: Option<String>,
@@ -83,6 +87,9 @@ pub struct Args {
     /// takeover]
     #[arg(long, help_heading = SERVER_FLAGS)]
     stale_limit: Option<humantime::Duration>,
+    /// With this, the accidents scenario also sends retries of every age.
+    #[arg(long, help_heading = SERVER_FLAGS)]
+    pub(super) id_window: Option<humantime::Duration>,
 }
 
 const SERVER_FLAGS: &str = "The servers' flags (with --nodes, say what they were started with)";

@@ -70,6 +70,9 @@ async fn start_load(
         "the store holds {rows} rows, which would be taken for invented ones: use an empty store"
     );
     load.start(args.rate);
+    if args.id_window.is_some() && args.scenario == Scenario::Accidents {
+        load.start_late_repeats(2.0);
+    }
     Ok(load)
 }
 
@@ -99,6 +102,12 @@ async fn inject(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> 
 
 async fn strike_all(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> {
     for (turn, mut episode) in args.episodes(load.settings.seed).into_iter().enumerate() {
+        if let Some(step) = turn.checked_sub(2).filter(|_| args.upgrade_from.is_some()) {
+            rig.upgrade(step, load).await?;
+            if !recover(rig, load).await {
+                break;
+            }
+        }
         if turn % 10 == 0 {
             rig.remember_caches();
         }

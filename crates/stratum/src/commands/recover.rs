@@ -11,7 +11,9 @@ use stratum_catalog::{
     CatalogError, DataFiles, Equality, Ids, InDoubt, Lineages, Opened, Progress, Recovery, Result,
     StoredRowIds, Upload,
 };
-use stratum_format::{EqualRows, FormatError, Likeness, Named, Row, RowHashes, verify_checksums};
+use stratum_format::{
+    EqualRows, FormatError, Likeness, Restored, Row, RowHashes, verify_checksums,
+};
 use stratum_model::{Entry, Extent, Kind, ObjectName, TimeRange};
 use stratum_store::{Reads, Store, without_echo};
 use tokio::time::Instant;
@@ -311,7 +313,7 @@ impl DataFiles for Files {
             let mut repeats = repeats.iter_mut();
             let spare = |row: Row| {
                 let is_named = match row.named(StoredRowIds::UID_KEY) {
-                    Some((_, Named::Log(log))) => StoredRowIds::names_itself(&log),
+                    Some((_, Restored::Log(log))) => StoredRowIds::names_itself(&log),
                     other => other.is_some(),
                 };
                 repeats.next().into_iter().for_each(|it| *it &= is_named);
@@ -327,11 +329,11 @@ impl DataFiles for Files {
             StoredRowIds::new(&file.object.tenant, file.signal),
         );
         let add = |row: Row| match row.named(StoredRowIds::UID_KEY) {
-            Some((origin, Named::Span(span))) => ids.add_span(&origin, &span),
-            Some((origin, Named::Log(log))) if StoredRowIds::names_itself(&log) => {
+            Some((origin, Restored::Span(span))) => ids.add_span(&origin, &span),
+            Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => {
                 ids.add_log(&origin, log)
             }
-            _ => ids.add_row(row.time(), |bytes| row.write(Likeness::Retry, bytes)),
+            _ => {}
         };
         match stratum_format::visit_rows(file, &whole, add) {
             Ok(()) => Ok(ids.finish()),

@@ -1,6 +1,7 @@
 //! Segments and manifests that are lost, damaged or out of reach.
 
 use super::*;
+use crate::Cutoff;
 
 #[tokio::test]
 async fn either_copy_of_a_segment_serves_and_mends_the_other() {
@@ -140,8 +141,10 @@ async fn a_recovery_sees_that_ids_were_lost_however_long_the_leader_went_on() {
         for round in 1..20 {
             let more = ids(100 * round..100 * (round + 1));
             leader.commit(&more, 300).await;
-            let rebuilt = Manifest::rebuild(&*leader.bucket, Version(0)).await;
-            let lacks_any = rebuilt.unwrap().0.lacks_any_of(&leader.index.manifest(), 0);
+            let (rebuilt, _) = Manifest::rebuild(&*leader.bucket, Version(0))
+                .await
+                .unwrap();
+            let lacks_any = rebuilt.lacks_any_of(&leader.index.manifest(), 0, Cutoff::default());
             assert_eq!(lacks_any, is_lost, "in round {round}");
         }
         assert!(leader.index.manifest().names().all(|it| it != first));

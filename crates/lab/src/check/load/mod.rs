@@ -46,9 +46,7 @@ impl Load {
             self.repeat(1.5, 12, Self::regroup_blocks);
             self.repeat(1.5, 13, Self::cut_blocks);
             self.repeat(1.0, 14, Self::repeat_innocently);
-            self.repeat(0.5, 17, Self::regroup_late);
-            self.repeat(0.5, 18, Self::cut_late);
-            self.repeat(0.25, 19, Self::repeat_late);
+            self.start_late_repeats(0.5);
         }
         let Some(neighbour) = &self.neighbour else {
             return;
@@ -78,6 +76,13 @@ impl Load {
             Self::write_something,
         );
         neighbour.repeat(ROUNDS_PER_SECOND * NEIGHBOUR_SHARE, 2, Self::read_something);
+    }
+
+    /// Of batches that were regrouped, cut or repeated at any time before.
+    pub fn start_late_repeats(self: &Arc<Self>, per_second: f64) {
+        self.repeat(per_second, 17, Self::regroup_late);
+        self.repeat(per_second, 18, Self::cut_late);
+        self.repeat(per_second / 2.0, 19, Self::repeat_late);
     }
 
     /// Starts work at a steady rate, however slow the last was: a stuck node must not take the load

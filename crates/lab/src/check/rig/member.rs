@@ -1,6 +1,7 @@
 //! One node, which overlapping faults may all lay hands on. Every action is harmless if another got
 //! there first.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -100,6 +101,11 @@ impl Member {
         let mut state = self.state.lock();
         self.report_death(&mut state, recorder);
         state.node.kill();
+    }
+
+    /// For its next start.
+    pub fn set_binary(&self, binary: PathBuf) {
+        self.state.lock().node.binary = binary;
     }
 
     /// Starts the node unless it runs.

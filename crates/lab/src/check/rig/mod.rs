@@ -62,7 +62,7 @@ impl Rig {
         let bucket = Bucket::open(args.s3_endpoint.as_deref(), &args.bucket).await?;
         let s3_endpoint = Some(format!("http://{}", network.front(BUCKET, bucket.address)?));
         let mut cluster = Cluster::new(
-            args.server()?,
+            args.upgrade_from.clone().unwrap_or(args.server()?),
             Store {
                 url: bucket.url(),
                 s3_endpoint,
@@ -140,6 +140,24 @@ impl Rig {
             args: args.clone(),
             _cluster: cluster,
         })
+    }
+
+    /// Each `step` replaces one node's release, and the one after those raises the store's level.
+    pub async fn upgrade(&self, step: usize, load: &Load) -> anyhow::Result<()> {
+        if let Some(member) = self.members.get(step) {
+            member.terminate(&load.recorder, false).await;
+            member.set_binary(self.args.server()?);
+            member.revive(&load.recorder)?;
+        } else if step == NODES {
+            let mut upgrade = tokio::process::Command::from(self.members[0].command("upgrade"));
+            let ended = upgrade.output().await?;
+            let complaint = String::from_utf8_lossy(&ended.stderr);
+            ensure!(
+                ended.status.success(),
+                "`stratum upgrade` failed: {complaint}"
+            );
+        }
+        Ok(())
     }
 
     pub fn targets(&self) -> anyhow::Result<Vec<Target>> {

@@ -14,8 +14,8 @@ use super::histories::{
     with_merged_batch,
 };
 use super::salvage::{holding, recover, recover_in_doubt, run, without};
-use super::{Objects, copy_of, lose_all, put_all, stop};
-use crate::bed::{Bed, node};
+use super::{Objects, copy_of, lose_all, node_with_grace, put_all, stop};
+use crate::bed::{Bed, eventually, metric, node};
 use crate::records::{DAY, attributes, log, logs_of, now, numbered, span, spans_of};
 
 const IDS: [&str; 2] = ["ids/", "id-copies/"];
@@ -95,6 +95,57 @@ async fn records_whose_ids_are_lost_are_known_by_their_rows() {
     ];
     store_all(&bed, &new).await;
     assert_eq!(counts(&bed).await, [191, 20]);
+}
+
+/// No recovery tells the nodes of it.
+#[tokio::test]
+async fn so_they_are_as_soon_as_both_copies_of_their_ids_are_gone() {
+    let time = now();
+    let mut exports = of_every_kind(time);
+    exports.extend(named(11, time));
+    let mut bed = holding(&without(&merged(&Objects::new(), &exports).await, &IDS)).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let before = counts(&bed).await;
+    send_all(&bed, &exports).await;
+    assert_eq!(counts(&bed).await, before);
+}
+
+/// Whole requests keep their ids, so these retries are cut otherwise.
+#[tokio::test]
+async fn so_they_are_after_the_id_window_whatever_is_recovered_then() {
+    let time = now();
+    let exports = |logs, spans: std::ops::Range<u64>| {
+        let spans = spans_of("shop", spans.map(|it| span(1, it, "pay", time)));
+        [numbered(time, logs), spans]
+    };
+    let mut bed = Bed::start([node_with_grace("all", "1s").flag("id-window", "0s")]).await;
+    store_all(&bed, &exports(0..100, 1..11)).await;
+    settle(&bed).await;
+    let count = async |kind| metric(&bed, &format!("stratum_catalog_ids{{kind=\"{kind}\"}}")).await;
+    let ids = async || [count("request").await, count("record").await];
+    eventually("only requests have ids", ids, |it| *it == [2, 0]).await;
+    stop(&mut bed).await;
+    let store = copy_of(&bed, "").await;
+
+    let check = async |lost: &[&str], flags: Option<&[&str]>| {
+        let mut bed = holding(&without(&store, lost)).await;
+        if let Some(flags) = flags {
+            let (_, said) = run(&bed, "recover", flags).await;
+            assert!(!said.contains("lack ids") || !flags.is_empty(), "{said}");
+        }
+        bed.cluster.start_stopped().await.unwrap();
+        store_all(&bed, &exports(49..110, 6..12)).await;
+        assert_eq!(counts(&bed).await, [110, 11], "without {lost:?}");
+        assert!(metric(&bed, "stratum_ingest_compared_rows_total").await >= 55);
+    };
+    tokio::join!(
+        check(&[], None),
+        check(&["catalog/"], Some(&[])),
+        check(
+            &["catalog/", "commits/", "data/commits/"],
+            Some(&["--keep-all"])
+        ),
+    );
 }
 
 #[tokio::test]

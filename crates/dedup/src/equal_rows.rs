@@ -1,0 +1,245 @@
+//! Which stored rows equal those of a request, for the times at which its ids may be gone.
+//!
+//! 1. [`Identity::rows_to_find`] tells which of its rows lie within the [`IdHorizon`].
+//! 2. The caller reads the stored rows of their services and times. It turns those, and the request's
+//!    own, back into records as they were sent, and takes the [`Fingerprint`] of each.
+//! 3. [`EqualRows`] counts the stored ones, and notes in the identity which of its rows have equals.
+//! 4. For neighbours whose equals came in one block, the caller reads the times of that block's other
+//!    rows ([`Identity::gaps_to_check`]). If [`BlockTimes`] has none between, they were neighbours there too.
+//!
+//! Whether that makes them a retry is judged by `selection::by_rows`.
+//!
+//! Invariant: records with equal ids have equal fingerprints, whatever a parser has added to their rows.
+//! Both are made by `digest`. `stratum-ingest`'s `equal_ids_give_equal_rows` holds that through files.
+
+use std::collections::BTreeMap;
+
+use ahash::{AHashMap, AHashSet};
+use itertools::Itertools;
+use stratum_model::{
+    Delivery, Log, MINUTE, Nanos, Origin, Signal, Span, Tenant, TimeRange, Version,
+};
+
+use crate::{
+    IdHorizon, Identity, Shape,
+    digest::{Hasher, Tag},
+    record_ids::{OriginHashes, UID_KEY, value_of},
+};
+
+/// The rows between neighbours that lie further apart are not read.
+const GAP_MAX: Nanos = MINUTE;
+
+/// What is compared of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Fingerprint {
+    /// Of what the id of its record covers, and of its delivery unless that is a block's: a retry may be
+    /// cut into other blocks.
+    pub(crate) hash: u128,
+    /// Whether the record names itself, so that `hash` covers little else.
+    pub(crate) is_name: bool,
+    /// As in [`Delivery::Block`].
+    pub(crate) block: Option<u32>,
+}
+
+/// Takes the fingerprints of one tenant's rows.
+pub struct Fingerprinter(Hasher);
+
+impl Fingerprinter {
+    pub fn new(tenant: &Tenant, signal: Signal) -> Self {
+        Self(Hasher::new(tenant, signal, None))
+    }
+
+    pub fn log(&mut self, origin: &Origin, log: &Log, delivery: Option<Delivery>) -> Fingerprint {
+        let uid = value_of(&log.attributes, UID_KEY);
+        let (hash, _) = OriginHashes::default().log(&mut self.0, origin, log, uid);
+        self.finish(hash, uid.is_some(), delivery)
+    }
+
+    pub fn span(
+        &mut self,
+        origin: &Origin,
+        span: &Span,
+        delivery: Option<Delivery>,
+    ) -> Fingerprint {
+        let service = self.0.service(origin);
+        let hash = self.0.span(service, span);
+        self.finish(hash, true, delivery)
+    }
+
+    fn finish(&mut self, record: u128, is_name: bool, delivery: Option<Delivery>) -> Fingerprint {
+        let (hash, block) = match delivery {
+            None => (record, None),
+            Some(Delivery::Block(block)) => (record, Some(block)),
+            Some(Delivery::Key(key)) => (self.0.combine(Tag::Key, [record, key.into()]), None),
+            Some(Delivery::Request(request)) => {
+                (self.0.combine(Tag::Request, [record, request.into()]), None)
+            }
+        };
+        Fingerprint {
+            hash,
+            is_name,
+            block,
+        }
+    }
+}
+
+/// A row of a request, of which equal ones are stored.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct EqualRow {
+    pub row: u32,
+    pub fingerprint: Fingerprint,
+    /// How many.
+    pub stored: u32,
+    /// That of one of them, and this row's own if any has that.
+    stored_block: Option<u32>,
+    /// Whether the equal of the row before came just before it in that block, by their times.
+    pub follows_neighbour: bool,
+    /// Whether its lasting ids may be gone too.
+    pub may_lack_any_id: bool,
+}
+
+impl EqualRow {
+    /// Whether an equal row came in the very block that this one is in.
+    pub fn is_of_same_block(&self) -> bool {
+        self.stored_block.is_some() && self.stored_block == self.fingerprint.block
+    }
+}
+
+/// The stored rows that equal any of some wanted ones. It holds nothing of the others.
+pub struct EqualRows {
+    /// Each with the greatest of their blocks.
+    counts: AHashMap<u128, (u32, Option<u32>)>,
+    found: AHashSet<Fingerprint>,
+}
+
+impl EqualRows {
+    /// With none found yet.
+    pub fn of(wanted: impl Iterator<Item = Fingerprint>) -> Self {
+        Self {
+            counts: wanted.map(|it| (it.hash, (0, None))).collect(),
+            found: AHashSet::new(),
+        }
+    }
+
+    /// Each stored row must be added only once, so all must be of one snapshot.
+    pub fn add(&mut self, stored: Fingerprint) {
+        if let Some((count, block)) = self.counts.get_mut(&stored.hash) {
+            (*count, *block) = (count.saturating_add(1), stored.block.max(*block));
+            self.found.insert(stored);
+        }
+    }
+
+    /// Tells a `request` what was found of its `own` rows, which come in order.
+    pub fn note_in(&self, request: &mut Identity, own: &[(u32, Fingerprint)], horizon: IdHorizon) {
+        let equal = own.iter().filter_map(|&(row, fingerprint)| {
+            let &(stored, any_block) = self.counts.get(&fingerprint.hash).filter(|it| it.0 > 0)?;
+            let own_block = fingerprint
+                .block
+                .filter(|_| self.found.contains(&fingerprint));
+            Some(EqualRow {
+                row,
+                fingerprint,
+                stored,
+                stored_block: own_block.or(any_block),
+                follows_neighbour: false,
+                may_lack_any_id: request.rows[row as usize].time < horizon.lost.before,
+            })
+        });
+        request.equal_rows = equal.collect();
+    }
+}
+
+/// The times between two neighbours of a request, whose equals came in one stored `block`.
+#[derive(Clone, Copy, Debug)]
+pub struct Gap {
+    /// The second of the two.
+    pub row: u32,
+    pub times: TimeRange,
+    block: u32,
+}
+
+/// The times of the rows of some stored blocks, as far as they lie in some [`Gap`]s.
+pub struct BlockTimes(AHashMap<u32, BTreeMap<Nanos, usize>>);
+
+impl BlockTimes {
+    /// With none found yet.
+    pub fn of<'a>(gaps: impl Iterator<Item = &'a Gap>) -> Self {
+        Self(gaps.map(|it| (it.block, BTreeMap::new())).collect())
+    }
+
+    /// Each stored row in any of the gaps must be added once. Others may be.
+    pub fn add(&mut self, block: u32, time: Nanos) {
+        if let Some(times) = self.0.get_mut(&block) {
+            *times.entry(time).or_default() += 1;
+        }
+    }
+
+    /// Tells a `request` in which of its gaps the stored block has no row that the request lacks.
+    pub fn note_in(&self, request: &mut Identity) {
+        let equal = request.equal_rows.iter();
+        let own = equal.counts_by(|it| (it.stored_block, request.rows[it.row as usize].time));
+        let is_closed = |&Gap { times, block, .. }: &Gap| {
+            let mut stored = self.0[&block].range(times.min..=times.max);
+            stored.all(|(&time, count)| own.get(&(Some(block), time)) >= Some(count))
+        };
+        for gap in request.gaps_to_check().into_iter().filter(is_closed) {
+            let at = request.equal_rows.partition_point(|it| it.row < gap.row);
+            request.equal_rows[at].follows_neighbour = true;
+        }
+    }
+}
+
+impl Identity {
+    /// Must come before its ids are asked about again. A recovery may have given those rows up since.
+    pub fn forget_equal_rows(&mut self) {
+        self.equal_rows = Vec::new();
+    }
+
+    /// Those on which it depends whether a piece of a stored block is certain, in order.
+    pub fn gaps_to_check(&self) -> Vec<Gap> {
+        let pairs = self.equal_rows.iter().tuple_windows();
+        let gaps = pairs.filter_map(|(a, b): (&EqualRow, &EqualRow)| {
+            let [min, max] = [a, b].map(|it| self.rows[it.row as usize].time);
+            let is_gap = a.row + 1 == b.row
+                && (a.stored_block == b.stored_block && !b.is_of_same_block())
+                && (0..=GAP_MAX).contains(&max.saturating_sub(min));
+            Some(Gap {
+                row: b.row,
+                times: TimeRange { min, max },
+                block: b.stored_block.filter(|_| is_gap)?,
+            })
+        });
+        gaps.collect()
+    }
+
+    /// The rows that may be stored under ids which a look-up with this `horizon` has missed, in order.
+    pub fn rows_to_find(&self, horizon: IdHorizon) -> Vec<u32> {
+        let IdHorizon { expired, lost } = horizon;
+        let before = expired.join(lost).before;
+        if self.request.is_none() || self.rows.iter().all(|row| row.time >= before) {
+            return Vec::new();
+        }
+        let mut has_parts = vec![false; self.rows.len()];
+        for part in self.parts.iter().filter(|it| it.shape != Shape::Pair) {
+            has_parts[part.range()].fill(true);
+        }
+        let rows = (0..).zip(&self.rows).zip(has_parts);
+        let wanted = rows.filter(|((_, row), has_parts)| {
+            (row.time < expired.before && row.is_findable && *has_parts)
+                || (row.time < lost.before && !row.is_stamped)
+        });
+        wanted.map(|((at, _), _)| at).collect()
+    }
+
+    /// Those rows need only be sought in files that have rows of this version or an earlier one. So a
+    /// backlog is not compared with itself.
+    ///
+    /// But a log that occurs twice in its block may be known by ids in one place and by rows in the other.
+    /// Only a count of all its rows tells whether those are two.
+    pub fn newest_version_to_read(&self, horizon: IdHorizon) -> Version {
+        match self.twins.is_empty() {
+            true => horizon.expired.join(horizon.lost).version,
+            false => Version(u64::MAX),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Which ids a look-up may lack, so that stored rows must answer for them.
+//!
+//! Ids take as much room as their rows. But most say nothing that those rows do not, and only spare
+//! the reading of them. So there are two *families*:
+//!
+//! - *Short-lived* ids are kept for the store's id window. They are those of blocks, pairs and
+//!   records whose rows a retry could find by its own service and time (`equal_rows`).
+//! - *Lasting* ids are kept for as long as their rows. They are all the others, and those of whole
+//!   requests.
+//!
+//! The family only says how long an id is kept. Look-ups and conflicts know nothing of it.
+//!
+//! Invariant: a stored id is either found by a look-up, or all its rows lie within the
+//! [`IdHorizon`] of that same look-up.
+
+use stratum_model::{Nanos, Version};
+use stratum_wire::message;
+
+/// Stands for the ids that were committed by a `version`, and whose rows are all `before` a time.
+///
+/// By the time alone, the ids of a backlog would expire at once. By the version alone, every fresh
+/// record would have to be sought among rows that were dated ahead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cutoff {
+    pub version: Version,
+    pub before: Nanos,
+}
+message!(Cutoff { 1 version, 2 before });
+
+impl Cutoff {
+    /// For ids of rows up to `newest_row`. Without a `version`, they may be of any.
+    pub fn through(version: Option<Version>, newest_row: Option<Nanos>) -> Self {
+        newest_row.map_or_else(Self::default, |newest_row| Self {
+            version: version.unwrap_or(Version(u64::MAX)),
+            before: newest_row.saturating_add(1),
+        })
+    }
+
+    /// The least that covers both.
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            version: self.version.max(other.version),
+            before: self.before.max(other.before),
+        }
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.join(other) == self
+    }
+}
+
+/// The ids that a look-up may have missed, though their rows are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IdHorizon {
+    /// Only short-lived ones.
+    pub expired: Cutoff,
+    /// Of either family: both their copies are gone, or a recovery could not vouch for them.
+    pub lost: Cutoff,
+}
+message!(IdHorizon { 1 expired, 2 lost });
+
+impl IdHorizon {
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            expired: self.expired.join(other.expired),
+            lost: self.lost.join(other.lost),
+        }
+    }
+}
+
+/// What the catalog allows an index to do with short-lived ids.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IdExpiry {
+    /// Those within this may be dropped. No commit can still be accepted that asked about its ids
+    /// before they were stored.
+    pub cutoff: Cutoff,
+    /// The end of the current *generation*. Ids that are archived in different ones are never merged,
+    /// since a trickle of late records would then keep old segments young for ever.
+    pub generation: Nanos,
+}

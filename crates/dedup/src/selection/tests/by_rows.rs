@@ -1,0 +1,231 @@
+//! Retries whose ids have expired, or are lost.
+
+use proptest::{collection::vec, prelude::*, sample::select};
+use stratum_model::{MINUTE, Version};
+
+use super::*;
+use crate::{BlockTimes, Cutoff, EqualRows, Fingerprint, record_ids::tests::decode};
+
+/// All that a store is to these rules.
+#[derive(Clone, Default)]
+struct Model {
+    lasting: Ids,
+    short_lived: Ids,
+    rows: Vec<(Version, Fingerprint, Nanos)>,
+    version: Version,
+    horizon: IdHorizon,
+}
+
+impl Model {
+    fn with(request: &str) -> Self {
+        let mut model = Self::default();
+        model.send(request);
+        model
+    }
+
+    fn now(&self) -> Cutoff {
+        Cutoff::through(Some(self.version), Some(Nanos::MAX))
+    }
+
+    fn expired(&self) -> Self {
+        let mut model = self.clone();
+        (model.short_lived, model.horizon.expired) = (Ids::default(), self.now());
+        model
+    }
+
+    fn without_ids(&self) -> Self {
+        let mut model = self.expired();
+        (model.lasting, model.horizon.lost) = (Ids::default(), self.now());
+        model
+    }
+
+    /// A request may begin with `key:`, or with `certain:` if its sender cannot be told of rejections.
+    /// Returns its marks, and the rows that were left out.
+    fn send(&mut self, request: &str) -> (String, Vec<u128>) {
+        let (how, request) = request.split_once(':').unwrap_or(("", request));
+        let key = (how == "key").then_some(&b"k"[..]);
+        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
+        if how == "certain" {
+            builder.require_certainty();
+        }
+        let (mut identity, rows) = decode(builder, request, &[("service.name", "cart")]);
+
+        let late = identity.rows_to_find(self.horizon).into_iter();
+        let late = late.map(|at| (at, rows[at as usize])).collect_vec();
+        let mut equal = EqualRows::of(late.iter().map(|it| it.1));
+        let newest = identity.newest_version_to_read(self.horizon);
+        (self.rows.iter().filter(|it| it.0 <= newest)).for_each(|it| equal.add(it.1));
+        equal.note_in(&mut identity, &late, self.horizon);
+        let mut blocks = BlockTimes::of(identity.gaps_to_check().iter());
+        for &(_, row, time) in &self.rows {
+            row.block.inspect(|&block| blocks.add(block, time));
+        }
+        blocks.note_in(&mut identity);
+        let rows = std::iter::zip(rows, identity.rows.iter().map(|it| it.time)).collect_vec();
+
+        let stored = Ids::from_fn(|kind| self.lasting[kind].merged(&self.short_lived[kind]));
+        let mut new = Ids::clone(&Selection::of(&[&identity], &stored).ids);
+        for kind in IdKind::ALL {
+            let [lasting, short_lived] = new.take_families(kind);
+            self.lasting[kind] = self.lasting[kind].merged(&lasting);
+            self.short_lived[kind] = self.short_lived[kind].merged(&short_lived);
+        }
+        let marks = store(&mut stored.clone(), &[identity]).remove(0);
+        let (kept, left_out): (Vec<_>, Vec<_>) =
+            marks.chars().zip(rows).partition(|it| it.0 == '+');
+        self.version.0 += 1;
+        self.rows
+            .extend(kept.into_iter().map(|it| (self.version, it.1.0, it.1.1)));
+        (marks, left_out.into_iter().map(|it| it.1.0.hash).collect())
+    }
+
+    #[track_caller]
+    fn check(&self, request: &str, expected: &str) {
+        assert_eq!(self.clone().send(request).0, expected, "{request}");
+    }
+}
+
+const LIVE: &str = "a@1001 b@1002 c@1003 d@1004 e@1005";
+
+#[test]
+fn rows_make_a_retry_by_the_same_rule_as_their_ids() {
+    for model in [Model::with(LIVE).expired(), Model::with(LIVE).without_ids()] {
+        model.check(LIVE, "-----");
+        model.check(&format!("x@1006 | {LIVE}"), "+-----");
+        model.check("c@1003 d@1004 e@1005 f@1006", "---+");
+        // Chance could explain these, so the sender is told.
+        model.check("a@1001 b@1002 d@1004 e@1005", "----4");
+        model.check("c@1003 a@1001 e@1005 | x@1006", "---+3");
+        model.check("a@1001 b@1002 x@1003", "--+2");
+        model.check("a@1001 b@1002 x@1003 d@1004 e@1005", "--+--4");
+        // A log without a time has no equal row, so it does not part its neighbours.
+        model.check("a@1001 x@0 b@1002", "-+-2");
+        // And these are no retries.
+        model.check("a@1001 x@1002", "++");
+        model.check("a@1001 a@1001 b@1002", "-+-2");
+        model.check(&format!("key:{LIVE}"), "+++++");
+    }
+    let coarse = Model::with("a@1000 b@2000").without_ids();
+    coarse.check("a@1000 b@2000", "++");
+    coarse.check("a@1000 b@2000 x@2001", "+++");
+}
+
+#[test]
+fn one_log_out_of_a_stored_block_is_new_unless_ids_were_lost() {
+    Model::with(LIVE).expired().check("a@1001", "+");
+    Model::with(LIVE).without_ids().check("a@1001", "-1");
+    Model::with("a@1001").expired().check("a@1001 | x@1", "-+1");
+}
+
+#[test]
+fn scattered_lines_that_equal_live_rows_are_kept_as_they_are_by_ids() {
+    for how in ["", "key:"] {
+        let model = Model::with(&format!("{how}{LIVE}"));
+        for model in [model.expired(), model.without_ids(), model] {
+            for new in [
+                "a@1001 x@1002 c@1003",
+                "a@1001 x@1002 c@1003 x@1004 e@1005",
+                "a@1001 x@1002 x@1002 c@1003",
+            ] {
+                model.check(&format!("{how}{new}"), &"+".repeat(new.split(' ').count()));
+            }
+        }
+    }
+}
+
+/// As `lines_that_are_all_scattered_over_a_stored_block_may_be_new`, but too late for ids.
+#[test]
+fn a_late_block_that_equals_every_third_stored_log_is_not_dropped_in_silence() {
+    let tick = 4 * MILLISECOND + 13;
+    let (busy, quiet) = (lines(123_457, tick, 60), lines(123_457, 3 * tick, 20));
+    let model = Model::with(&busy);
+    model.expired().check(&quiet, &("-".repeat(20) + "20"));
+    (model.without_ids()).check(&format!("certain:{quiet}"), &"+".repeat(20));
+    (model.without_ids()).check(&format!("certain:{busy}"), &"-".repeat(60));
+}
+
+#[test]
+fn a_record_that_names_itself_needs_a_row_for_each_occurrence() {
+    let model = Model::with("span@1 span@1 uid@2").expired();
+    model.check("span@1 span@3 span@1 span@1 | uid@2", "-+-+-");
+    model.check("key:span@1 uid@2", "++");
+}
+
+#[test]
+fn a_stored_name_says_nothing_of_a_line_that_travels_with_it() {
+    let model = Model::with("uid@1000 | a@2000 b@2001").expired();
+    model.check("uid@1000 a@2000 x@3000", "-++");
+}
+
+#[test]
+fn a_request_that_has_lost_its_id_is_known_but_for_logs_without_a_time() {
+    for (request, expected) in [
+        ("a@1000 | span@1", "--"),
+        ("key:a@1000 b@0", "-+"),
+        ("key:a@1001 b@0 | span@1", "-+-"),
+    ] {
+        Model::with(request).without_ids().check(request, expected);
+    }
+}
+
+/// Of few kinds of records, so that they meet in every order, repeated and refused.
+fn any_request() -> impl Strategy<Value = String> {
+    let far = 2 * MINUTE;
+    let records = [
+        ("a", 1001),
+        ("b", 1002),
+        ("c", 1003),
+        ("d", 2000),
+        ("e", 0),
+        ("f", far + 1),
+        ("g", far),
+        ("span", 1000),
+        ("uid", 0),
+    ];
+    let block = (3..=records.len())
+        .prop_flat_map(move |kinds| vec(select(records[..kinds].to_vec()), 1..6));
+    let how = select(vec!["", "", "", "key:"]);
+    let newest = select(vec![Nanos::MAX, Nanos::MAX, Nanos::MAX, 1001, 2000]);
+    (how, newest, vec(block, 1..3)).prop_map(|(how, newest, blocks)| {
+        let spell = |&(body, time): &(&str, Nanos)| {
+            format!("{body}@{time}{}", if time > newest { "!" } else { "" })
+        };
+        let mut blocks = blocks.iter().map(|it| it.iter().map(spell).join(" "));
+        format!("{how}{}", blocks.join(" | "))
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases.max(5000)))]
+
+    /// The `young` requests come after the ids of the `old` have expired. Beside that store is one that has
+    /// the same rows, and has kept every id.
+    #[test]
+    fn rows_leave_out_all_that_expired_ids_would_and_nothing_that_is_not_stored(
+        old in vec(any_request(), 1..5), young in vec(any_request(), 1..4),
+    ) {
+        let mut before = Model::default();
+        old.iter().for_each(|it| drop(before.send(it)));
+        let mut model = before.expired();
+        for request in &young {
+            let mut with_ids = Model {
+                short_lived: Ids::from_fn(|it| model.short_lived[it].merged(&before.short_lived[it])),
+                horizon: IdHorizon::default(),
+                ..model.clone()
+            };
+            let stored = model.rows.iter().counts_by(|it| it.1.hash);
+            let ((expected, by_ids), (marks, by_rows)) = (with_ids.send(request), model.send(request));
+            let (by_ids, by_rows) = (by_ids.iter().counts(), by_rows.iter().counts());
+            for (record, count) in &by_ids {
+                prop_assert!(by_rows.get(record) >= Some(count), "{marks}, not {expected}");
+            }
+            for (record, count) in by_rows.iter().filter(|_| !request.contains('|')) {
+                prop_assert!(stored.get(record).max(by_ids.get(record)) >= Some(count), "{marks}");
+            }
+            let more = marks.matches('-').count() - expected.matches('-').count();
+            let told = marks.trim_start_matches(['+', '-']).parse().unwrap_or(0);
+            let may_be_certain = request.starts_with("key") || by_rows.len() >= 3;
+            prop_assert!(more <= told || may_be_certain, "{marks}, not {expected}");
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Finds the stored rows that equal those of late requests, whose ids may have expired or been lost.
+//!
+//! 1. The leader names the live files of those rows' services and times that are old enough to have such
+//!    ids. After an outage there are none, since a backlog's own files are newer.
+//! 2. The column of times is read from each row group that overlaps them (`reader`). It is cached, so
+//!    the next batch of a backlog mostly reads nothing.
+//! 3. Only where a stored row has the very service and time of a late one are both turned back into
+//!    records and compared.
+//! 4. For a piece of a stored block, the deliveries of the rows between its own are read too. They tell
+//!    whether it is certain to be a retry.
+//!
+//! What is found is noted in each request's identity, and `stratum_dedup` judges it. A request that
+//! overlaps a file which cannot be read is refused, retryably: it may repeat that file's rows.
+//!
+//! Invariant: all the files are of one snapshot, which is no older than the answer about ids. So every
+//! row under an id that the answer lacks is seen, and none twice.
+//!
+//! Whatever removes rows before they expire must leave *tombstones* for them in that same snapshot, and
+//! step 1 must fetch those with the files. Otherwise a retry would bring the rows back.
+
+mod reader;
+mod wanted;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use parking_lot::Mutex;
+use stratum_catalog::{Catalog, Revision};
+use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon};
+use stratum_model::{Entry, Signal, Tenant, Version};
+use stratum_store::{Store, StoreError};
+use tokio::time::timeout;
+
+#[cfg(test)]
+pub(crate) use self::wanted::fingerprint;
+use self::{
+    reader::{Hit, Reader},
+    wanted::{LateRows, Wanted},
+};
+use crate::{Config, WriteError, intake::Request, retry_check::refusal};
+
+/// Outlasts a takeover. What has been read by then is cached for the next try.
+const TIMEOUT: Duration = Duration::from_secs(20);
+/// A client would rather have its answer.
+const GAPS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Files or row groups, of one search. The bytes of all searches are bounded too.
+const READS_AT_ONCE_MAX: usize = 128;
+/// The cache may take this fraction of the memory for writes, on top of that.
+const CACHE_DIVISOR: usize = 8;
+
+pub(crate) struct RowFinder {
+    catalog: Catalog,
+    reader: Reader,
+}
+
+/// One batch's search.
+struct Search<'a> {
+    finder: &'a RowFinder,
+    tenant: &'a Tenant,
+    signal: Signal,
+    history: Option<Revision>,
+    /// Files whose rows are all younger are passed over.
+    stored_by: Version,
+    /// For each request.
+    late: Arc<[LateRows]>,
+}
+
+/// What the files of one snapshot have shown.
+struct Found {
+    /// For each request, those of its rows that have the service and time of a stored one.
+    own: Vec<Vec<(u32, Fingerprint)>>,
+    equal: EqualRows,
+    unreadable: Vec<(Arc<Entry>, StoreError)>,
+}
+
+impl RowFinder {
+    pub fn new(catalog: Catalog, store: Store, config: &Config) -> Self {
+        let reader = Reader::new(store, config.memory_bytes / CACHE_DIVISOR, config.cores);
+        Self { catalog, reader }
+    }
+
+    /// Notes in each of the `requests` of one batch which of its rows have stored equals. One for which
+    /// that fails must be refused. The `horizon` is that of the answer about their ids, in that `history`.
+    pub async fn find(
+        &self,
+        tenant: &Tenant,
+        history: Option<Revision>,
+        horizon: IdHorizon,
+        requests: &mut [&mut Request],
+    ) -> Vec<Result<(), WriteError>> {
+        let late = Arc::from_iter(requests.iter().map(|it| LateRows::of(it, horizon)));
+        let versions = std::iter::zip(&*requests, &*late).filter(|it| !it.1.is_empty());
+        let versions = versions.map(|it| it.0.identity.newest_version_to_read(horizon));
+        let Some(stored_by) = versions.max() else {
+            return vec![Ok(()); requests.len()];
+        };
+        let sought: usize = late.iter().map(LateRows::len).sum();
+        metrics::counter!("stratum_ingest_sought_records_total").increment(sought as u64);
+        let search = Search {
+            finder: self,
+            tenant,
+            signal: requests[0].signal,
+            history,
+            stored_by,
+            late,
+        };
+
+        let slow = "this node is still looking for these late records among the stored ones";
+        let found = timeout(TIMEOUT, search.equal_rows()).await;
+        let found = found.unwrap_or_else(|_| Err(WriteError::unavailable(slow)));
+        let verdict = |(at, request): (usize, &mut &mut Request)| {
+            if search.late[at].is_empty() {
+                return Ok(());
+            }
+            let found = found.as_ref().map_err(Clone::clone)?;
+            if !found.unreadable.is_empty() {
+                let own = Wanted::of_rows(&search.late[at..=at]);
+                if let Some((_, error)) = found.unreadable.iter().find(|it| own.may_be_in(&it.0)) {
+                    return Err(refusal(&self.reader.store, "may have been", error));
+                }
+            }
+            (found.equal).note_in(&mut request.identity, &found.own[at], horizon);
+            Ok(())
+        };
+        let verdicts = requests.iter_mut().enumerate().map(verdict).collect();
+        timeout(GAPS_TIMEOUT, search.check_gaps(requests))
+            .await
+            .ok();
+        verdicts
+    }
+}
+
+impl Search<'_> {
+    /// Begins again if a file that it could not read has been replaced meanwhile.
+    async fn equal_rows(&self) -> Result<Found, WriteError> {
+        let wanted = Wanted::of_rows(&self.late);
+        let mut files = self.live_files(&wanted).await?;
+        loop {
+            let found = self.equal_rows_in(&files, &wanted).await?;
+            if found.unreadable.is_empty() {
+                return Ok(found);
+            }
+            files = self.live_files(&wanted).await?;
+            let is_live = |file: &Entry| files.iter().any(|it| it.object == file.object);
+            if found.unreadable.iter().all(|(file, _)| is_live(file)) {
+                return Ok(found);
+            }
+        }
+    }
+
+    async fn live_files(&self, wanted: &Wanted) -> Result<Vec<Arc<Entry>>, WriteError> {
+        let rows = wanted.row_range(self.tenant, self.signal, self.stored_by);
+        let files = self.finder.catalog.files_overlapping(rows, self.history);
+        let mut files = files.await.map_err(WriteError::unavailable)?;
+        files.retain(|file| wanted.may_be_in(file));
+        Ok(files)
+    }
+
+    async fn equal_rows_in(
+        &self,
+        files: &[Arc<Entry>],
+        wanted: &Wanted,
+    ) -> Result<Found, WriteError> {
+        let (reader, mut hits) = (&self.finder.reader, Vec::new());
+        let reads = files.iter().map(|it| (it, reader.hits(it, wanted).boxed()));
+        let mut unreadable = read_all(reads.collect(), |it| hits.extend(it)).await;
+
+        let own = self.own_fingerprints(&hits).await?;
+        let mut equal = EqualRows::of(own.iter().flatten().map(|it| it.1));
+        let reads = (hits.iter()).map(|it| (&it.file, reader.fingerprints(it).boxed()));
+        let count = |stored: Arc<Vec<_>>| stored.iter().for_each(|it| equal.add(*it));
+        unreadable.extend(read_all(reads.collect(), count).await);
+        Ok(Found {
+            own,
+            equal,
+            unreadable,
+        })
+    }
+
+    async fn own_fingerprints(
+        &self,
+        hits: &[Hit],
+    ) -> Result<Vec<Vec<(u32, Fingerprint)>>, WriteError> {
+        if hits.is_empty() {
+            return Ok(vec![Vec::new(); self.late.len()]);
+        }
+        let mut keys = Vec::from_iter(hits.iter().flat_map(|it| &it.keys).copied());
+        let (tenant, signal, late) = (self.tenant.clone(), self.signal, self.late.clone());
+        let job = move || {
+            keys.sort_unstable();
+            let of_request = |it: &LateRows| it.fingerprints(&tenant, signal, &keys);
+            late.iter().map(of_request).collect()
+        };
+        self.finder.reader.cpu.run(self.tenant, job).await
+    }
+
+    /// If this fails, senders are only told of more of the rows that are left out.
+    async fn check_gaps(&self, requests: &mut [&mut Request]) -> Option<()> {
+        let gaps = Vec::from_iter(requests.iter().map(|it| it.identity.gaps_to_check()));
+        gaps.iter().flatten().next()?;
+        let (reader, wanted) = (&self.finder.reader, Wanted::of_gaps(&self.late, &gaps));
+        let found = Mutex::new(BlockTimes::of(gaps.iter().flatten()));
+        let files = self.live_files(&wanted).await.ok()?;
+        let reads = (files.iter()).map(|it| (it, reader.blocks(it, &wanted, &found).boxed()));
+        let unreadable = read_all(reads.collect(), drop).await;
+        let found = found.into_inner();
+        let note = |request: &mut &mut Request| found.note_in(&mut request.identity);
+        (unreadable.is_empty()).then(|| requests.iter_mut().for_each(note))
+    }
+}
+
+/// Something that is read from a file.
+type Read<'a, T> = (&'a Arc<Entry>, BoxFuture<'a, Result<T, StoreError>>);
+
+/// Hands each outcome to `take` as it comes. Returns the files of the reads that failed.
+async fn read_all<T: Send>(
+    reads: Vec<Read<'_, T>>,
+    mut take: impl FnMut(T),
+) -> Vec<(Arc<Entry>, StoreError)> {
+    let named = reads.into_iter();
+    let named = Vec::from_iter(named.map(|(file, read)| read.map(move |it| (file, it)).boxed()));
+    let mut outcomes = stream::iter(named).buffer_unordered(READS_AT_ONCE_MAX);
+    let mut unreadable = Vec::new();
+    while let Some((file, outcome)) = outcomes.next().await {
+        match outcome {
+            Ok(value) => take(value),
+            Err(error) => unreadable.push((file.clone(), error)),
+        }
+    }
+    unreadable
+}

@@ -1,0 +1,138 @@
+//! The rows that a search is for, and their services and times.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use stratum_catalog::RowRange;
+use stratum_dedup::{Fingerprint, Fingerprinter, Gap, IdHorizon};
+use stratum_format::{Footer, Restored, Row, Rows, Severities};
+use stratum_model::{Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, Version, checksum};
+
+use crate::{intake::Request, times::Times};
+
+/// A hash of a service and a time. A late row has the key of some row in a full row group by chance
+/// once in 260,000 times, which costs a read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Key(u32);
+
+impl Key {
+    /// Gives the keys of a service's times.
+    pub fn of(service: &str) -> impl Fn(Nanos) -> Self + use<> {
+        let service = checksum(service.as_bytes());
+        // The upper bits of the product, since coarse times all end alike.
+        move |time| Self(service ^ ((time as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32)
+    }
+}
+
+/// `None` if the row's columns contradict each other.
+pub(crate) fn fingerprint(fingerprinter: &mut Fingerprinter, row: Row) -> Option<Fingerprint> {
+    Some(match row.restore()? {
+        (origin, Restored::Log(log)) => fingerprinter.log(&origin, &log, row.delivery()),
+        (origin, Restored::Span(span)) => fingerprinter.span(&origin, &span, row.delivery()),
+    })
+}
+
+/// The rows of one request that must be sought.
+pub(super) struct LateRows {
+    parts: Vec<Rows>,
+    /// In order.
+    numbers: Vec<u32>,
+}
+
+impl LateRows {
+    pub fn of(request: &Request, horizon: IdHorizon) -> Self {
+        Self {
+            parts: request.parts.clone(),
+            numbers: request.identity.rows_to_find(horizon),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.numbers.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.numbers.is_empty()
+    }
+
+    /// Of those that have one of the sorted `keys`.
+    pub fn fingerprints(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        keys: &[Key],
+    ) -> Vec<(u32, Fingerprint)> {
+        let mut fingerprinter = Fingerprinter::new(tenant, signal);
+        let key = |row: Row| Key::of(row.service())(row.time());
+        let rows = self
+            .iter()
+            .filter(|it| keys.binary_search(&key(it.1)).is_ok());
+        let rows = rows.map(|(number, row)| Some((number, fingerprint(&mut fingerprinter, row)?)));
+        rows.flatten().collect()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (u32, Row<'_>)> {
+        let mut numbers = self.numbers.iter().peekable();
+        let end = self.numbers.last().map_or(0, |last| last + 1);
+        let rows = (0..end).zip(self.parts.iter().flat_map(Rows::iter));
+        rows.filter(move |(number, _)| numbers.next_if_eq(&number).is_some())
+    }
+}
+
+/// Services, and times of each.
+pub(super) struct Wanted(BTreeMap<String, Times>);
+
+impl Wanted {
+    /// Where the late rows would be, if they were stored.
+    pub fn of_rows(requests: &[LateRows]) -> Self {
+        let rows = requests.iter().flat_map(LateRows::iter);
+        Self::of(rows.map(|(_, row)| (row.service(), TimeRange::at(row.time()))))
+    }
+
+    /// Of the `gaps` of each request.
+    pub fn of_gaps(requests: &[LateRows], gaps: &[Vec<Gap>]) -> Self {
+        Self::of(std::iter::zip(requests, gaps).flat_map(|(request, gaps)| {
+            let mut gaps = gaps.iter().peekable();
+            request.iter().filter_map(move |(number, row)| {
+                Some((row.service(), gaps.next_if(|it| it.row == number)?.times))
+            })
+        }))
+    }
+
+    fn of<'a>(times: impl Iterator<Item = (&'a str, TimeRange)>) -> Self {
+        let mut by_service = BTreeMap::<_, Vec<_>>::new();
+        for (service, run) in &times.chunk_by(|it| it.0) {
+            (by_service.entry(service).or_default()).extend(run.map(|it| it.1));
+        }
+        let sorted = |(service, times): (&str, _)| (service.to_owned(), Times::of(times));
+Self(by_service.into_iter().map(sorted).collect())
+}
+
+    pub fn row_range(&self, tenant: &Tenant, signal: Signal, stored_by: Version) -> RowRange {
+        RowRange {
+            tenant: tenant.clone(),
+            signal,
+            times: TimeRanges::covering(self.0.values().flat_map(Times::iter)),
+            services: self.0.keys().cloned().collect(),
+            stored_by: Some(stored_by),
+        }
+    }
+
+    pub fn may_be_in(&self, file: &Entry) -> bool {
+        (file.services.among(&self.0)).any(|(_, times)| times.meet(&file.times))
+    }
+
+    /// The row groups of a `file` that overlap any of the times, each with the keys at which those begin.
+    pub fn keys_by_group(&self, file: &Entry, footer: &Footer) -> BTreeMap<usize, Vec<Key>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (service, times) in file.services.among(&self.0) {
+            for (group, segment) in footer.segments_of(service, Severities(u16::MAX)) {
+                if let times @ [_, ..] = times.overlapping(segment.times) {
+                    let keys = times.iter().map(|it| it.min).map(Key::of(service));
+                    groups.entry(group).or_default().extend(keys);
+                }
+            }
+        }
+        groups
+    }
+}

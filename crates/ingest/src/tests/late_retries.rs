@@ -1,0 +1,139 @@
+//! Retries that come after their ids have expired.
+
+use stratum_dedup::{IdKind, Ids};
+use stratum_model::HOUR;
+
+use super::*;
+use crate::flush::ASK_TIMEOUT;
+
+/// A store with a window of zero.
+struct Forgetful {
+    cluster: Cluster,
+    ingester: Ingester,
+    /// Every seventh log is one.
+    sends_errors: bool,
+}
+
+impl Forgetful {
+    async fn new() -> Self {
+        let brief = Duration::from_secs(1);
+        let cluster = Cluster::with(Settings {
+            snapshot_lifetime: brief,
+            query_timeout_max: brief,
+            stale_limit: brief,
+            id_window: Some(Duration::ZERO),
+            ..Settings::default()
+        });
+        let cluster = cluster.await;
+        let ingester = cluster.ingester(Duration::ZERO);
+        Self {
+            cluster,
+            ingester,
+            sends_errors: true,
+        }
+    }
+
+    /// Sends blocks of numbered logs from an hour ago, each with its only resource attribute. Returns how
+    /// many were known, and of how many of those the reply tells.
+    async fn send(
+        &self,
+        blocks: &[(&'static str, Range<Nanos>)],
+    ) -> Result<(u32, u32), WriteError> {
+        let (blocks, first) = (
+            blocks.to_vec(),
+            (self.cluster.now - HOUR) / 1_000_000 * 1_000_000,
+        );
+        let sends_errors = self.sends_errors;
+        let decode = move |intake: &mut Intake| {
+            for (resource, numbers) in blocks {
+                let (key, value) = resource.split_once('=').unwrap();
+                let origin = Origin {
+                    resource: vec![(key.into(), value.into())],
+                    ..Origin::default()
+                };
+                for number in numbers.filter(|it| sends_errors || it % 7 != 0) {
+                    let mut log = Log {
+                        time: first + 2001 + number * 1000,
+                        severity_number: if number % 7 == 0 { 17 } else { 9 },
+                        ..Log::default()
+                    };
+                    intake.push_log(&origin, &mut log)?;
+                }
+                intake.end_block();
+            }
+            Ok(())
+        };
+        let memory = self.ingester.admit(&Tenant::default())?;
+        let ack = self.ingester.write(memory, envelope(), decode).await?;
+        let told = ack.rejections().counts().map(|it| it.1).sum();
+        Ok((ack.known_rows(), told))
+    }
+
+    /// Until the short-lived ids of all that has been sent are gone.
+    async fn wait_out_the_window(&self) {
+        let (catalog, mut any) = (&self.cluster.catalog, Ids::default());
+        any[IdKind::Record] = [Default::default()].into_iter().collect();
+        let (any, sent) = (
+            Arc::new(any),
+            catalog.snapshot(None).await.unwrap().version(),
+        );
+        let ask = || catalog.hold(catalog.new_holder(), any.clone(), ASK_TIMEOUT);
+        while !(ask().await).is_ok_and(|it| it.horizon.expired.version >= sent) {
+            tokio::time::sleep(Duration::from_secs(20)).await;
+        }
+    }
+
+    async fn lose_all_files(&self) {
+        let store = self.cluster.flusher().store;
+        let files: Vec<_> = store.list(Kind::Data).map(Result::unwrap).collect().await;
+        store.delete(&files).await.unwrap();
+    }
+}
+
+const CART: &str = "service.name=cart";
+const SHOP: &str = "service.name=shop";
+
+#[tokio::test(start_paused = true)]
+async fn a_late_retry_is_known_by_its_rows() {
+    let store = Forgetful::new().await;
+    let first = [
+        (CART, 0..20_000),
+        (SHOP, 0..10),
+        ("k8s.deployment.name=pay", 0..10),
+    ];
+    assert_eq!(store.send(&first).await.unwrap(), (0, 0));
+    store.wait_out_the_window().await;
+    let check =
+        async |blocks: &[_], expected| assert_eq!(store.send(blocks).await.unwrap(), expected);
+    check(&first, (20_020, 0)).await;
+    check(&[(SHOP, 0..10), (SHOP, 10..20)], (10, 0)).await;
+    check(&[(CART, 19_000..20_010)], (1000, 0)).await;
+    // A service that a node has chosen keeps its ids.
+    check(&[("k8s.deployment.name=pay", 5..15)], (5, 0)).await;
+    assert_eq!(store.cluster.stored().await.1, 20_045);
+}
+
+/// The errors lie in another row group than their neighbours.
+#[tokio::test(start_paused = true)]
+async fn late_logs_that_skip_some_of_a_stored_block_are_not_left_out_in_silence() {
+    let mut store = Forgetful::new().await;
+    store.send(&[(CART, 0..20_000)]).await.unwrap();
+    store.wait_out_the_window().await;
+    store.sends_errors = false;
+    assert_eq!(store.send(&[(CART, 5..10)]).await.unwrap(), (4, 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_late_records_that_a_lost_file_may_hold_are_refused() {
+    let store = Forgetful::new().await;
+    store.send(&[(CART, 0..10)]).await.unwrap();
+    store.wait_out_the_window().await;
+    store.lose_all_files().await;
+    let (retry, other) = ([(CART, 5..15)], [(SHOP, 5..15)]);
+    let (retry, other) = tokio::join!(store.send(&retry), store.send(&other));
+    assert!(retry.unwrap_err().to_string().contains("data/"));
+    assert_eq!(other.unwrap(), (0, 0));
+    // A backlog is not compared with its own files, so it does not miss them.
+    store.lose_all_files().await;
+    assert_eq!(store.send(&[(SHOP, 7..8)]).await.unwrap(), (0, 0));
+}
