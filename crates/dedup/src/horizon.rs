@@ -28,10 +28,12 @@ pub struct Cutoff {
 message!(Cutoff { 1 version, 2 before });
 
 impl Cutoff {
+    const ANY_VERSION: Version = Version(u64::MAX);
+
     /// For ids of rows up to `newest_row`. Without a `version`, they may be of any.
     pub fn through(version: Option<Version>, newest_row: Option<Nanos>) -> Self {
         newest_row.map_or_else(Self::default, |newest_row| Self {
-            version: version.unwrap_or(Version(u64::MAX)),
+            version: version.unwrap_or(Self::ANY_VERSION),
             before: newest_row.saturating_add(1),
         })
     }
@@ -43,6 +45,12 @@ impl Cutoff {
             version: self.version.max(other.version),
             before: self.before.max(other.before),
         }
+    }
+
+    /// Whether some of the ids may have been committed with `version` or later. Those of no known version
+    /// were lost under an earlier release.
+    pub fn may_be_since(self, version: Version) -> bool {
+        self != Self::default() && (version..Self::ANY_VERSION).contains(&self.version)
     }
 
     pub fn covers(self, other: Self) -> bool {

@@ -126,7 +126,7 @@ impl Intake {
         let lookup = match &operation.change {
             Change::Commit { ids, .. } => match self.ids.look_up(ids).await {
                 None => return Ok(Reply::Overloaded),
-                lookup => lookup,
+                Some(lookup) => Some(lookup.asked_after(operation.id.began)),
             },
             _ => None,
         };

@@ -4,7 +4,8 @@
 //! else has led up to then, so no other leader has answered a commit that this reply misses, and
 //! any later one will find what this one wrote.
 
-use std::{collections::BTreeMap, 
+use std::{
+    collections::BTreeMap,
     pin::pin,
     sync::{
         Arc,
@@ -251,7 +252,7 @@ impl Leader {
 
     fn files_overlapping(&self, rows: &RowRange) -> Vec<Arc<Entry>> {
         let snapshot = self.state().snapshot();
-let services = BTreeMap::from_iter(rows.services.iter().map(|it| (it.clone(), ())));
+        let services = BTreeMap::from_iter(rows.services.iter().map(|it| (it.clone(), ())));
         let of_times = |&times| snapshot.entries(&rows.tenant, rows.signal, Kind::Data, times);
         let files = rows.times.ranges().iter().flat_map(of_times);
         let may_hold = |file: &Arc<Entry>| {

@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, row::Row, senders::Senders, universe::Universe};
 use crate::{
-    CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Result, Revision, RowRange, Snapshot, SwapOutcome, Upload,
+    CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Result, Revision, RowRange, Snapshot,
+    SwapOutcome, Upload,
 };
 
 /// A decoded request.

@@ -279,7 +279,8 @@ impl IdIndex {
     /// The first step of checking a commit of `ids`.
     pub async fn look_up(&self, ids: &Ids, dropped_before: Nanos) -> Result<Lookup> {
         let later = self.tables.lock().later.clone();
-        let found = self.find(ids, dropped_before).await?;
+        let answer = self.answer(ids, dropped_before).await?;
+        let (found, lost) = (answer.stored, answer.horizon.lost);
         let is_revised = |kind, (id, stored): Item| {
             let new = ids[kind].get(id).and_then(|(_, receipt)| receipt);
             (new.zip(stored))
@@ -288,7 +289,11 @@ impl IdIndex {
         let found_any = IdKind::ALL
             .into_iter()
             .any(|kind| found[kind].iter().any(|item| !is_revised(kind, item)));
-        Ok(Lookup { found_any, later })
+        Ok(Lookup {
+            found_any,
+            later,
+            lost,
+        })
     }
 
     async fn find_once(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Known> {

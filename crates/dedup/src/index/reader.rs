@@ -1,9 +1,9 @@
 //! Reads segments: pages through the cache for look-ups, and whole objects for merges.
 //!
 //! A section that cannot be read from one copy of its segment is read from the other, and the
-//! segment is noted for repairing. If both are lost or damaged, it reads as empty. Its retries are
-//! then stored twice, which is logged and counted. The alternative is to refuse, for weeks, every
-//! write whose ids it might hold.
+//! segment is noted for repairing. If both are lost or damaged, it reads as empty. Stored rows must
+//! then answer for it, and the retries of logs without a time are stored twice. That is logged and counted.
+//! The alternative is to refuse, for weeks, every write whose ids it might hold.
 //!
 //! An error proves no damage, so it fails the look-up. But if a section gives only errors for long,
 //! while the bucket answers other reads, its segment is passed over until it can be read again.

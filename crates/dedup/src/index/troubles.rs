@@ -1,7 +1,7 @@
 //! The segments of which a copy could not be read, and for how long neither could.
 //!
 //! Look-ups add to this, and the repairer removes a segment once it has read it whole. To pass over a
-//! segment doubles its retries, so that takes more than a slow or failing bucket: one section must
+//! segment doubles some retries, so that takes more than a slow or failing bucket: one section must
 //! have failed every time, from both copies, while the bucket answered another read each time.
 
 use std::{

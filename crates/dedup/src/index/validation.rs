@@ -10,17 +10,29 @@
 
 use std::sync::{Arc, OnceLock};
 
+use stratum_model::Version;
+
 use super::memtable::Memtable;
-use crate::{IdKind, Ids};
+use crate::{Cutoff, IdKind, Ids};
 
 /// What is known of a commit's ids before it is decided.
 pub struct Lookup {
     /// Whether any id was stored, other than with the receipt that the commit revises.
     pub(super) found_any: bool,
     pub(super) later: Arc<PackList>,
+    /// Covers the ids that it has had to do without.
+    pub(super) lost: Cutoff,
 }
 
 impl Lookup {
+    /// For a commit whose sender asked about its ids after `version`, and then searched stored rows. Ids
+    /// that were stored and lost since count as found, so that it does both again.
+    #[must_use]
+    pub fn asked_after(mut self, version: Version) -> Self {
+        self.found_any |= self.lost.may_be_since(version);
+        self
+    }
+
     /// Whether any of `ids`, which must be those that were looked up, is stored once `next` is.
     pub fn has_stored(&self, ids: &Ids, next: &NextPack) -> bool {
         let mut later = std::iter::successors(self.later.0.get(), |(_, rest)| rest.0.get());

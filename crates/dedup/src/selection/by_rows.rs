@@ -100,7 +100,7 @@ impl Judge<'_> {
             false => Fate::Equal,
         };
         let mut verdicts = vec![Fate::Kept; block.len()];
-        if self.is_wholly_stored(block.clone()) {
+        if self.is_retry_as_a_whole(block.clone()) {
             verdicts.fill(by_content);
         }
         if !request.requires_certainty {
@@ -140,27 +140,20 @@ impl Judge<'_> {
         self.equal[at].is_some() && !self.request.rows[at].names_itself
     }
 
-    fn is_wholly_stored(&self, mut block: Range<usize>) -> bool {
-        let Identity {
-            rows,
-            refused,
-            has_idempotency_key,
-            ..
-        } = self.request;
+    /// Whether every log of the block that has an equal row is taken for a retry.
+    fn is_retry_as_a_whole(&self, mut block: Range<usize>) -> bool {
+        let has_key = self.request.has_idempotency_key;
         let mut equal = self.equal[block.clone()].iter().flatten();
         let may_lack_any_id = equal.any(|it| it.may_lack_any_id);
+        // Its other rows may have been in a file that is lost, or have been stamped on arrival.
+        if has_key && may_lack_any_id {
+            return true;
+        }
         // Threads that log one line do get the same nanosecond. So a lone log needs a row of its own
         // block, unless its first try may have left none such.
-        if block.len() == 1 && !(*has_idempotency_key || may_lack_any_id || !refused.is_empty()) {
-            return false;
-        }
-        // No row equals one that is stamped on arrival, and the key must do for it.
-        let excuses_stamps = *has_idempotency_key && may_lack_any_id;
-        block.all(|at| {
-            self.is_equal_log(at)
-                || self.fates[at] != Fate::Kept
-                || (rows[at].is_stamped && excuses_stamps)
-        })
+        let may_stand_alone = has_key || may_lack_any_id || !self.request.refused.is_empty();
+        (block.len() > 1 || may_stand_alone)
+            && block.all(|at| self.is_equal_log(at) || self.fates[at] != Fate::Kept)
     }
 
     /// Visits the runs of neighbours that have an identity, and then those parts of them that are certain.

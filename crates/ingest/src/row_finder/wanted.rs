@@ -105,8 +105,8 @@ impl Wanted {
             (by_service.entry(service).or_default()).extend(run.map(|it| it.1));
         }
         let sorted = |(service, times): (&str, _)| (service.to_owned(), Times::of(times));
-Self(by_service.into_iter().map(sorted).collect())
-}
+        Self(by_service.into_iter().map(sorted).collect())
+    }
 
     pub fn row_range(&self, tenant: &Tenant, signal: Signal, stored_by: Version) -> RowRange {
         RowRange {

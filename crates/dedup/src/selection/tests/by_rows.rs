@@ -121,7 +121,8 @@ fn one_log_out_of_a_stored_block_is_new_unless_ids_were_lost() {
 fn scattered_lines_that_equal_live_rows_are_kept_as_they_are_by_ids() {
     for how in ["", "key:"] {
         let model = Model::with(&format!("{how}{LIVE}"));
-        for model in [model.expired(), model.without_ids(), model] {
+        let without_ids = how.is_empty().then(|| model.without_ids());
+        for model in [model.expired(), model].into_iter().chain(without_ids) {
             for new in [
                 "a@1001 x@1002 c@1003",
                 "a@1001 x@1002 c@1003 x@1004 e@1005",

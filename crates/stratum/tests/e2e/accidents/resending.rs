@@ -105,9 +105,10 @@ async fn so_they_are_as_soon_as_both_copies_of_their_ids_are_gone() {
     exports.extend(named(11, time));
     let mut bed = holding(&without(&merged(&Objects::new(), &exports).await, &IDS)).await;
     bed.cluster.start_stopped().await.unwrap();
-    let before = counts(&bed).await;
+    assert_eq!(counts(&bed).await, [200, 20]);
     send_all(&bed, &exports).await;
-    assert_eq!(counts(&bed).await, before);
+    // Ten have a uid and no time of any kind. Only a recovery, which reads every row, can find those.
+    assert_eq!(counts(&bed).await, [210, 20]);
 }
 
 /// Whole requests keep their ids, so these retries are cut otherwise.
