@@ -91,6 +91,7 @@ impl Selection {
         let mut batch = Batch {
             stored,
             seen: AHashMap::new(),
+            added: by_rows::Added::new(),
         };
         let (kept_rows, equal_rows) = (requests.iter().enumerate())
             .map(|(number, request)| batch.add(number, request))
@@ -205,6 +206,7 @@ fn leave_out_pieces(request: &Identity, known: &[&Part], fates: &mut [Fate]) {
 struct Batch<'a> {
     stored: &'a Ids,
     seen: AHashMap<(IdKind, Id), Seen>,
+    added: by_rows::Added,
 }
 
 /// The number of a request in its batch, and a group in that.
@@ -261,7 +263,7 @@ impl Batch<'_> {
         }
         leave_out_pieces(request, &known_pairs, &mut fates);
         if !request.equal_rows.is_empty() {
-            by_rows::leave_out(request, &known_pairs, &mut fates);
+            by_rows::leave_out(request, &known_pairs, &mut self.added, &mut fates);
         }
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;

@@ -27,8 +27,16 @@ use crate::{
     evidence::{has_certain_times, has_identity, may_match_by_chance, runs_of, spare_surplus},
 };
 
+/// By their fingerprints, how many rows a batch has kept so far beside equal ones that are stored.
+pub(super) type Added = AHashMap<u128, u32>;
+
 /// `fates` are as the ids that were found have left them, among which are the `known_pairs`.
-pub(super) fn leave_out(request: &Identity, known_pairs: &[&Part], fates: &mut [Fate]) {
+pub(super) fn leave_out(
+    request: &Identity,
+    known_pairs: &[&Part],
+    added: &mut Added,
+    fates: &mut [Fate],
+) {
     let mut equal = vec![None; request.rows.len()];
     (request.equal_rows.iter()).for_each(|it| equal[it.row as usize] = Some(it));
     let pairs = known_pairs.iter().map(|it| it.range());
@@ -42,6 +50,7 @@ pub(super) fn leave_out(request: &Identity, known_pairs: &[&Part], fates: &mut [
         known_pairs: pairs.into_iter().collect(),
         is_under_a_pair,
         twins: request.twins.iter().map(|it| it.1 as usize).collect(),
+        added,
         fates,
     };
     judge.named_records();
@@ -49,7 +58,14 @@ pub(super) fn leave_out(request: &Identity, known_pairs: &[&Part], fates: &mut [
     let blocks = (request.parts.iter()).filter(|it| matches!(it.shape, Shape::Block { .. }));
     for block in blocks.map(Part::range) {
         is_in_block[block.clone()].fill(true);
-        judge.block(block);
+        judge.block(block.clone());
+        if !request.has_idempotency_key {
+            judge.count_added(block);
+        }
+    }
+    // Its blocks are all meant, so none cancels another.
+    if request.has_idempotency_key {
+        judge.count_added(0..request.rows.len());
     }
     judge.rest_of_request(&is_in_block);
 }
@@ -63,6 +79,7 @@ struct Judge<'a> {
     /// By row: whether those show that an equal one is stored, be that too young to have been read.
     is_under_a_pair: Vec<bool>,
     twins: AHashSet<usize>,
+    added: &'a mut Added,
     fates: &'a mut [Fate],
 }
 
@@ -197,6 +214,13 @@ impl Judge<'_> {
         }
     }
 
+    fn count_added(&mut self, rows: Range<usize>) {
+        let kept = rows.filter(|&at| self.fates[at] == Fate::Kept);
+        for equal in kept.filter_map(|at| self.equal[at]) {
+            *self.added.entry(equal.fingerprint.hash).or_default() += 1;
+        }
+    }
+
     /// Gives each of some rows its verdict, as far as there are stored rows to cancel them. One that
     /// has cancelled any of these by an id cancels no second.
     fn apply(&mut self, verdicts: &[(usize, Fate)]) {
@@ -209,7 +233,9 @@ impl Judge<'_> {
         let equal = equal.filter_map(|&(at, verdict)| Some((at, verdict, self.equal[at]?)));
         let mut spare = AHashMap::new();
         for (at, _, equal) in equal.clone() {
-            let spare = spare.entry(equal.fingerprint.hash).or_insert(equal.stored);
+            let hash = equal.fingerprint.hash;
+            let added = self.added.get(&hash).unwrap_or(&0);
+            let spare = spare.entry(hash).or_insert(equal.stored + added);
             *spare = spare.saturating_sub((self.fates[at] != Fate::Kept).into());
         }
         for (at, verdict, equal) in equal.filter(|it| it.1 != Fate::Kept) {

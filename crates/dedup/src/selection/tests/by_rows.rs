@@ -146,6 +146,14 @@ fn a_late_block_that_equals_every_third_stored_log_is_not_dropped_in_silence() {
 }
 
 #[test]
+fn a_line_that_is_meant_twice_is_stored_twice_whichever_knows_each() {
+    let (mut model, all) = (Model::with("a@1 b@2").expired(), "a@1 b@2 a@1 c@3");
+    model.check(&format!("a@1 c@3 | {all}"), "++----4");
+    model.send("a@1 c@3");
+    model.check(all, "----4");
+}
+
+#[test]
 fn a_record_that_names_itself_needs_a_row_for_each_occurrence() {
     let model = Model::with("span@1 span@1 uid@2").expired();
     model.check("span@1 span@3 span@1 span@1 | uid@2", "-+-+-");
@@ -218,7 +226,9 @@ proptest! {
             let ((expected, by_ids), (marks, by_rows)) = (with_ids.send(request), model.send(request));
             let (by_ids, by_rows) = (by_ids.iter().counts(), by_rows.iter().counts());
             for (record, count) in &by_ids {
-                prop_assert!(by_rows.get(record) >= Some(count), "{marks}, not {expected}");
+                // Pairs can vouch for more copies of a line than there are.
+                let due = Some(count).min(stored.get(record));
+                prop_assert!(by_rows.get(record) >= due, "{marks}, not {expected}");
             }
             for (record, count) in by_rows.iter().filter(|_| !request.contains('|')) {
                 prop_assert!(stored.get(record).max(by_ids.get(record)) >= Some(count), "{marks}");
