@@ -214,7 +214,7 @@ impl Identity {
 
     /// The rows that may be stored under ids which a look-up with this `horizon` has missed, in order.
     pub fn rows_to_find(&self, horizon: IdHorizon) -> Vec<u32> {
-        let IdHorizon { expired, lost } = horizon;
+        let IdHorizon { expired, lost, .. } = horizon;
         let before = expired.join(lost).before;
         if self.request.is_none() || self.rows.iter().all(|row| row.time >= before) {
             return Vec::new();
@@ -231,7 +231,15 @@ impl Identity {
         wanted.map(|((at, _), _)| at).collect()
     }
 
-    /// Those rows need only be sought in files that have rows of this version or an earlier one. So a
+    /// Whether any of its rows has passed the retention and the grace since it was accepted. Stored rows
+    /// can then show no run that it is part of. The request's next try will have it refused.
+    pub fn has_dropped_rows(&self, horizon: IdHorizon) -> bool {
+        self.rows
+            .iter()
+            .any(|row| row.time < horizon.dropped_before)
+    }
+
+    /// The rows to find need only be sought in files that have rows of this version or an earlier one. So a
     /// backlog is not compared with itself.
     ///
     /// But a log that occurs twice in its block may be known by ids in one place and by rows in the other.

@@ -65,8 +65,10 @@ pub struct IdHorizon {
     pub expired: Cutoff,
     /// Of either family: both their copies are gone, or a recovery could not vouch for them.
     pub lost: Cutoff,
+    /// Rows before this time may be gone too.
+    pub dropped_before: Nanos,
 }
-message!(IdHorizon { 1 expired, 2 lost });
+message!(IdHorizon { 1 expired, 2 lost, 3 dropped_before });
 
 impl IdHorizon {
     #[must_use]
@@ -74,6 +76,7 @@ impl IdHorizon {
         Self {
             expired: self.expired.join(other.expired),
             lost: self.lost.join(other.lost),
+            dropped_before: self.dropped_before.max(other.dropped_before),
         }
     }
 }

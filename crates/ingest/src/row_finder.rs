@@ -112,6 +112,11 @@ impl RowFinder {
             if search.late[at].is_empty() {
                 return Ok(());
             }
+            if request.identity.has_dropped_rows(horizon) {
+                return Err(WriteError::unavailable(
+                    "some of its records have just expired",
+                ));
+            }
             let found = found.as_ref().map_err(Clone::clone)?;
             if !found.unreadable.is_empty() {
                 let own = Wanted::of_rows(&search.late[at..=at]);

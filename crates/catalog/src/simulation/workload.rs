@@ -151,6 +151,9 @@ impl Worker {
         if late.is_empty() {
             return Ok(());
         }
+        if identity.has_dropped_rows(horizon) {
+            return Err(CatalogError::unavailable("it has expired meanwhile"));
+        }
         let times = late.iter().map(|it| it.1.time).collect_vec();
         let mut fingerprinter = Fingerprinter::new(&tenant, signal);
         let late = late

@@ -96,6 +96,7 @@ impl Manifest {
         IdHorizon {
             expired: self.cutoff,
             lost: Cutoff::through(self.lost_by, self.lost_through),
+            ..IdHorizon::default()
         }
     }
 

@@ -303,6 +303,7 @@ impl IdIndex {
         let archived = search.run(&tables.manifest).await?;
         let mut horizon = tables.manifest.horizon();
         horizon.lost = horizon.lost.join(search.lost());
+        horizon.dropped_before = dropped_before.max(0);
         let stored = Ids::from_fn(|kind: IdKind| {
             let sets = tables.active.sets(kind).chain(tables.frozen.sets(kind));
             let archived = archived[kind as usize].iter().copied();
