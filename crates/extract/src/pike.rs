@@ -12,6 +12,7 @@ use regex_automata::{
     nfa::thompson::{NFA, State},
     util::{prefilter::Prefilter, primitives::StateID},
 };
+use regex_syntax::hir::Hir;
 
 /// A step is one thread at one byte. So many take about a millisecond.
 const STEPS_PER_CHECK: usize = 1 << 16;
@@ -40,12 +41,11 @@ struct Threads<'a> {
 
 impl Pike {
     /// The library must have compiled `pattern` before, within a limit on its size.
-    pub fn new(pattern: &str) -> Self {
-        let parsed = regex_syntax::parse(pattern).expect("it was parsed before");
-        let nfa = NFA::compiler().build_from_hir(&parsed);
+    pub fn new(pattern: &Hir) -> Self {
+        let nfa = NFA::compiler().build_from_hir(pattern);
         Self {
             nfa: nfa.expect("it was compiled before"),
-            prefilter: Prefilter::from_hir_prefix(MatchKind::LeftmostFirst, &parsed),
+            prefilter: Prefilter::from_hir_prefix(MatchKind::LeftmostFirst, pattern),
         }
     }
 
@@ -170,7 +170,7 @@ mod tests {
             texts in prop::array::uniform8("[aé b]{0,8}"),
         ) {
             let pattern = format!("{before}({group}){repeat}{after}");
-            let (pike, regex) = (Pike::new(&pattern), Regex::new(&pattern).unwrap());
+            let (pike, regex) = (Pike::new(&regex_syntax::parse(&pattern).unwrap()), Regex::new(&pattern).unwrap());
             for text in texts {
                 let mut groups = regex.create_captures();
                 regex.captures(&text, &mut groups);

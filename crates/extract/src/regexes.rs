@@ -1,27 +1,28 @@
 //! The one way in which a node compiles the regular expressions of a request.
 //!
 //! Compiling cannot be interrupted, and its cost has little to do with a pattern's length:
-//! `\w{900}` takes 10 MiB and 50 ms, and `(?i)[ -\x{10FFFF}]` takes 5 ms to fold its million
+//! `.{30000}` takes 10 MiB and 50 ms, and `(?i)[ -\x{10FFFF}]` takes 5 ms to fold its million
 //! characters. So all the patterns of one request share a budget, in bytes. Time is charged in bytes
 //! too, at the rate at which an automaton is built, which is about 200 a microsecond.
 //!
 //! 1. The syntax tree says what the pattern's classes will cost. That must be left in the budget
 //!    before any of them is expanded.
-//! 2. The automaton is built under a limit on its size. It is charged that size, or the whole limit
-//!    if it fails.
+//! 2. Large classes that are repeated are shrunk (`alphabet`). The automaton is built under a limit on
+//!    its size. It is charged that size, or the whole limit if it fails.
 //! 3. The result is kept, so a request's many scans compile each pattern once.
 
 use std::{
+    borrow::Cow,
     collections::HashMap,
     convert::Infallible,
     sync::{Arc, Mutex, OnceLock},
 };
 
 use regex_automata::{
-    Anchored, Input, Match,
+    Anchored, Input, Match, MatchKind,
     hybrid::{self, dfa::DFA},
     meta::Regex,
-    nfa::thompson::WhichCaptures,
+    nfa::thompson::{NFA, WhichCaptures},
     util::captures::Captures,
 };
 use regex_syntax::{
@@ -29,7 +30,10 @@ use regex_syntax::{
     hir::{Hir, HirKind, translate::Translator},
 };
 
-use crate::pike::Pike;
+use crate::{
+    alphabet::{Alphabet, copies},
+    pike::Pike,
+};
 
 /// About a third of a second. A search may have 200 patterns, of which few are large.
 const BUDGET_BYTES: usize = 64 << 20;
@@ -41,6 +45,8 @@ const NAMED_CLASS_COST: usize = 16 << 10;
 /// Ignoring case visits every character of a class. These are the sizes of any class, and of `\w`.
 const FOLD_ANY_COST: usize = char::MAX as usize;
 const FOLD_WORD_COST: usize = 150_000;
+/// For dividing all characters among a pattern's classes.
+const ALPHABET_COST: usize = 1 << 20;
 /// For the scratch space that each thread keeps to find a pattern's groups.
 const CAPTURES_COST: usize = 512 << 10;
 
@@ -76,8 +82,10 @@ pub enum RegexError {
 /// A pattern that is ready to search with.
 #[derive(Debug)]
 pub struct CompiledRegex {
-    pub pattern: String,
+    /// This and the next are only for texts as [`Self::spell`] gives them.
+    pub pattern: Hir,
     pub regex: Regex,
+    alphabet: Option<Alphabet>,
     pub matches_empty: bool,
     positions: usize,
     /// The most steps that a byte can take.
@@ -88,6 +96,11 @@ pub struct CompiledRegex {
 }
 
 impl CompiledRegex {
+    /// The text as the automata read it. Each character keeps its place.
+    pub fn spell<'t>(&self, text: &'t str) -> Cow<'t, str> {
+        (self.alphabet.as_ref()).map_or(text.into(), |it| it.spell(text))
+    }
+
     /// Whether one search of so long a text is sure to end in seconds.
     pub(crate) fn can_search(&self, text_bytes: usize) -> bool {
         self.positions.saturating_mul(text_bytes) <= SEARCH_STEPS_MAX
@@ -95,6 +108,7 @@ impl CompiledRegex {
 
     /// A long search calls `check` as it goes, and is left as soon as that fails.
     pub fn is_match<E>(&self, text: &str, check: impl FnMut() -> Result<(), E>) -> Result<bool, E> {
+        let text = &*self.spell(text);
         if !self.is_long(text.len()) {
             return Ok(match self.matches_empty {
                 true => self.regex.find(text).is_some(),
@@ -114,15 +128,16 @@ impl CompiledRegex {
         groups: &mut Captures,
         check: impl FnMut() -> Result<(), E>,
     ) -> Result<Option<&'t str>, E> {
-        let mut input = Input::new(text);
+        let spelled = &*self.spell(text);
+        let mut input = Input::new(spelled);
         if self.is_long(text.len()) {
-            match self.locate(text) {
+            match self.locate(spelled) {
                 Some(None) => return Ok(None),
                 Some(Some(found)) if !self.is_long(found.len()) => {
                     input = input.span(found.span()).anchored(Anchored::Yes);
                 }
                 _ => {
-                    let found = self.pike().find(text, false, check)?;
+                    let found = self.pike().find(spelled, false, check)?;
                     return Ok(found.flatten().map(|span| &text[span]));
                 }
             }
@@ -143,8 +158,24 @@ impl CompiledRegex {
                 .unicode_word_boundary(true)
                 .cache_capacity(LOCATOR_CACHE_BYTES)
                 .minimum_cache_clear_count(Some(0));
-            let mut builder = hybrid::regex::Regex::builder();
-            builder.dfa(config).build(&self.pattern).ok().map(Box::new)
+            let [forward, reverse] = [MatchKind::LeftmostFirst, MatchKind::All].map(|kind| {
+                let of_nfa = NFA::config()
+                    .which_captures(WhichCaptures::None)
+                    .reverse(kind == MatchKind::All);
+                let nfa = NFA::compiler()
+                    .configure(of_nfa)
+                    .build_from_hir(&self.pattern)
+                    .ok()?;
+                DFA::builder()
+                    .configure(config.clone().match_kind(kind))
+                    .build_from_nfa(nfa)
+                    .ok()
+            });
+            Some(
+                hybrid::regex::Regex::builder()
+                    .build_from_dfas(forward?, reverse?)
+                    .into(),
+            )
         };
         let locator = self.locator.get_or_init(build).as_ref()?;
         let found = locator.try_search(&mut locator.create_cache(), &Input::new(text));
@@ -214,6 +245,13 @@ fn build(pattern: &str, usage: RegexUse, cost_max: usize, cost: &mut usize) -> C
     charge(cost_of_classes)?;
     let expanded = Translator::new().translate(pattern, &tree);
     let expanded = expanded.map_err(|error| RegexError::Invalid(error.kind().to_string()))?;
+    let is_large = Alphabet::is_needed(&expanded);
+    charge(usize::from(is_large) * ALPHABET_COST)?;
+    let (alphabet, shrunken) = is_large
+        .then(|| Alphabet::shrink(&expanded))
+        .flatten()
+        .unzip();
+    let expanded = shrunken.unwrap_or(expanded);
     let config = Regex::config()
         .nfa_size_limit(Some(bytes_max))
         .which_captures(captures);
@@ -225,7 +263,7 @@ fn build(pattern: &str, usage: RegexUse, cost_max: usize, cost: &mut usize) -> C
     });
     let regex = regex.map_err(RegexError::Invalid)?;
     Ok(Arc::new(CompiledRegex {
-        pattern: pattern.to_owned(),
+        alphabet,
         // The library copies the span of every group at each step.
         width: positions(&expanded, 1).saturating_mul(1 + regex.captures_len() / 8),
         locator: OnceLock::new(),
@@ -233,6 +271,7 @@ fn build(pattern: &str, usage: RegexUse, cost_max: usize, cost: &mut usize) -> C
         regex,
         matches_empty: expanded.properties().minimum_len() == Some(0),
         positions: positions(&expanded, 0),
+        pattern: expanded,
     }))
 }
 
@@ -243,10 +282,6 @@ fn positions(pattern: &Hir, per_operator: usize) -> usize {
         HirKind::Literal(literal) => literal.0.len(),
         _ => 1,
     };
-    let copies = match pattern.kind() {
-        HirKind::Repetition(it) => it.max.unwrap_or(it.min).max(1) as usize,
-        _ => 1,
-    };
     let parts = pattern
         .kind()
         .subs()
@@ -255,7 +290,7 @@ fn positions(pattern: &Hir, per_operator: usize) -> usize {
     parts
         .reduce(usize::saturating_add)
         .map_or(own, |parts| parts.saturating_add(per_operator))
-        .saturating_mul(copies)
+        .saturating_mul(copies(pattern))
 }
 
 #[derive(Default)]
@@ -337,7 +372,7 @@ mod tests {
         }
         assert_eq!(tried(Match, 1, |_| "k".repeat(2_000_000)), 0);
         // Each of these fails for its size.
-        assert_eq!(tried(Match, 100, |at| format!(r"\w{{900}}{at}")), 6);
+        assert_eq!(tried(Match, 100, |at| format!(r".{{30000}}{at}")), 6);
         assert!(tried(Capture, 1000, |at| format!("({at})")) < 128);
     }
 
@@ -375,6 +410,20 @@ mod tests {
         assert_eq!(group(r"[a-z]{1000} took (\d+) ms"), Ok(Some("12")));
         assert_eq!(group(r"(\d+) ms.{0,300}?$"), Ok(Some("12")));
         assert_eq!(group(r"[a-z]{1000} took (\d+) ms$"), Ok(None));
+    }
+
+    #[test]
+    fn long_repeats_of_unicode_classes_are_small_and_find_the_text_as_it_is() {
+        let address = r"\b([\w.+-]{1,64})@[\w-]{1,63}(?:\.[\w-]{1,63}){1,8}\b";
+        let compiled = RegexBudget::default().compile(address, Capture).unwrap();
+        let user = |text| {
+            compiled.first_group(text, &mut compiled.regex.create_captures(), || Err("slow"))
+        };
+        assert_eq!(
+            user("mail to «zoë.müller@bücher.example» bounced"),
+            Ok(Some("zoë.müller"))
+        );
+        assert_eq!(user("mail to zoë@—.example bounced"), Ok(None));
     }
 
     #[test]

@@ -15,7 +15,11 @@ use arrow::{
     buffer::BooleanBuffer,
     compute::kernels::comparison::like,
 };
-use regex_automata::{Input, MatchKind, hybrid::dfa::DFA, nfa::thompson::NFA};
+use regex_automata::{
+    Input, MatchKind,
+    hybrid::dfa::DFA,
+    nfa::thompson::{NFA, WhichCaptures},
+};
 use stratum_model::token::Needle;
 use stratum_plan::{
     CompiledRegex, Pattern, RegexBudget, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,
@@ -105,6 +109,7 @@ impl Search {
                             None => automata.compiled.is_match(text, || interrupt.check()),
                         };
                     }
+                    let text = &*automata.compiled.spell(text);
                     let input = Input::new(text).earliest(automata.stops_early);
                     Ok(regex.search_half_with(&mut cache, &input).is_some())
                 })
@@ -123,16 +128,17 @@ impl Automata {
                 .unicode_word_boundary(true)
                 .skip_cache_capacity_check(true);
             let limit = NFA::config().nfa_size_limit(Some(REGEX_BYTES_MAX));
-            DFA::builder()
-                .configure(config)
-                .thompson(limit)
-                .build(&self.compiled.pattern)
-                .ok()
+            let limit = limit.which_captures(WhichCaptures::None);
+            let nfa = NFA::compiler()
+                .configure(limit)
+                .build_from_hir(&self.compiled.pattern)
+                .ok()?;
+            DFA::builder().configure(config).build_from_nfa(nfa).ok()
         };
         let Some(dfa) = self.stepped.get_or_init(build) else {
             return Ok(None);
         };
-        let cache = &mut dfa.create_cache();
+        let (text, cache) = (&*self.compiled.spell(text), &mut dfa.create_cache());
         let Ok(mut state) = dfa.start_state_forward(cache, &Input::new(text)) else {
             return Ok(None);
         };

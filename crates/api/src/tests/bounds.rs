@@ -171,7 +171,7 @@ async fn all_the_patterns_of_a_request_have_one_budget() {
     let wide = |at| format!("/(?i)(?:{}){{0}}{at}/", "[ -\u{10ffff}]".repeat(10));
     let groups = (0..500).map(|at| format!("(?<g{at}>)")).join("");
     let failing = (900..1000).map(|at| format!(r"body ~ '\w{{{at}}}'"));
-    let scan = |at| format!(r"SELECT body FROM logs WHERE body !~ '\w{{150}}{at}'");
+    let scan = |at| format!(r"SELECT body FROM logs WHERE body !~ '.{{8000}}{at}'");
     for (route, request) in [
         ("search", json!({ "query": (0..50).map(wide).join(" ") })),
         ("search", json!({ "query": format!("| parse /{groups}/") })),
