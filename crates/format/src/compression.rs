@@ -111,6 +111,11 @@ impl Decompressed<'_> {
         Ok(&self.plain[self.position - count..self.position])
     }
 
+    /// All that have not been taken.
+    pub fn rest(&mut self) -> Result<&[u8], Damage> {
+        self.take(self.plain.len() - self.position + self.bytes_left)
+    }
+
     #[cold]
     fn refill(&mut self, count: usize) -> Result<(), Damage> {
         self.plain.drain(..std::mem::take(&mut self.position));

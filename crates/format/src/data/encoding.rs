@@ -46,25 +46,64 @@ pub(super) fn hybrid<T: Copy + Eq + Default + Into<u32>>(
     }
 }
 
-/// The inverse of [`hybrid`], for `count` definition levels of one bit or two.
-pub(super) fn read_levels(mut runs: &[u8], level_max: u8, count: usize) -> Option<Vec<u8>> {
-    let (width, mut levels) = (width_of(level_max.into()) as u8, Vec::with_capacity(count));
-    while levels.len() < count {
+/// The inverse of [`hybrid`], at some `positions` only, which are in order.
+///
+/// With each number comes how many before it have their highest bit set, if `width` is 1 or 2. Of definition
+/// levels, that is the place of the row's value among those that are not NULL.
+pub(super) fn pick(
+    mut runs: &[u8],
+    width: usize,
+    positions: &[usize],
+) -> Option<Vec<(u32, usize)>> {
+    let highest_bits = match width {
+        1 => 0xff,
+        2 => 0xaa,
+        3..=32 => 0,
+        _ => return None,
+    };
+    let count = |bytes: &[u8]| match highest_bits {
+        0 => 0,
+        _ => (bytes
+            .iter()
+            .map(|it| (it & highest_bits).count_ones() as usize))
+        .sum::<usize>(),
+    };
+    let number_at = |bytes: &[u8], bit: usize| {
+        let word = bytes[bit / 8..]
+            .iter()
+            .take(5)
+            .rfold(0, |word, &it| word << 8 | u64::from(it));
+        (word >> (bit % 8) & ((1 << width) - 1)) as u32
+    };
+    let (mut picked, mut start, mut set) = (Vec::with_capacity(positions.len()), 0usize, 0);
+    while picked.len() < positions.len() {
         let header = decode_varint(&mut runs).ok()?;
-        let length = usize::try_from(header >> 1).ok()?;
-        if header & 1 == 0 {
-            levels.resize(
-                count.min(levels.len().saturating_add(length)),
-                *runs.split_off_first()?,
-            );
-            continue;
+        let (length, is_packed) = (u32::try_from(header >> 1).ok()? as usize, header & 1 == 1);
+        let end = start + if is_packed { 8 * length } else { length };
+        let within = positions[picked.len()..]
+            .iter()
+            .take_while(|&&it| it < end)
+            .map(|it| it - start);
+        if is_packed {
+            let (bytes, mut counted) = (runs.split_off(..length * width)?, 0);
+            picked.extend(within.map(|position| {
+                let bit = position * width;
+                set += count(&bytes[std::mem::replace(&mut counted, bit / 8)..bit / 8]);
+                (
+                    number_at(bytes, bit),
+                    set + count(&[bytes[bit / 8] & ((1 << (bit % 8)) - 1)]),
+                )
+            }));
+            set += count(&bytes[counted..]);
+        } else {
+            let number = number_at(runs.split_off(..width.div_ceil(8))?, 0);
+            let each = count(&[number as u8]);
+            picked.extend(within.map(|position| (number, set + position * each)));
+            set += length * each;
         }
-        for byte in runs.split_off(..length.checked_mul(width.into())?)? {
-            let shifts = (0..8).step_by(width.into());
-            levels.extend(shifts.map(|shift| byte >> shift & ((1 << width) - 1)));
-        }
+        start = end;
     }
-    Some(levels)
+    Some(picked)
 }
 
 /// Pads to a multiple of eight numbers.
@@ -212,6 +251,21 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn numbers_of_any_width_are_picked_out_of_their_runs(
+            runs in vec((any::<u32>(), prop_oneof![Just(1usize), 1..80usize]), 1..60),
+            width in prop_oneof![1..=2u32, 1..=32u32],
+            step in 1..40usize,
+        ) {
+            let numbers = runs.iter().flat_map(|&(it, count)| vec![it >> (32 - width); count]);
+            let (numbers, mut page) = (Vec::from_iter(numbers), Vec::new());
+            hybrid(&numbers, width, &mut page);
+            let positions = Vec::from_iter((step / 2..numbers.len()).step_by(step));
+            let is_set = |it: &&u32| width <= 2 && **it >> (width - 1) == 1;
+            let expected = positions.iter().map(|&at| (numbers[at], numbers[..at].iter().filter(is_set).count()));
+            prop_assert_eq!(pick(&page, width as usize, &positions), Some(expected.collect()));
+        }
+
         #[test]
         fn deltas_of_any_width_read_back(numbers in vec(any::<i64>(), 1..600), shift in 0..64) {
             let numbers: Vec<_> = numbers.iter().map(|number| number >> shift).collect();

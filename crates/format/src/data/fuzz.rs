@@ -216,10 +216,10 @@ fn read_data(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), F
     for extent in reader.missing(&columns) {
         reader.supply([(extent, fetch(extent)?)]);
     }
-    if random.random() {
+    if let Some(&share) = [0.5, 0.02].get(random.random_range(0..3)) {
         reader.keep(
             &(0..reader.rows())
-                .map(|row| row == 0 || random.random())
+                .map(|row| row == 0 || random.random_bool(share))
                 .collect::<BooleanBuffer>(),
         );
     }

@@ -16,7 +16,7 @@ use stratum_model::{Extent, Signal, StoredSpan};
 
 use super::{
     chunk::{Content, Decoder},
-    few_texts,
+    few_texts::FewTexts,
     footer::{Chunk, Footer, Group},
     layout::{Layout, Leaf},
     times,
@@ -31,6 +31,8 @@ use crate::{
 
 /// Up to one row in this many are copied out of their pages. More are left to point into them.
 const FEW_ROWS_DIVISOR: usize = 4;
+/// Up to one row in this many are picked out of their codes. More are sooner decoded in bulk.
+const VERY_FEW_ROWS_DIVISOR: usize = 16;
 
 pub struct GroupReader {
     footer: Arc<Footer>,
@@ -285,15 +287,24 @@ impl GroupReader {
     ) -> Result<ArrayRef, Damage> {
         let decoder = Decoder::of(content, is_nullable, chunk.has_dictionary);
         let rows = self.group().rows as usize;
-        if decoder.output == DataType::Utf8View
-            && !chunk.has_dictionary
-            && self.rows() * FEW_ROWS_DIVISOR <= rows
-        {
-            let level_max = u8::from(is_nullable) + u8::from(content == Content::Shredded);
-            let (chunk, wanted) = (self.supplied(chunk), self.ranges());
-            return few_texts::decode(decoder, chunk, rows, level_max, &wanted);
-        }
-        decoder.decode(self.supplied(chunk), rows, self.selection.as_ref())
+        let read = match (&decoder.output, chunk.has_dictionary) {
+            (DataType::Utf8View, false) if self.rows() * FEW_ROWS_DIVISOR <= rows => {
+                FewTexts::plain
+            }
+            (DataType::Dictionary(..), true) if self.has_very_few_rows() => FewTexts::coded,
+            _ => return decoder.decode(self.supplied(chunk), rows, self.selection.as_ref()),
+        };
+        read(&FewTexts {
+            decoder,
+            chunk: self.supplied(chunk),
+            rows,
+            level_max: u8::from(is_nullable) + u8::from(content == Content::Shredded),
+            wanted: &self.ranges(),
+        })
+    }
+
+    fn has_very_few_rows(&self) -> bool {
+        self.rows() * VERY_FEW_ROWS_DIVISOR <= self.group().rows as usize
     }
 
     fn supplied(&self, chunk: Chunk) -> &Bytes {
@@ -301,13 +312,13 @@ impl GroupReader {
             .expect("the caller supplied what it reads")
     }
 
-    /// Has only one row if the row group has only one list of keys, as most have.
+    /// May have only one row if the row group has only one list of keys, as most have.
     fn metadata(&self, map: AttributeMap) -> Result<ArrayRef, Damage> {
         let leaf = self.layout().map(map).metadata;
         if let Some(chunk) = self
             .group()
             .chunk(leaf)
-            .filter(|chunk| chunk.has_dictionary)
+            .filter(|chunk| chunk.has_dictionary && !self.has_very_few_rows())
         {
             let (rows, first) = (
                 self.group().rows as usize,

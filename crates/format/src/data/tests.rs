@@ -283,6 +283,22 @@ fn an_attribute_reads_alike_from_its_column_and_from_the_residual() {
     }
 }
 
+#[test]
+fn a_few_rows_read_as_they_do_among_all() {
+    for step in [17, 100, 5000] {
+        each_group(&random_file(4, 20_000).1, |mut reader| {
+            let all = reader.spans().unwrap();
+            let is_kept = |row: usize| (all.len() - 1 - row).is_multiple_of(step);
+            reader.keep(&BooleanBuffer::collect_bool(all.len(), is_kept));
+            let kept = (0..all.len()).filter(|&row| is_kept(row));
+            assert_same(
+                reader.spans().unwrap(),
+                kept.map(|row| all[row].clone()).collect(),
+            );
+        });
+    }
+}
+
 /// Spans of 50 pods. Their resources have `extra` too, if it gives a value for the row.
 fn spans_of_pods(rows: u64, extra: impl Fn(u64) -> (String, String)) -> (Vec<StoredSpan>, Stored) {
     let (mut builder, mut sent) = (RowsBuilder::new(Signal::Spans), Vec::new());
