@@ -63,6 +63,8 @@ impl MergeOptions<'_> {
 
 /// Twice what a merged file's inputs and ancestors take.
 const MERGED_LINEAGE_BYTES_MAX: u32 = 64 << 10;
+/// A first merge of so many rows is of a busy stream, whose newest rows lie in many row groups.
+const BUSY_ROWS_MIN: u64 = 100_000;
 
 /// Merges whole files of one signal, holding about one row group of each in memory at a time. Full
 /// row groups are copied as they are, where that keeps the file nearly in order.
@@ -104,6 +106,7 @@ pub fn merge_files(
         lineage,
         options,
         cover,
+        is_large: inputs.iter().map(|it| it.0.rows).sum::<u64>() >= BUSY_ROWS_MIN,
         open: BTreeMap::new(),
         divided: BTreeSet::new(),
         finished: Vec::new(),
@@ -203,6 +206,7 @@ struct Outputs<'a> {
     lineage: Lineage,
     options: &'a MergeOptions<'a>,
     cover: Option<Cover>,
+    is_large: bool,
     /// Each with its range of services.
     open: BTreeMap<TimeRange, (usize, FileWriter)>,
     /// The windows that have several files.
@@ -249,7 +253,11 @@ impl Outputs<'_> {
             Some(_) if window == MergeOptions::LEFT_UNCOVERED => Purpose::Flush,
             Some(cover) => {
                 cover.add(sources, places);
-                Purpose::Merge
+                if self.is_large {
+                    Purpose::FirstMerge
+                } else {
+                    Purpose::Merge
+                }
             }
             None => Purpose::Merge,
         };

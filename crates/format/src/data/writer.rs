@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stratum_model::{Kind, Signal, TimeRanges, checksum};
+use stratum_model::{Kind, MINUTE, Signal, TimeRanges, checksum};
 
 use super::{
     chunk_writer::{EncodedChunk, Paging},
@@ -33,6 +33,10 @@ const SPAN_GROUP_ROWS_MAX: usize = 8192;
 const LOG_PAGE_ROWS_MAX: usize = 4096;
 /// Each page spells out every template again, so half as many rows make bodies 2 to 9% larger.
 const BODY_PAGE_ROWS_MAX: usize = 8192;
+/// Most rows that people look at are under a minute old, and lie one or two to a row group. Files that are
+/// soon written again can afford smaller pages for them. journal/whole-rows.md has the numbers.
+const FLUSHED_BODY_PAGE_ROWS_MAX: usize = 1024;
+const YOUNG_BODY_PAGE_ROWS_MAX: usize = 2048;
 /// Spans are mostly random ids, so small pages cost them little.
 const SPAN_PAGE_ROWS_MAX: usize = 1024;
 /// Stripes start at multiples of this, as do the row groups that a scan fetches together.
@@ -48,11 +52,14 @@ pub(super) enum Purpose {
     Flush,
     /// Writes are being refused for want of that time.
     DegradedFlush,
+    /// The first of a busy stream. Where it holds only seconds, later merges write most row groups again.
+    FirstMerge,
     Merge,
 }
 
 pub(super) struct FileWriter {
     schema: Schema,
+    purpose: Purpose,
     paging: Paging,
     open_group: GroupBuilder,
     /// Bytes of text, before compression.
@@ -84,13 +91,14 @@ impl FileWriter {
         let (prose_effort, filters) = match purpose {
             Purpose::Flush => (Effort::Usual, Filters::Ids),
             Purpose::DegradedFlush => (Effort::Usual, Filters::Nothing),
-            Purpose::Merge => (Effort::Prose, Filters::Words),
+            Purpose::FirstMerge | Purpose::Merge => (Effort::Prose, Filters::Words),
         };
         let (rows_max, prose_rows_max) = match schema.layout.signal {
             Signal::Logs => (LOG_PAGE_ROWS_MAX, BODY_PAGE_ROWS_MAX),
             Signal::Spans => (SPAN_PAGE_ROWS_MAX, SPAN_PAGE_ROWS_MAX),
         };
         Self {
+            purpose,
             paging: Paging {
                 rows_max,
                 prose_rows_max,
@@ -236,6 +244,23 @@ impl FileWriter {
                 || 2 * self.open_weight >= self.group_weight_max)
     }
 
+    fn open_paging(&self) -> Paging {
+        let is_brief = || {
+            let times = self.open_group.integers(Fixed::Time);
+            let is_near = |time: &&i64| time.abs_diff(times[times.len() / 2]) < MINUTE as u64;
+            2 * times.iter().filter(is_near).count() > times.len()
+        };
+        let rows_max = match self.purpose {
+            Purpose::Flush | Purpose::DegradedFlush => FLUSHED_BODY_PAGE_ROWS_MAX,
+            Purpose::FirstMerge if !self.can_be_copied() && is_brief() => YOUNG_BODY_PAGE_ROWS_MAX,
+            Purpose::FirstMerge | Purpose::Merge => BODY_PAGE_ROWS_MAX,
+        };
+        Paging {
+            prose_rows_max: self.paging.prose_rows_max.min(rows_max),
+            ..self.paging
+        }
+    }
+
     /// No row so far may be of a later service. An open group of the same service stays open.
     pub fn append_copy(&mut self, copied: CopiedGroup) -> Result<(), FormatError> {
         let (from, service) = (
@@ -279,7 +304,7 @@ impl FileWriter {
 
     /// It must have a row.
     pub fn close_group(&mut self) -> Result<(), FormatError> {
-        let chunks = self.open_group.encode(&self.schema, self.paging)?;
+        let chunks = self.open_group.encode(&self.schema, self.open_paging())?;
         let fingerprint = self.can_be_copied().then(|| copy::fingerprint(&chunks));
         let group = Group {
             fingerprint: fingerprint.unwrap_or(0),
