@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::OptionFuture, stream};
 use itertools::Itertools;
 use stratum_format::{Bloom, Key, KeyClass};
 use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
@@ -14,6 +14,8 @@ use crate::error::Result;
 const OBJECTS_AT_ONCE_MAX: usize = 1024;
 /// For fewer traces, their blocks are less to read than an object's filter.
 const FILTERED_TRACES_MIN: usize = 3;
+/// A block takes microseconds. Twenty traces have one in each of 700 objects, and must not queue for a core so often.
+const BLOCKS_UNDER_PERMIT_MIN: usize = 32;
 
 pub(crate) struct Found {
     pub postings: HashMap<Key, Postings>,
@@ -129,8 +131,9 @@ async fn in_object(
         .read(&entry.object, &extents, &query.reads)
         .await?;
     let mut found = Vec::new();
+    let is_much = blocks.len() >= BLOCKS_UNDER_PERMIT_MIN;
     for (block, bytes) in blocks.into_iter().zip(fetched) {
-        let _permit = query.cpu_permit().await;
+        let _permit = OptionFuture::from(is_much.then(|| query.cpu_permit())).await;
         let hits = index.find(block, &bytes, &keys)?.into_iter();
         found.extend(hits.map(|hit| (hit.key, hit.service.to_owned(), hit.times)));
     }

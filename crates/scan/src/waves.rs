@@ -32,6 +32,8 @@ use crate::{
 /// How many times larger a wave is than the last, when there is nothing to go by, and at most.
 const GROWTH: usize = 6;
 const GROWTH_MAX: usize = 48;
+/// Files that are opened while something else is awaited, in case they are needed.
+const OPENED_AHEAD_MAX: usize = 128;
 /// A few rows say little of how often others come.
 const ROWS_TO_EXTRAPOLATE_MIN: usize = 8;
 
@@ -66,7 +68,7 @@ pub(crate) async fn in_waves<O: Reducer>(
             .await?;
         let (groups, found_before) = (wave.len(), top_k.len());
         morsels.start_wave(wave).await?;
-        morsels.finish().await?;
+        try_join(morsels.finish(), waves.open_ahead()).await?;
         let is_full = top_k.len() == top_k.top.rows;
         waves.is_rare = is_mostly_absent || !is_full && 2 * (top_k.len() - found_before) <= groups;
         waves.has_searched = true;
@@ -109,11 +111,17 @@ impl<'a> Waves<'a> {
         } else {
             (unindexed.await?, Vec::new())
         };
+        let has_searched = scan.query.coverage().rows_searched > searched_before;
+        let mut size = Size::first(top, &pruner);
+        if has_searched && top.first != First::Slowest && !pruner.has_found_ids {
+            // The window was the first wave.
+            size.groups *= GROWTH;
+        }
         Ok(Self {
             top_k,
-            size: Size::first(top, &pruner),
+            size,
             has_asked_index: starts_with_index || scan.filter.keys_to_look_up().is_empty(),
-            has_searched: scan.query.coverage().rows_searched > searched_before,
+            has_searched,
             is_rare: top_k.len() == 0 && !pruner.has_found_ids,
             unread: Unread::new(pruner, top, files, groups),
             locator: Locator::new(scan, top_k),
@@ -156,7 +164,7 @@ impl<'a> Waves<'a> {
             )));
             if opens {
                 let size = Size {
-                    files: size.files.max(OPENS_MAX / 2),
+                    files: size.files.max(OPENED_AHEAD_MAX),
                     ..size
                 };
                 let meanwhile = async {
@@ -185,6 +193,23 @@ impl<'a> Waves<'a> {
             self.size = Size::first(self.top_k.top, &pruner);
         }
         self.unread.narrow(pruner).map(|()| true)
+    }
+
+    /// Opens the files that the next wave would, if there may well be one. A few services have few.
+    async fn open_ahead(&mut self) -> Result<()> {
+        let pruner = &self.unread.pruner;
+        let is_open_ended = pruner.scan.filter.tests_more() && self.top_k.bar() == i64::MIN;
+        if !is_open_ended || !pruner.names_services() {
+            return Ok(());
+        }
+        let files = OPENED_AHEAD_MAX.min(self.top_k.top.rows);
+        self.unread
+            .open(Size {
+                rows: 0,
+                files,
+                ..self.size
+            })
+            .await
     }
 
     /// What is common in a service is found sooner than it is counted, and counts would rule out none of its

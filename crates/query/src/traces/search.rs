@@ -37,7 +37,10 @@ pub struct TraceSearch {
 /// One trace may have any number of the newest matching spans. So each further scan lists more spans,
 /// and only of the traces that have not been found yet.
 pub(crate) async fn search(session: &Session, search: &TraceSearch) -> Result<Vec<TraceId>> {
-    let mut spans_max = search.limit.saturating_mul(8).min(LISTED_SPANS_MAX);
+    // A trace has many spans, but few that failed or were slow.
+    let is_selective = !search.tags.is_empty() || search.duration_min_ns.is_some();
+    let per_trace = if is_selective { 3 } else { 8 };
+    let mut spans_max = search.limit.saturating_mul(per_trace).min(LISTED_SPANS_MAX);
     let mut ids = Vec::new();
     loop {
         let columns = [Fixed::TraceId, Fixed::Time, Fixed::SpanId];
