@@ -87,7 +87,7 @@ impl Drop for Stopwatch<'_> {
             snapshot_ms = self.snapshot.elapsed().as_millis() as u64,
             cpu_ms = millis(|query| query.account.used()),
             expected_cpu_ms = millis(|query| query.account.size()),
-            cpu_queue_ms = millis(|query| query.account.queued.elapsed()),
+            cpu_queue_ms = millis(|query| query.account.queued()),
             network_queue_ms = millis(|query| query.reads.throttled().elapsed()),
             bucket_ms = millis(|query| query.reads.fetching().elapsed()),
             steps = query.map(|query| query.steps().to_string()),

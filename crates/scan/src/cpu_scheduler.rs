@@ -2,22 +2,19 @@
 //!
 //! 1. A query's *size* is the CPU time that it has used, or that the morsels it has planned are
 //!    expected to take, whichever is more. Its *rank* is the number of times that has doubled.
-//! 2. Decoding takes a CPU permit, and there are as many permits as cores. A free one goes to the
-//!    lowest rank, and within it to the oldest query: finishing one by one beats all finishing last.
-//!    The holder offers it back between row groups. A query gains a rank each time its age doubles
-//!    (highest response ratio next), so a stream of small ones cannot starve it.
-//! 3. Not all work has a permit, and the node's cores may be shared with other processes. So the
-//!    tasks of a query that turns out large move to *the back*: threads and permits of their own,
-//!    which the kernel interrupts for those in front.
-//! 4. Work that goes on for long without yielding gives up its thread and its permit (`long_poll`).
+//! 2. Whenever a thread is free, it polls a task of the lowest rank, and within it of the oldest query:
+//!    finishing one by one beats all finishing last (`run_queue`). A query gains a rank each time its
+//!    age doubles (highest response ratio next), so a stream of small ones cannot starve it.
+//! 3. Long work takes one of its query's CPU permits, and yields its thread between row groups.
+//! 4. Not all work yields, and the node's cores may be shared with other processes. So the tasks of a
+//!    query that turns out large move to *the back*: threads of their own, which the kernel interrupts
+//!    for those in front.
+//! 5. Work that goes on for long without yielding gives up its thread (`long_poll`).
 //!
 //! The same rank decides how much of the memory for reading ahead a query may have (`read_ahead`).
 
 use std::{
-    cmp::Reverse,
-    collections::BTreeMap,
     future::poll_fn,
-    iter::successors,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -26,20 +23,20 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use stratum_memory::{Governor, Meter};
-use stratum_store::WaitClock;
 use tokio::{
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
     time::Instant,
 };
-use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::{Result, long_poll};
+use crate::{
+    Result, long_poll,
+    run_queue::{RunQueue, Worker},
+};
 
 /// Queries below this size have rank 0.
 const FIRST_RANK: Duration = Duration::from_millis(32);
@@ -49,15 +46,15 @@ const AGE_AT_START: Duration = Duration::from_millis(100);
 /// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
 /// asked has something to go on, and often moves on before the end. The others show nothing until then.
 const WATCHED_FACTOR: u32 = 4;
-/// A permit is not offered back sooner, since that costs some microseconds.
-const TIME_SLICE: Duration = Duration::from_micros(500);
+/// A thread is not offered to others sooner, since that costs some microseconds.
+pub(crate) const TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// A node's queues for its cores.
 pub struct CpuScheduler {
     cores: usize,
     large: Duration,
-    front: Arc<Mutex<Queue>>,
-    back: Option<(Handle, Arc<Mutex<Queue>>)>,
+    front: RunQueue,
+    back: Option<RunQueue>,
     arrivals: AtomicU64,
     pub(crate) governor: Arc<Governor>,
     /// This and the next are for the threads that have stepped aside.
@@ -65,67 +62,47 @@ pub struct CpuScheduler {
     pub(crate) turns_aside: Arc<Semaphore>,
 }
 
-struct Queue {
-    free: usize,
-    /// So many of the permits that are out were extra, and are not passed on.
-    extra: usize,
-    /// By rank, the query's arrival, and the permit's own. With when the query began.
-    waiting: BTreeMap<(u32, u64, u64), (Instant, oneshot::Sender<Core>)>,
-}
-
 /// One query's standing.
 pub struct Account {
     scheduler: Arc<CpuScheduler>,
-    arrival: u64,
+    pub(crate) arrival: u64,
     began: Instant,
     /// That of its request.
     meter: Meter,
     used_nanos: AtomicU64,
     expected_nanos: AtomicU64,
     is_watched: AtomicBool,
-    /// Runs while some task of its waits for a permit.
-    pub queued: WaitClock,
-    /// A rank is fixed on joining the queue, so a scan may not put all its morsels there while its
-    /// rank is good. This also bounds the morsels that are half decoded.
-    in_queue: Arc<Semaphore>,
+    turns: Mutex<Turns>,
+    /// One for each core. They bound the morsels that are half decoded.
+    permits: Arc<Semaphore>,
 }
 
-/// Ends when dropped.
+/// For [`Account::queued`].
+struct Turns {
+    running: usize,
+    last_ended: Instant,
+    queued: Duration,
+}
+
+/// Leave to do long work. Ends when dropped.
 pub struct CpuPermit {
-    account: Arc<Account>,
-    arrival: u64,
     since: Instant,
-    core: Core,
-    _place: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
-
-/// Passes itself on when dropped, wherever that happens.
-struct Core(Option<Arc<Mutex<Queue>>>);
-
-/// A queue has one more permit until this is dropped.
-pub(crate) struct ExtraCore(Arc<Mutex<Queue>>);
 
 impl CpuScheduler {
-    /// A query whose size is `large` goes on in the `back`. Without a runtime for that, all queries
-    /// share the same threads.
+    /// Queries run on the current runtime. One whose size is `large` goes on in the `back`, if there is one.
     pub fn new(
         cores: usize,
         large: Duration,
         back: Option<Handle>,
         governor: Arc<Governor>,
     ) -> Arc<Self> {
-        let queue = || {
-            Arc::new(Mutex::new(Queue {
-                free: cores,
-                extra: 0,
-                waiting: BTreeMap::new(),
-            }))
-        };
         Arc::new(Self {
             cores,
             large,
-            front: queue(),
-            back: back.map(|runtime| (runtime, queue())),
+            front: RunQueue::new(Handle::current(), cores),
+            back: back.map(|runtime| RunQueue::new(runtime, cores)),
             arrivals: AtomicU64::new(0),
             governor,
             threads_aside: Arc::new(Semaphore::new(long_poll::THREADS_ASIDE_MAX)),
@@ -133,23 +110,15 @@ impl CpuScheduler {
         })
     }
 
-    /// In the calling thread's queue.
-    pub(crate) fn extra_core(&self) -> ExtraCore {
-        drop(Core(Some(self.queue().clone())));
-        ExtraCore(self.queue().clone())
+    /// To take the place of the calling thread's.
+    pub(crate) fn extra_worker(&self) -> Worker {
+        let is_current = |queue: &&RunQueue| queue.runtime.id() == Handle::current().id();
+        (self.back.as_ref().filter(is_current).unwrap_or(&self.front)).add_worker()
     }
 
     /// That of the request which is calling, or else a new one.
     pub fn meter(&self) -> Meter {
         Meter::current().unwrap_or_else(|| self.governor.meter())
-    }
-
-    /// That of the calling thread.
-    fn queue(&self) -> &Arc<Mutex<Queue>> {
-        match &self.back {
-            Some((runtime, queue)) if runtime.id() == Handle::current().id() => queue,
-            _ => &self.front,
-        }
     }
 
     /// For a query that has used nothing yet.
@@ -162,8 +131,12 @@ impl CpuScheduler {
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
             is_watched: false.into(),
-            queued: WaitClock::default(),
-            in_queue: Arc::new(Semaphore::new(self.cores)),
+            turns: Mutex::new(Turns {
+                running: 0,
+                last_ended: Instant::now(),
+                queued: Duration::ZERO,
+            }),
+            permits: Arc::new(Semaphore::new(self.cores)),
         })
     }
 }
@@ -212,51 +185,59 @@ impl Account {
         self.size() >= self.scheduler.large
     }
 
-    fn back(&self) -> Option<&(Handle, Arc<Mutex<Queue>>)> {
+    /// The more, the sooner its tasks run: its age, halved for each rank.
+    pub(crate) fn urgency(&self, now: Instant) -> u64 {
+        (now - self.began + AGE_AT_START).as_nanos() as u64 >> self.rank()
+    }
+
+    /// How long it has had a task ready and none running.
+    pub fn queued(&self) -> Duration {
+        self.turns.lock().queued
+    }
+
+    /// One of its tasks is about to run. It has had some ready `since` then.
+    pub(crate) fn note_turn(&self, since: Instant, now: Instant) {
+        let turns = &mut *self.turns.lock();
+        if turns.running == 0 {
+            turns.queued += now - since.max(turns.last_ended);
+            turns.last_ended = now;
+        }
+    }
+
+    fn back(&self) -> Option<&RunQueue> {
         self.scheduler.back.as_ref().filter(|_| self.is_large())
+    }
+
+    fn queue(&self) -> &RunQueue {
+        self.back().unwrap_or(&self.scheduler.front)
     }
 
     /// Whether more would go before it than any one other query could have waiting.
     pub fn is_crowded_out(&self) -> bool {
-        let is_crowded = |queue: &Arc<Mutex<Queue>>| {
-            let queue = queue.lock();
-            let ahead = queue.waiting.range(..(self.rank(), self.arrival, 0));
-            let mut of_others = ahead.filter(|((_, query, _), _)| *query != self.arrival);
-            of_others.nth(self.scheduler.cores).is_some()
-        };
-        is_crowded(&self.scheduler.front) || self.back().is_some_and(|(_, it)| is_crowded(it))
+        let cores = self.scheduler.cores;
+        let is_crowded = |queue: &RunQueue| queue.ahead_of(self, cores) > cores;
+        is_crowded(&self.scheduler.front) || self.back().is_some_and(is_crowded)
     }
 
-    /// Where its next task should run.
+    /// Where its next task should run, if that is not to be [`Self::spawn`]ed.
     pub fn runtime(&self) -> Handle {
-        self.back()
-            .map_or_else(Handle::current, |(runtime, _)| runtime.clone())
+        self.queue().runtime.clone()
     }
 
-    /// Starts a task whose CPU time and memory are charged here, and which moves to the back if the query turns
-    /// out large.
+    /// Starts a task that runs at this query's priority, and whose CPU time and memory are charged here.
     pub fn spawn<T: Send + 'static>(
         self: &Arc<Self>,
         tasks: &mut JoinSet<Result<T>>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) {
         let work = self.meter.clone().scope(Box::pin(work.in_current_span()));
-        let (account, mut work) = (self.clone(), Box::pin(work.map(|outcome| outcome?)));
-        let may_move = self.back().is_none();
-        let task = async move {
-            let here = poll_fn(|context| match account.back().filter(|_| may_move) {
-                Some((back, _)) => Poll::Ready(Err(back.clone())),
-                None => account.charged(|| work.as_mut().poll(context)).map(Ok),
-            });
-            match here.await {
-                Ok(outcome) => outcome,
-                Err(back) => {
-                    let rest = poll_fn(move |it| account.charged(|| work.as_mut().poll(it)));
-                    AbortOnDropHandle::new(back.spawn(rest)).await?
-                }
-            }
-        };
-        tasks.spawn_on(task, &self.runtime());
+        let (payer, owner, mut work) = (self.clone(), self.clone(), Box::pin(work));
+        let (runnable, task) = async_task::Builder::new().propagate_panic(true).spawn(
+            |()| poll_fn(move |context| payer.charged(|| work.as_mut().poll(context))),
+            move |runnable| owner.queue().push(&owner, runnable),
+        );
+        runnable.schedule();
+        tasks.spawn_on(async { task.await? }, &self.queue().runtime);
     }
 
     /// As [`Self::spawn`], for one task. Dropping the future stops it.
@@ -270,162 +251,104 @@ impl Account {
     }
 
     fn charged<T>(&self, poll: impl FnOnce() -> T) -> T {
+        self.turns.lock().running += 1;
         let (outcome, used) = long_poll::timed(&self.scheduler, poll);
         self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
+        let mut turns = self.turns.lock();
+        (turns.running, turns.last_ended) = (turns.running - 1, Instant::now());
         outcome
     }
 
-    /// Waits for a core.
+    /// Lets more urgent queries go first, and waits while this one has a permit for each core.
     pub async fn cpu_permit(self: &Arc<Self>) -> CpuPermit {
-        let place = self.in_queue.clone().acquire_owned().await;
-        let mut permit = CpuPermit {
-            account: self.clone(),
-            arrival: self.scheduler.arrivals.fetch_add(1, Relaxed),
+        let permit = self.permits.clone().acquire_owned().await;
+        requeue().await;
+        CpuPermit {
             since: Instant::now(),
-            core: Core(None),
-            _place: place.expect("it is never closed"),
-        };
-        permit.queue_up().await;
-        permit
+            _permit: permit.expect("it is never closed"),
+        }
     }
 }
 
 impl CpuPermit {
-    /// Lets smaller queries go first, if any wait. It keeps its place among its own query's.
+    /// Lets more urgent queries go first, if any wait.
     pub async fn pause(&mut self) {
         if self.since.elapsed() >= TIME_SLICE {
-            self.queue_up().await;
-        }
-    }
-
-    async fn queue_up(&mut self) {
-        let (account, (sender, receiver)) = (&self.account, oneshot::channel());
-        let shared = account.scheduler.queue();
-        let free = {
-            let mut queue = shared.lock();
-            let key = (account.rank(), account.arrival, self.arrival);
-            queue.waiting.insert(key, (account.began, sender));
-            let is_free = queue.free > 0;
-            queue.free -= usize::from(is_free);
-            Core(is_free.then(|| shared.clone()))
-        };
-        drop((free, Core(self.core.0.take())));
-        let wait = async {
-            // Even with a core free, planning and replies on this thread get their chance.
-            tokio::task::yield_now().await;
-            receiver.await
-        };
-        let core = account.queued.time(wait).await;
-        self.core = core.expect("a waiter leaves the queue only with a core");
-        self.since = Instant::now();
-    }
-}
-
-impl Queue {
-    /// Of the oldest query in each rank, the one that is oldest for its size.
-    fn pop(&mut self) -> Option<oneshot::Sender<Core>> {
-        let firsts = successors(self.waiting.first_key_value(), |((rank, ..), _)| {
-            self.waiting.range((rank + 1, 0, 0)..).next()
-        });
-        let now = Instant::now();
-        let (&next, _) = firsts.min_by_key(|((rank, ..), (began, _))| {
-            Reverse((now - *began + AGE_AT_START).as_nanos() >> rank)
-        })?;
-        self.waiting.remove(&next).map(|(_, waiter)| waiter)
-    }
-}
-
-impl Drop for ExtraCore {
-    fn drop(&mut self) {
-        let queue = &mut *self.0.lock();
-        match queue.free {
-            0 => queue.extra += 1,
-            _ => queue.free -= 1,
+            requeue().await;
+            self.since = Instant::now();
         }
     }
 }
 
-impl Drop for Core {
-    fn drop(&mut self) {
-        while let Some(shared) = self.0.take() {
-            let mut queue = shared.lock();
-            if queue.extra > 0 {
-                queue.extra -= 1;
-                return;
-            }
-            let Some(waiter) = queue.pop() else {
-                queue.free += 1;
-                return;
-            };
-            drop(queue);
-            // A waiter whose query has ended gives it back.
-            self.0 = waiter
-                .send(Core(Some(shared)))
-                .err()
-                .and_then(|mut unwanted| unwanted.0.take());
+/// Unlike tokio's `yield_now`, it is ready again at once, and so keeps the thread if it is the most urgent.
+async fn requeue() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
         }
-    }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::{future::select_all, poll};
+    use tokio::time::advance;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_query_that_is_old_for_its_size_passes_smaller_ones() {
-        // The ages in seconds of a query of a second of CPU and of a tiny one, and who goes first.
-        for (larger_age, smaller_age, first) in [(2, 0, 1), (4, 0, 0), (20, 1, 1), (40, 1, 0)] {
-            let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
-            let held = scheduler.open_account().cpu_permit().await;
-            let larger = scheduler.open_account();
-            larger.expect_more(Duration::from_secs(1));
-            tokio::time::advance(Duration::from_secs(larger_age - smaller_age)).await;
-            let smaller = scheduler.open_account();
-            tokio::time::advance(Duration::from_secs(smaller_age)).await;
-            let mut waits = select_all([&larger, &smaller].map(|it| it.cpu_permit().boxed()));
-            assert!(poll!(&mut waits).is_pending());
-            drop(held);
-            assert_eq!(waits.await.1, first, "at {larger_age} and {smaller_age} s");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_newcomer_passes_a_scan_and_an_abandoned_wait_loses_no_core() {
+    /// Queries are a name, a size and an age in milliseconds, the oldest first. Each has two tasks of two
+    /// steps, and all are ready together.
+    async fn check(queries: &[(char, u64, u64)], expected: &str) {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
-        let [scan, holder, abandoned, look_up] = [(); 4].map(|()| scheduler.open_account());
-        scan.expect_more(FIRST_RANK);
-
-        let held = holder.cpu_permit().await;
-        let mut waits = [&scan, &abandoned, &look_up].map(|account| account.cpu_permit().boxed());
-        for wait in &mut waits {
-            assert!(poll!(wait).is_pending());
-        }
-        let [mut scan_wait, abandoned_wait, look_up_wait] = waits;
-        drop((abandoned_wait, held));
-        let permit = look_up_wait.await;
-        assert!(poll!(&mut scan_wait).is_pending());
-        drop(permit);
-        scan_wait.await;
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_pause_gives_way_to_a_smaller_query_and_not_to_a_larger() {
-        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
-        let [larger, scan, smaller] = [4, 2, 0].map(|size| {
+        let (end, mut accounts) = (Instant::now() + Duration::from_mins(1), Vec::new());
+        for &(name, size, age) in queries {
+            advance(end - Duration::from_millis(age) - Instant::now()).await;
             let account = scheduler.open_account();
-            account.expect_more(size * FIRST_RANK);
-            account
-        });
-        let mut permit = scan.cpu_permit().await;
-        let [mut larger, mut smaller] = [&larger, &smaller].map(|it| it.cpu_permit().boxed());
-        assert!(poll!(&mut larger).is_pending() && poll!(&mut smaller).is_pending());
-        tokio::time::advance(TIME_SLICE).await;
-        let mut pause = permit.pause().boxed();
-        assert!(poll!(&mut pause).is_pending());
-        drop(smaller.await);
-        pause.await;
-        assert!(poll!(&mut larger).is_pending());
+            account.expect_more(Duration::from_millis(size));
+            accounts.extend([(name, account.clone()), (name, account)]);
+        }
+        advance(end - Instant::now()).await;
+        let (steps, mut tasks) = (Arc::new(Mutex::new(String::new())), JoinSet::new());
+        for (name, account) in accounts {
+            let steps = steps.clone();
+            account.clone().spawn(&mut tasks, async move {
+                steps.lock().push(name);
+                let _permit = account.cpu_permit().await;
+                steps.lock().push(name);
+                Ok(())
+            });
+        }
+        tasks.join_all().await;
+        assert_eq!(*steps.lock(), expected, "{queries:?}");
+    }
+
+    /// Sizes are large enough that the CPU time really used changes no rank.
+    #[tokio::test(start_paused = true)]
+    async fn a_smaller_query_goes_first_unless_the_larger_is_older_for_its_size() {
+        check(&[('a', 1000, 10), ('b', 1000, 0)], "aaaabbbb").await;
+        check(&[('L', 32_000, 0), ('s', 1000, 0)], "ssssLLLL").await;
+        check(&[('L', 32_000, 2000), ('s', 1000, 0)], "ssssLLLL").await;
+        check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;
+        check(&[('L', 32_000, 20_000), ('s', 1000, 1000)], "ssssLLLL").await;
+        check(&[('L', 32_000, 40_000), ('s', 1000, 1000)], "LLLLssss").await;
+    }
+
+    #[tokio::test]
+    async fn a_task_that_panics_or_is_dropped_costs_no_worker() {
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let account = scheduler.open_account();
+        for _ in 0..3 {
+            assert!(account.run::<()>(async { panic!("a bug") }).await.is_err());
+            let (held, is_freed) = tokio::sync::oneshot::channel::<()>();
+            account.spawn::<()>(&mut JoinSet::new(), async move {
+                let _held = held;
+                std::future::pending().await
+            });
+            assert!(is_freed.await.is_err());
+        }
+        assert_eq!(account.run(async { Ok(1) }).await, Ok(1));
     }
 }

@@ -45,6 +45,7 @@ mod pruner;
 mod read_ahead;
 mod reducer;
 mod repairs;
+mod run_queue;
 mod runtime_filter;
 mod scan;
 mod search;

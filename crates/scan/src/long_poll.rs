@@ -1,11 +1,11 @@
 //! Moves work that does not yield out of the way of other queries.
 //!
 //! A slow pattern can search one row group for minutes, within one poll of its task. It would keep a
-//! thread of the runtime and a CPU permit until its deadline, and a few such would keep them all. But
+//! thread of the runtime until its deadline, and a few such would keep them all. But
 //! it asks its [`crate::Interrupt`] as it goes, and that calls [`step_aside`]. Once the poll has used a
 //! time slice:
 //!
-//! 1. The runtime starts another thread in place of this one, and the scheduler adds a CPU permit.
+//! 1. The runtime starts another thread in place of this one, and the scheduler adds a worker.
 //! 2. This thread takes turns with the others that have stepped aside, on half the cores.
 //!
 //! The runtime can start only so many threads. Work that finds too many aside already is refused.
@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{CpuScheduler, QueryError, Result, cpu_scheduler::ExtraCore};
+use crate::{CpuScheduler, QueryError, Result, run_queue::Worker};
 
 /// An ordinary row group takes a few milliseconds.
 const TIME_SLICE: Duration = Duration::from_millis(200);
@@ -40,7 +40,7 @@ struct Poll {
     /// When its time slice began, by the wall's clock and by the thread's.
     since: (Instant, Duration),
     /// From when it first steps aside.
-    aside: Option<(OwnedSemaphorePermit, ExtraCore)>,
+    aside: Option<(OwnedSemaphorePermit, Worker)>,
     turn: Option<OwnedSemaphorePermit>,
 }
 
@@ -83,7 +83,7 @@ pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result
                 let message = "too many slow patterns are running on this node: simplify the pattern, or try again";
                 QueryError::Overloaded(message.to_owned())
             })?;
-            poll.aside = Some((thread, scheduler.extra_core()));
+            poll.aside = Some((thread, scheduler.extra_worker()));
         }
         poll.turn = None;
         let wait = async {
@@ -118,6 +118,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn searches_that_never_yield_keep_out_no_other_query() {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let workers = Handle::current().metrics().num_alive_tasks();
         let deadline = Instant::now() + Duration::from_mins(5);
         let (interrupt, mut searches) = (Interrupt::at(deadline), JoinSet::<Result<()>>::new());
         for _ in 0..3 {
@@ -139,10 +140,10 @@ mod tests {
             [const { Err(QueryError::Deadline) }; 3]
         );
 
-        // The node has one permit again.
-        let _only = scheduler.open_account().cpu_permit().await;
-        let second = scheduler.open_account();
-        assert!(timeout(LOOK_PERIOD, second.cpu_permit()).await.is_err());
+        // The extra workers end.
+        while Handle::current().metrics().num_alive_tasks() > workers {
+            sleep(LOOK_PERIOD).await;
+        }
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
