@@ -5,12 +5,12 @@
 //! done only for tenants that have just been asked about, and only by an object's home. Another
 //! node that needs the footer gets it from there, through the local tier.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use itertools::iproduct;
-use stratum_catalog::{Catalog, Snapshot};
+use stratum_catalog::Catalog;
 use stratum_cluster::{HERE, QueryPeers};
-use stratum_model::{Entry, Kind, MINUTE, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
+use stratum_model::{Entry, Kind, MINUTE, Nanos, Signal, TimeRange};
 use stratum_scan::{Resources, Result};
 use stratum_store::Reads;
 use tokio::task::JoinSet;
@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use crate::{interest::Interest, newest};
 
 const NEWEST: Nanos = 15 * MINUTE;
-/// Between looks at the catalog, each of which asks the leader once.
+/// Between looks at the catalog.
 const PAUSE: Duration = Duration::from_millis(50);
 /// Beyond this, objects are left for the queries that need them.
 const OPENS_MAX: usize = 256;
@@ -31,67 +31,32 @@ pub(crate) async fn follow(
     peers: Arc<QueryPeers>,
 ) {
     let mut changes = catalog.changes();
-    let (mut seen, mut opening) = (Seen::default(), JoinSet::new());
+    let (mut seen, mut opening) = (*changes.borrow(), JoinSet::new());
     while changes.changed().await.is_ok() {
-        let tenants = interest.tenants();
+        let (tenants, version) = (interest.tenants(), *changes.borrow());
         if !tenants.is_empty()
-            && let (Ok(snapshot), Ok(clock)) = (catalog.recent_snapshot().await, catalog.clock())
+            && let (Some(snapshot), Ok(clock)) = (catalog.local_snapshot(), catalog.clock())
         {
             for (tenant, signal) in iproduct!(&tenants, Signal::ALL) {
                 let times = TimeRange::since(clock.now - newest::AGE_MAX);
-                let files = Vec::from_iter(snapshot.entries(tenant, signal, Kind::Data, times));
-                let files = files.iter().filter(|file| !file.summarized);
-                let files = Vec::from_iter(files.map(|file| (&file.times, file.rows)));
+                let files = Vec::from_iter(snapshot.unsummarized(tenant, signal, times));
+                let files = Vec::from_iter(files.iter().map(|file| (&file.times, file.rows)));
                 interest.set_cheap_end(tenant, signal, newest::cheap_end(clock.now, &files));
             }
             while opening.try_join_next().is_some() {}
-            let homes = peers.homes();
-            for entry in seen
-                .newcomers(&snapshot, &tenants, clock.now - NEWEST)
-                .filter(|entry| homes.first(entry.object.unique) == HERE)
-                .take(OPENS_MAX - opening.len())
-            {
+            let (homes, times) = (peers.homes(), TimeRange::since(clock.now - NEWEST));
+            let is_wanted = |entry: &Arc<Entry>| {
+                entry.times.overlaps(times)
+                    && homes.first(entry.object.unique) == HERE
+                    && tenants.contains(&entry.object.tenant)
+            };
+            let added = catalog.added_after(seen).into_iter().flat_map(|it| it.1);
+            for entry in added.filter(is_wanted).take(OPENS_MAX - opening.len()) {
                 opening.spawn(open(resources.clone(), entry));
             }
         }
+        seen = version;
         tokio::time::sleep(PAUSE).await;
-    }
-}
-
-/// What the last look found. Files that are not covered may be very many, so its version stands for
-/// those.
-#[derive(Default)]
-struct Seen {
-    version: Version,
-    covered: HashSet<ObjectName>,
-}
-
-impl Seen {
-    fn newcomers(
-        &mut self,
-        snapshot: &Snapshot,
-        tenants: &[Tenant],
-        since: Nanos,
-    ) -> impl Iterator<Item = Arc<Entry>> {
-        let times = TimeRange::since(since);
-        let mut covered: Vec<_> = iproduct!(tenants, Signal::ALL, Kind::ALL)
-            .flat_map(|(tenant, signal, kind)| snapshot.covered(tenant, signal, kind, times))
-            .collect();
-        let names = covered.iter().map(|entry| entry.object.clone()).collect();
-        let before = std::mem::replace(
-            self,
-            Self {
-                version: snapshot.version(),
-                covered: names,
-            },
-        );
-        covered.retain(|entry| !before.covered.contains(&entry.object));
-        let flushed = iproduct!(tenants, Signal::ALL).flat_map(move |(tenant, signal)| {
-            snapshot.uncovered_after(tenant, signal, before.version)
-        });
-        covered
-            .into_iter()
-            .chain(flushed.filter(move |file| file.times.overlaps(times)))
     }
 }
 

@@ -122,6 +122,11 @@ impl Morsel {
         )
     }
 
+    /// That of its first row group.
+    pub fn file(&self) -> &stratum_model::ObjectName {
+        &self.candidates[0].file.object
+    }
+
     /// What a peer needs to read it.
     pub fn to_split(&self) -> Split {
         // Every field is named, so that a new one cannot be left behind.
