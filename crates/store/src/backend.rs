@@ -22,7 +22,7 @@ use crate::{
     foreign::SkipForeignKeys,
     providers::{Builder, ENDPOINT_VARIABLES, Provider},
     transfer::Transfers,
-    write_rate::PaceWrites,
+    write_rate::{PaceWrites, WriteLimit},
 };
 
 pub(crate) struct Backend {
@@ -35,6 +35,7 @@ pub(crate) struct Backend {
     pub last_date: LastDate,
     pub folder: Option<Arc<Root>>,
     pub provider: Provider,
+    pub write_limit: WriteLimit,
     pub remote: Option<Remote>,
     /// How long a first attempt may stay silent before it is given up.
     pub timeout: Duration,
@@ -96,6 +97,7 @@ impl Backend {
             last_date: LastDate::default(),
             folder: None,
             provider: Provider::default(),
+            write_limit: WriteLimit::default(),
             remote: None,
             // Five times S3's p99 for a first byte: by then a new attempt is likelier to answer
             // than the old one.
@@ -152,11 +154,13 @@ impl Backend {
         // A connection is served by the runtime that opened it, and a lease must not meet one of a
         // busier runtime.
         let last_date = LastDate::default();
+        let write_limit = WriteLimit::default();
         let transfers = |connector, is_for_data| {
-            SkipForeignKeys(Check404(PaceWrites(Transfers {
+            let transfers = Transfers {
                 connector,
                 is_for_data,
-            })))
+            };
+            SkipForeignKeys(Check404(PaceWrites(transfers, write_limit.clone())))
         };
         let connector: Arc<dyn HttpConnector> = match Handle::try_current() {
             Ok(runtime) => Arc::new(SpawnedReqwestConnector::new(runtime)),
@@ -171,6 +175,7 @@ impl Backend {
             control,
             last_date,
             provider,
+            write_limit,
             remote: Some(Remote {
                 builder,
                 prefix,
@@ -453,6 +458,17 @@ mod tests {
             matches!(put, Err(object_store::Error::Precondition { .. })),
             "{put:?}"
         );
+    }
+
+    #[tokio::test]
+    async fn where_a_name_takes_one_write_a_second_nodes_do_not_queue_for_the_clock() {
+        let backend = served_by(|_, request| match request.split(' ').next()? {
+            "PUT" if request.contains("/probe/clock") => Some((429, "")),
+            "PUT" | "HEAD" => Some((200, "")),
+            "POST" => Some((200, "<DeleteResult/>")),
+            _ => None,
+        });
+        crate::probe::now(&backend.await).await.unwrap();
     }
 
     #[tokio::test]

@@ -21,7 +21,20 @@ pub(crate) const RACE_OVER: Duration = Duration::from_millis(100);
 pub(crate) async fn now(backend: &Backend) -> Result<Nanos> {
     // All nodes share the object. If another one overwrites it meanwhile, its time is only the more
     // recent.
-    let path = &Path::from("probe/clock");
+    let shared = &"probe/clock".into();
+    let reading = time_of_writing(backend, shared);
+    if let Some(time) = backend.write_limit.unless_met(reading).await {
+        return time;
+    }
+    // At one write a second, each reading would wait for every other, and a new leader needs three.
+    let (objects, path) = (backend.control.clone(), scratch_path());
+    let time = time_of_writing(backend, &path).await;
+    // The client gives it up in time. A probe that is left behind does no harm.
+    tokio::spawn(async move { objects.delete(&path).await.ok() });
+    time
+}
+
+async fn time_of_writing(backend: &Backend, path: &Path) -> Result<Nanos> {
     let put =
         |timeout| async move { Ok(within(timeout, backend.data.put(path, "now".into())).await??) };
     retry("PUT", backend.timeout * 2, put).await?;

@@ -1,6 +1,6 @@
 //! GCS and R2 take one write a second to a name, and answer 429 to the next.
 //!
-//! Nothing rewrites a name that often in a loop. But two writes can meet, as when a node takes a lease
+//! No timer rewrites a name that often. But two writes can meet, as when a node takes a lease
 //! that its holder has just renewed. The second is then repeated until that second has passed.
 
 use std::time::Duration;
@@ -11,16 +11,31 @@ use object_store::{
     ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
+use tokio_util::sync::CancellationToken;
 
 /// Together a little over a second, and less than a write of the lease may take.
 const PAUSES: [Duration; 3] = [Duration::from_millis(350); 3];
 
+/// Whether a bucket has shown that it has such a limit.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct WriteLimit(CancellationToken);
+
+impl WriteLimit {
+    /// Gives the `work` up as soon as it has, and does not begin it afterwards.
+    pub async fn unless_met<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        self.0.run_until_cancelled(work).await
+    }
+}
+
 #[derive(Debug)]
-pub(crate) struct PaceWrites<T>(pub T);
+pub(crate) struct PaceWrites<T>(pub T, pub WriteLimit);
 
 impl<T: HttpConnector> HttpConnector for PaceWrites<T> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(PaceWrites(self.0.connect(options)?)))
+        Ok(HttpClient::new(PaceWrites(
+            self.0.connect(options)?,
+            self.1.clone(),
+        )))
     }
 }
 
@@ -34,6 +49,7 @@ impl HttpService for PaceWrites<HttpClient> {
                     return Ok(response);
                 }
                 drop(response);
+                self.1.0.cancel();
                 tokio::time::sleep(pause).await;
             }
         }

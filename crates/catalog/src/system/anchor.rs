@@ -75,6 +75,10 @@ impl Anchors {
     /// Gives the spare other bytes if it has changed though the main anchor has not.
     pub async fn renew_spare(&self, store: &Store) -> Result<()> {
         let [main, spare] = &self.0;
+        // The first check may still be under way, and one that was never seen has not changed.
+        if spare.first.lock().is_none() {
+            self.follow_spare(store).await?;
+        }
         // In this order, in case the endpoint is pointed at a copy between the two.
         if spare.is_unchanged(store).await? || !main.is_unchanged(store).await? {
             return Ok(());
@@ -189,6 +193,16 @@ mod tests {
             let (raw, content) = (store.raw(), old.content.clone());
             raw.put(&path.into(), content.into()).await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn a_spare_that_is_yet_to_be_seen_is_not_replaced() {
+        let (store, anchors) = (Store::in_memory(), Anchors::default());
+        Anchors::default().check(&store).await.unwrap();
+        let spare = read(&store, PATHS[1]).await.unwrap();
+        anchors.0[0].judge(&store, None).await.unwrap();
+        anchors.renew_spare(&store).await.unwrap();
+        assert!(spare.is_some() && read(&store, PATHS[1]).await.unwrap() == spare);
     }
 
     #[tokio::test]
