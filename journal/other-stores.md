@@ -42,13 +42,13 @@ Every node reads the bucket's clock by writing `probe/clock`, and a new leader d
 |---|--:|--:|
 | One shared name | 254 | a lost term, then 6.3 s |
 | A name of its own, once a 429 has been seen | 48 | 6.1 s |
-| The shared attempt is also given up at the first 429 | not measured | not measured |
+| The shared attempt is also given up at the first 429 | 12 | 1.6 s |
 
-The second row was a wrong guess: that the race at the start had shown each process a 429. The catalog's client had not seen it. The third row is what we kept. It has a unit test and passes the suite, but the checker was not run on it.
+The second row was a wrong guess: that the race at the start had shown each process a 429. The catalog's client had not seen it. The third row is what we kept. The check passed on it and on the second. The first run broke off, at a fault that cannot be dealt to an outside endpoint.
 
 The lost term was an older race that the slow clock had widened. The leader replaced `cluster/anchor`, which it had only not yet seen, while its own first check was reading it.
 
-Against real Ceph 16.2 the same check passed, with 420,000 records and 1,658 answers. A killed leader stopped acks for 1.6 s there, and for 3.1 s on the imitation of R2, which also has a cloud's delays.
+Against real Ceph 16.2 the same check passed, with 420,000 records and 1,658 answers. A killed leader stopped acks for 1.6 s there, and for 3.1 and 1.9 s on the imitation of R2, which also has a cloud's delays.
 
 The imitation of Ceph earned its keep too: it answers 500 more readily than Ceph did, and so showed that the probe of the spelling took each 500 for an outage.
 
