@@ -27,10 +27,12 @@ pub const SLOT: u8 = 0x04;
 /// What a template has where its body has the byte `SLOT`.
 pub const NOT_A_SLOT: u8 = 0x05;
 
-const CODE_BYTES_MAX: usize = 3;
+/// No longer token stays for being a code.
+pub const CODE_BYTES_MAX: usize = 3;
 /// `": "` and the like.
 const BYTES_BEFORE_CODE_MAX: usize = 4;
-const CODES_AFTER_HTTP: usize = 3;
+/// So many codes stay after `http/`, and one after the other words.
+pub const CODES_IN_A_ROW_MAX: usize = 3;
 
 /// A token that is masked in some places, if not here.
 pub struct Maskable<'a> {
@@ -71,7 +73,7 @@ fn mask_normal(text: &[u8], template: &mut Vec<u8>, mut visit: impl FnMut(Maskab
     for_each_window(text, |window| {
         let (with_digit, with_letter) = (window.with_digit(), window.with_letter());
         let (with_other, maskable) = (window.with_other_than_hex(), maskable(window));
-        let opening = maskable & (with_digit | window.at_least(8));
+        let opening = may_open_slot(window);
         window.for_each(maskable, |bit, token| {
             let is_joined = slots > 0 && token.start == copied + 1 && joins(text[copied]);
             let opens = !is_joined
@@ -103,6 +105,17 @@ pub fn maskable(window: &Window) -> u64 {
     let exactly = |bytes| window.at_least(bytes) & !window.at_least(bytes + 1);
     window.with_digit()
         | !window.with_other_than_hex() & (exactly(2) | exactly(4) | window.at_least(8))
+}
+
+/// The tokens that are masked everywhere, unless they are codes.
+#[inline(always)]
+pub fn may_open_slot(window: &Window) -> u64 {
+    window.with_digit() | !window.with_other_than_hex() & window.at_least(8)
+}
+
+/// Whether a short token after this word may stay, as a code.
+pub fn precedes_codes(word: &[u8]) -> bool {
+    word_before_code(word).is_some()
 }
 
 /// Whether this byte between two maskable tokens makes one slot of them.
@@ -156,7 +169,7 @@ impl Codes {
         }
         let word = word_before_code(before);
         if word == Some("http") && text[token.start - 1] == b'/' {
-            (self.left, self.end) = (CODES_AFTER_HTTP - 1, token.end);
+            (self.left, self.end) = (CODES_IN_A_ROW_MAX - 1, token.end);
         }
         word.is_some()
     }

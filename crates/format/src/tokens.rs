@@ -180,15 +180,25 @@ impl Window {
     #[inline(always)]
     pub fn for_each(&self, mut tokens: u64, mut visit: impl FnMut(u64, Range<usize>)) {
         while tokens != 0 {
-            let end = tokens.trailing_zeros() as usize;
-            let length = (self.tokens << (WINDOW - end)).leading_ones() as usize;
-            visit(
-                1 << end,
-                self.start + end - length..self.start + end + self.excess,
-            );
+            visit(1 << tokens.trailing_zeros(), self.place_of(tokens));
             tokens &= tokens - 1;
         }
     }
+
+    /// Where the text has the first of some tokens.
+    #[inline(always)]
+    pub fn place_of(&self, tokens: u64) -> Range<usize> {
+        let end = tokens.trailing_zeros() as usize;
+        let length = (self.tokens << (WINDOW - end)).leading_ones() as usize;
+        self.start + end - length..self.start + end + self.excess
+    }
+}
+
+/// With their ASCII letters in lower case.
+#[inline(always)]
+pub fn lower_case(bytes: [u8; 16]) -> [u8; 16] {
+    let lane = u8x16::from_array(bytes);
+    (lane | within(lane, b'A', b'Z') & u8x16::splat(0x20)).to_array()
 }
 
 #[inline(always)]

@@ -79,7 +79,7 @@ impl<T: Copy> Arena<T> {
     }
 
     /// In the order of their numbers.
-    pub fn iter(&self) -> impl Iterator<Item = &[T]> {
+    pub fn iter(&self) -> impl Iterator<Item = &[T]> + Clone {
         (0..self.len()).map(|number| self.get(number))
     }
 

@@ -11,7 +11,7 @@ use stratum_format::{Bloom, Column, Fixed, Footer, FormatError, GroupReader, Sto
 use stratum_model::{Extent, TimeRanges};
 use stratum_summary::DurationBucket;
 
-use crate::{Charge, Dictionaries, Field, Order, Usage, Words, words::Templates};
+use crate::{Charge, Dictionaries, Field, Order, Usage, Words, sentences::Sentences};
 
 /// So a row's number, and the number of a value or of NULL, fit 16 bits.
 const ROWS_MAX: u32 = u16::MAX as u32;
@@ -216,11 +216,11 @@ impl Block {
                 self.row_count() * (size_of::<i64>() + size_of::<DurationBucket>())
             }
             Part::Words => {
-                let mut templates = Templates::default();
+                let mut sentences = Sentences::default();
                 for group in self.groups() {
-                    templates.append(&read(group)?, self.footer.has_templates(group));
+                    sentences.append(&read(group)?, self.footer.has_templates(group));
                 }
-                let words = Words::new(&templates, self.order()).map(Arc::new);
+                let words = Words::new(sentences, self.order()).map(Arc::new);
                 let words = block.words.insert(words).as_deref();
                 words.map_or(0, Words::memory_bytes)
             }

@@ -25,7 +25,18 @@ impl<T: Copy + Default> Lists<T> {
 
     #[inline]
     pub fn get(&self, list: usize) -> &[T] {
-        &self.items[self.starts[list] as usize..self.starts[list + 1] as usize]
+        &self.items[self.bounds(list)]
+    }
+
+    /// Where a list is among all the items.
+    #[inline]
+    pub fn bounds(&self, list: usize) -> std::ops::Range<usize> {
+        self.starts[list] as usize..self.starts[list + 1] as usize
+    }
+
+    /// All the lists, end to end.
+    pub fn into_items(self) -> Vec<T> {
+        self.items
     }
 
     pub fn memory_bytes(&self) -> usize {

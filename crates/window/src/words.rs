@@ -1,121 +1,90 @@
-//! An inverted index of a block's bodies, by way of their templates (`stratum_format::template`).
+//! An inverted index of a block's bodies, with positions.
 //!
-//! The tokens of the distinct templates are numbered end to end. Each word lists its *positions*, each
-//! with a code for the separator before it, and each template lists its rows:
+//! The words of the distinct [sentences](crate::sentences) are numbered end to end. Each word lists its
+//! *positions*, each with the code of the separator before it:
 //!
 //! ```text
-//! templates    timed out, status 503      call to <*> timed out
-//! positions    0     1    2      3        4    5      6     7
-//! postings     timed: 0, 6      out: 1 after " ", 7 after " "      status: 2 after ", "
+//! bodies       timed out, status 503      call to 10.2.0.17 timed out
+//! positions    0     1    2      3        32   33           34    35
+//! postings     timed: 0, 34      out: 1 after " ", 35 after " "      status: 2 after ", "
 //! ```
 //!
 //! A phrase is then its words at consecutive positions, after the right separators. No text is kept
-//! but the vocabulary. Templates are numbered in the order of their first rows, so a query about a
-//! block's late rows reads only the start of each list.
+//! but the vocabulary. Each sentence starts a new *page* of 32 positions, so a position's upper bits
+//! lead straight to its rows.
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder};
-use stratum_format::{
-    template::{SLOT, mask},
-    tokens::for_each_window,
-};
+use arrow::buffer::BooleanBuffer;
 use stratum_summary::{Interner, Phrase};
 
 use crate::{
     Order, Selection,
     dictionary::NULL,
-    field::number_texts,
-    lists::{Lists, gallop},
+    lists::Lists,
+    sentences::{OTHER_SEPARATOR, SEPARATOR_BITS, Sentences, for_each_word, separator_code},
 };
 
-/// A posting has the separator's code in its lowest bits, and the position above them.
-const SEPARATOR_BITS: u32 = 10;
-const POSITIONS_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS);
-/// A separator of one byte, which is ASCII, is its own code. This one is for the start of a template,
-/// and for a separator with a slot in it: no phrase has either.
-const BREAK: u32 = 128;
-const FIRST_LONG_SEPARATOR: u32 = BREAK + 1;
-/// Shared by all the separators that came too late for a code of their own.
-const OTHER: u32 = (1 << SEPARATOR_BITS) - 1;
+const PAGE_BITS: u32 = 5;
+/// A posting is a position above a separator's code. Half the positions are left for a phrase to run on.
+const PAGES_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS - PAGE_BITS - 1);
+const SEPARATOR_MASK: u32 = (1 << SEPARATOR_BITS) - 1;
 
-/// Tells which rows have a phrase that no slot could hide.
+/// Tells which rows have a phrase that no template could hide.
 pub struct Words {
     /// In lower case.
     vocabulary: Interner<u8>,
     long_separators: Interner<u8>,
     /// By word, in order.
     postings: Lists<u32>,
-    /// By template: the position after its last token. The first stands for no body.
-    ends: Vec<u32>,
-    /// By template, in order.
-    rows: Lists<u16>,
-}
-
-/// The templates of a block's rows, in the order of the file.
-#[derive(Default)]
-pub(crate) struct Templates {
-    /// In lower case.
-    texts: Interner<u8>,
-    /// By row: `NULL`, or one more than the number of its text.
-    numbers: Vec<u16>,
-}
-
-impl Templates {
-    /// Takes a row group's bodies, or its templates if it `has_templates`.
-    pub fn append(&mut self, stored: &ArrayRef, has_templates: bool) {
-        let mut template = Vec::new();
-        number_texts(stored, &mut self.numbers, |text| {
-            template.clear();
-            match has_templates {
-                true => template.extend_from_slice(text),
-                false => mask(text, &mut template),
-            }
-            template.make_ascii_lowercase();
-            self.texts.intern(&template)
-        });
-    }
+    /// By page: the part of `rows` that has its sentence.
+    pages: Vec<Range<u16>>,
+    /// By sentence. The first list is of the rows that have no body.
+    rows: Vec<u16>,
+    rows_without_body: usize,
 }
 
 impl Words {
-    /// `None` if the templates have more tokens than there are positions.
-    pub(crate) fn new(templates: &Templates, order: &Order) -> Option<Self> {
-        let (mut vocabulary, mut long_separators) = <(Interner<u8>, Interner<u8>)>::default();
-        let (mut tokens, mut ends) = (Vec::<(u32, u32)>::new(), vec![0]);
-        let mut renumbered = vec![None; templates.texts.len() as usize];
-        let mut of_rows = order.sorted(&templates.numbers);
-        for number in of_rows.iter_mut().filter(|it| **it != NULL) {
-            let text = *number - 1;
-            *number = *renumbered[usize::from(text)].get_or_insert_with(|| {
-                for_each_word(templates.texts.get(text.into()), |separator, word| {
-                    let code = code_of(separator, |long| Some(long_separators.intern(long)));
-                    let position = (tokens.len() as u32) << SEPARATOR_BITS;
-                    tokens.push((vocabulary.intern(word), position | code.unwrap_or(OTHER)));
-                });
-                ends.push(tokens.len() as u32);
-                (ends.len() - 1) as u16
-            });
-            if tokens.len() >= POSITIONS_MAX {
-                return None;
-            }
+    /// `None` if the sentences have more words than there are positions.
+    pub(crate) fn new(sentences: Sentences, order: &Order) -> Option<Self> {
+        let (distinct, of_rows, [vocabulary, long_separators]) = sentences.finish()?;
+        let of_rows = order.sorted(&of_rows);
+        let of_rows = of_rows.iter().map(|&it| u32::from(it)).zip(0..u16::MAX);
+        let rows = Lists::new(1 + distinct.len() as usize, of_rows);
+
+        let (mut pages, mut first_positions) = (Vec::new(), Vec::new());
+        for (sentence, words) in distinct.iter().enumerate() {
+            let Range { start, end } = rows.bounds(1 + sentence);
+            first_positions.push((pages.len() as u32) << PAGE_BITS);
+            let count = words.len().div_ceil(1 << PAGE_BITS);
+            pages.extend(std::iter::repeat_n(start as u16..end as u16, count));
         }
-        vocabulary.shrink_to_fit();
-        ends.shrink_to_fit();
-        let rows = of_rows.iter().map(|&it| u32::from(it)).zip(0..u16::MAX);
-        Some(Self {
-            postings: Lists::new(vocabulary.len() as usize, tokens.iter().copied()),
-            rows: Lists::new(ends.len(), rows),
+        pages.shrink_to_fit();
+        let postings = distinct
+            .iter()
+            .zip(&first_positions)
+            .flat_map(|(words, &first)| {
+                (words.iter().zip(first..)).map(|(word, position)| {
+                    let posting = position << SEPARATOR_BITS | word & SEPARATOR_MASK;
+                    (word >> SEPARATOR_BITS, posting)
+                })
+            });
+        (pages.len() <= PAGES_MAX).then(|| Self {
+            postings: Lists::new(vocabulary.len() as usize, postings),
+            rows_without_body: rows.get(NULL.into()).len(),
+            rows: rows.into_items(),
             vocabulary,
             long_separators,
-            ends,
+            pages,
         })
     }
 
     /// Those of `rows` that have a body.
     pub fn with_body(&self, rows: Range<usize>) -> Selection {
-        let mut without = Marks::new(rows);
-        without.mark(self.rows.get(NULL.into()));
-        !without.finish()
+        match &self.rows[..self.rows_without_body] {
+            [] => Selection::All,
+            without => !self.marking([without].into_iter(), rows),
+        }
     }
 
     /// Those of `rows` whose bodies have the phrase. `None` if the index cannot tell.
@@ -125,116 +94,92 @@ impl Words {
         }
         let (mut words, mut is_absent) = (Vec::new(), false);
         for_each_word(phrase.text(), |separator, word| {
-            let code = code_of(separator, |long| self.long_separators.find(long));
-            let number = code
-                .filter(|_| !is_absent)
-                .and_then(|_| self.vocabulary.find(word));
+            let code = separator_code(separator, || self.long_separators.find(separator));
+            let number = (code.filter(|_| !is_absent)).and_then(|_| self.vocabulary.find(word));
             is_absent = number.is_none();
-            words.extend(number.map(|it| self.postings.get(it as usize)).zip(code));
+            let place = words.len() as u32;
+            words.extend(number.zip(code).map(|(number, separator)| Sought {
+                place,
+                postings: self.postings.get(number as usize),
+                separator,
+            }));
         });
         if is_absent {
             return Some(Selection::None);
-        } else if words.iter().any(|&(_, code)| code == OTHER) {
+        } else if words.iter().any(|word| word.separator == OTHER_SEPARATOR) {
             return None;
         }
 
-        let rarest = (0..words.len()).min_by_key(|&word| words[word].0.len())?;
-        let (mut marks, mut template) = (Marks::new(rows), 0);
-        let mut marked_until = 0;
-        for posting in words[rarest].0 {
-            let position = posting >> SEPARATOR_BITS;
-            if position < marked_until {
-                continue;
-            }
-            template += gallop(&self.ends[template..], |&end| end <= position);
-            let of_template = self.rows.get(template);
-            if usize::from(of_template[0]) >= marks.rows.end {
-                break;
-            }
-            let start = position.checked_sub(rarest as u32);
-            if words.len() == 1 || start.is_some_and(|start| are_at(start, &mut words)) {
-                marks.mark(of_template);
-                marked_until = self.ends[template];
-            }
+        let rows_at = |position: u32| {
+            let Range { start, end } = self.pages[(position >> PAGE_BITS) as usize];
+            &self.rows[start.into()..end.into()]
+        };
+        words.sort_by_key(|word| word.postings.len());
+        let (rarest, others) = words.split_first()?;
+        if others.is_empty() {
+            return Some(self.marking(rarest.starts().map(rows_at), rows));
         }
-        Some(marks.finish())
+        let mut starts = Vec::from_iter(rarest.starts());
+        others.iter().for_each(|word| word.keep_starts(&mut starts));
+        Some(self.marking(starts.into_iter().map(rows_at), rows))
+    }
+
+    /// Those of `rows` that are in any of the lists.
+    fn marking<'a>(&self, lists: impl Iterator<Item = &'a [u16]>, rows: Range<usize>) -> Selection {
+        let mut bits = vec![0u8; self.rows.len().div_ceil(8)];
+        for list in lists {
+            (list.iter()).for_each(|&row| bits[usize::from(row / 8)] |= 1 << (row % 8));
+        }
+        BooleanBuffer::new(bits.into(), rows.start, rows.len()).into()
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
         self.vocabulary.memory_bytes()
             + self.long_separators.memory_bytes()
             + self.postings.memory_bytes()
-            + size_of_val(&self.ends[..])
-            + self.rows.memory_bytes()
+            + size_of_val(&self.pages[..])
+            + size_of_val(&self.rows[..])
     }
 }
 
-/// Whether some words follow each other from position `start`. Each comes as its postings, which are
-/// moved on to there, and the code of the separator that must be before it.
-fn are_at(start: u32, words: &mut [(&[u32], u32)]) -> bool {
-    (start..).zip(words).all(|(position, (postings, code))| {
-        *postings = &postings[gallop(postings, |it| it >> SEPARATOR_BITS < position)..];
-        postings.first().is_some_and(|posting| {
-            posting >> SEPARATOR_BITS == position && (position == start || posting & OTHER == *code)
-        })
-    })
+/// A word of a phrase.
+struct Sought<'a> {
+    /// How many words come before it.
+    place: u32,
+    postings: &'a [u32],
+    /// The code of the one before it. The first word may come after any.
+    separator: u32,
 }
 
-/// Visits each token, with what is between it and the one before. That is empty for the first.
-#[inline(always)]
-fn for_each_word<'a>(text: &'a [u8], mut visit: impl FnMut(&'a [u8], &'a [u8])) {
-    let mut last_end = None;
-    for_each_window(text, |window| {
-        window.for_each(window.at_least(1), |_, word| {
-            let separator = last_end.replace(word.end).unwrap_or(word.start)..word.start;
-            visit(&text[separator], &text[word]);
-        })
-    });
-}
-
-/// `None` if it is a long one that has no `number`.
-#[inline(always)]
-fn code_of(separator: &[u8], number: impl FnOnce(&[u8]) -> Option<u32>) -> Option<u32> {
-    match separator {
-        &[byte] if byte != SLOT => Some(byte.into()),
-        _ if separator.is_empty() || separator.contains(&SLOT) => Some(BREAK),
-        _ => number(separator).map(|it| OTHER.min(FIRST_LONG_SEPARATOR + it)),
-    }
-}
-
-/// A selection among `rows` that is being made.
-struct Marks {
-    rows: Range<usize>,
-    /// Empty until a row is marked.
-    bits: BooleanBufferBuilder,
-}
-
-impl Marks {
-    fn new(rows: Range<usize>) -> Self {
-        Self {
-            rows,
-            bits: BooleanBufferBuilder::new(0),
-        }
+impl Sought<'_> {
+    /// The positions at which the phrase would start, if this word were all that mattered.
+    fn starts(&self) -> impl Iterator<Item = u32> {
+        let fits = |it: &&u32| self.place == 0 || *it & SEPARATOR_MASK == self.separator;
+        let fitting = self.postings.iter().filter(fits);
+        fitting.filter_map(|it| (it >> SEPARATOR_BITS).checked_sub(self.place))
     }
 
-    /// Those that are not in its range are passed over.
-    #[inline]
-    fn mark(&mut self, sorted: &[u16]) {
-        let Range { start, end } = self.rows;
-        let within = sorted[gallop(sorted, |&row| usize::from(row) < start)..].iter();
-        for row in within.map(|&it| usize::from(it)).take_while(|&it| it < end) {
-            if self.bits.is_empty() {
-                self.bits.append_n(end - start, false);
+    /// Keeps those that are among its own. Each is compared with sixteen postings at once, which is
+    /// several times quicker than galloping at the usual distances.
+    fn keep_starts(&self, starts: &mut Vec<u32>) {
+        let compared = if self.place == 0 {
+            !SEPARATOR_MASK
+        } else {
+            u32::MAX
+        };
+        let (mut chunks, rest) = self.postings.as_chunks::<16>();
+        let mut kept = 0;
+        for index in 0..starts.len() {
+            let least = (starts[index] + self.place) << SEPARATOR_BITS;
+            while chunks.first().is_some_and(|chunk| chunk[15] < least) {
+                chunks = &chunks[1..];
             }
-            self.bits.set_bit(row - start, true);
+            let is_it = |posting: &u32| (posting ^ (least | self.separator)) & compared == 0;
+            let is_in = |some: &[u32]| some.iter().fold(false, |any, it| any | is_it(it));
+            starts[kept] = starts[index];
+            kept += usize::from(chunks.first().map_or_else(|| is_in(rest), |it| is_in(it)));
         }
-    }
-
-    fn finish(mut self) -> Selection {
-        match self.bits.is_empty() {
-            true => Selection::None,
-            false => Selection::Some(self.bits.finish()),
-        }
+        starts.truncate(kept);
     }
 }
 
@@ -250,9 +195,9 @@ mod tests {
 
     fn words_of(bodies: &[Option<String>]) -> Words {
         let stored: ArrayRef = Arc::new(StringViewArray::from_iter(bodies.iter().cloned()));
-        let mut templates = Templates::default();
-        templates.append(&stored, false);
-        Words::new(&templates, &Order::new(0..bodies.len() as i64)).unwrap()
+        let mut sentences = Sentences::default();
+        sentences.append(&stored, false);
+        Words::new(sentences, &Order::new(0..bodies.len() as i64)).unwrap()
     }
 
     fn listed(selection: Selection, rows: Range<usize>) -> Vec<usize> {
@@ -267,10 +212,10 @@ mod tests {
         #[test]
         fn it_finds_what_a_search_of_the_bodies_finds(
             bodies in prop::collection::vec(
-                prop::option::weighted(0.9, "((x|Y|é|支|status|503|ab)( |, |-|—|\x04)){0,6}"),
+                prop::option::weighted(0.9, "((x|Y|é|支|status|503|ab|z{17}|http/1)( | |, |-|—|\x04)){0,6}(x 7 |y, ){0,40}"),
                 1..40,
             ),
-            needle in "((x|y|É|支|status|503)( | |, |-|—)){1,3}",
+            needle in "((x|y|É|支|status|503|ab|z{17}|http/1)( | |, |-|—)){1,3}",
             bounds in (0..40usize, 0..40usize),
         ) {
             let [start, end] = [bounds.0 / 3, bounds.0 / 3 + bounds.1].map(|it| it.min(bodies.len()));

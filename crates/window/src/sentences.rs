@@ -1,0 +1,212 @@
+//! Cuts bodies into numbered words, which is most of the work of building a block.
+//!
+//! A body's *sentence* is the tokens that its template keeps (`stratum_format::template`), and perhaps a
+//! few more, each with the separator before it. Bodies that differ only in their numbers and ids have the
+//! same sentence, and it is indexed once. No template is made: that would cost as much again.
+//!
+//! Invariant: words that follow each other in a sentence, with no [`BREAK`], do so in the body.
+
+use std::ops::Range;
+
+use arrow::array::ArrayRef;
+use stratum_format::{
+    template::{CODE_BYTES_MAX, CODES_IN_A_ROW_MAX, SLOT, may_open_slot, precedes_codes},
+    tokens::{for_each_window, lower_case},
+};
+use stratum_model::token::normalize;
+use stratum_summary::Interner;
+
+use crate::field::number_texts;
+
+/// A word of a sentence is its number in the vocabulary, above the code of its separator.
+pub(crate) const SEPARATOR_BITS: u32 = 9;
+/// A separator of one byte, which is ASCII, is its own code. This one stands at the start of a sentence,
+/// and where a token was left out.
+const BREAK: u32 = 128;
+const FIRST_LONG_SEPARATOR: u32 = BREAK + 1;
+/// Shared by all the separators that came too late for a code of their own.
+pub(crate) const OTHER_SEPARATOR: u32 = (1 << SEPARATOR_BITS) - 1;
+const WORDS_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS);
+
+const SHORT_BYTES_MAX: usize = size_of::<u128>();
+/// By their number.
+static FIRST_BYTES: [u128; SHORT_BYTES_MAX] = {
+    let (mut masks, mut bytes) = ([0; SHORT_BYTES_MAX], 0);
+    while bytes < masks.len() {
+        masks[bytes] = (1 << (8 * bytes)) - 1;
+        bytes += 1;
+    }
+    masks
+};
+const RECENT_BITS: u32 = 13;
+
+/// Those of a block's rows, in the order of the file.
+#[derive(Default)]
+pub(crate) struct Sentences {
+    distinct: Interner<u32>,
+    /// By row: 0 if it has no body, or one more than the number of its sentence.
+    of_rows: Vec<u16>,
+    cutter: Cutter,
+}
+
+#[derive(Default)]
+struct Cutter {
+    vocabulary: Interner<u8>,
+    long_separators: Interner<u8>,
+    recent: Recent,
+    /// The text at hand, in lower case, with room to load a short word from its last byte.
+    padded: Vec<u8>,
+    sentence: Vec<u32>,
+}
+
+/// A direct-mapped cache of short words and separators, by their bytes. It spares nine look-ups in ten.
+struct Recent(Vec<(u128, Known)>);
+
+#[derive(Clone, Copy, Default)]
+struct Known {
+    number: u32,
+    precedes_codes: bool,
+}
+
+impl Sentences {
+    /// Takes a row group's bodies, or its templates if it `has_templates`.
+    pub fn append(&mut self, stored: &ArrayRef, has_templates: bool) {
+        number_texts(stored, &mut self.of_rows, |text| {
+            let sentence = match has_templates {
+                _ if self.distinct.items().len() >= WORDS_MAX => return 0,
+                true => self.cutter.cut(text),
+                false => self.cutter.cut(&normalize(text)),
+            };
+            self.distinct.intern(sentence)
+        });
+    }
+
+    /// The distinct ones, the one of each row, and the vocabulary and the long separators. `None` if
+    /// there were too many words to number.
+    pub fn finish(self) -> Option<(Interner<u32>, Vec<u16>, [Interner<u8>; 2])> {
+        let mut texts = [self.cutter.vocabulary, self.cutter.long_separators];
+        texts.iter_mut().for_each(Interner::shrink_to_fit);
+        (self.distinct.items().len() < WORDS_MAX).then_some((self.distinct, self.of_rows, texts))
+    }
+}
+
+impl Cutter {
+    /// The sentence of a normalized text.
+    fn cut(&mut self, normal: &[u8]) -> &[u32] {
+        let Self {
+            vocabulary,
+            long_separators,
+            recent,
+            padded,
+            sentence,
+        } = self;
+        padded.clear();
+        padded.extend_from_slice(normal);
+        padded.extend([0; SHORT_BYTES_MAX]);
+        let chunks = padded.as_chunks_mut().0.iter_mut();
+        chunks.for_each(|chunk| *chunk = lower_case(*chunk));
+        sentence.clear();
+        let (mut last_end, mut is_broken, mut codes_left) = (0, true, 0usize);
+        for_each_window(&padded[..normal.len()], |window| {
+            let masked = may_open_slot(window);
+            let may_be_codes = masked & !window.at_least(CODE_BYTES_MAX as u32 + 1);
+            let mut ahead = window.at_least(1);
+            let mut wanted = ahead & !masked;
+            if codes_left > 0 {
+                wanted |= lowest(ahead) & may_be_codes;
+            }
+            while wanted != 0 {
+                let next = lowest(wanted);
+                wanted ^= next;
+                is_broken |= ahead & (next - 1) != 0;
+                ahead &= !(next | (next - 1));
+                let word = window.place_of(next);
+                let separator = std::mem::replace(&mut last_end, word.end)..word.start;
+                let code = match std::mem::take(&mut is_broken) {
+                    true => None,
+                    false => separator_code(&padded[separator.clone()], || {
+                        Some(recent.know(padded, separator, long_separators).number)
+                    }),
+                };
+                let known = recent.know(padded, word, vocabulary);
+                sentence.push(known.number << SEPARATOR_BITS | code.unwrap_or(BREAK));
+                codes_left = codes_left.saturating_sub(1);
+                if known.precedes_codes || codes_left > 0 {
+                    // As a branch, so that the next word need not wait for this one's look-up.
+                    std::hint::cold_path();
+                    codes_left =
+                        codes_left.max(usize::from(known.precedes_codes) * CODES_IN_A_ROW_MAX);
+                    wanted |= lowest(ahead) & may_be_codes;
+                }
+            }
+            is_broken |= ahead != 0;
+        });
+        sentence
+    }
+}
+
+#[inline(always)]
+fn lowest(bits: u64) -> u64 {
+    bits & bits.wrapping_neg()
+}
+
+impl Default for Recent {
+    fn default() -> Self {
+        Self(vec![Default::default(); 1 << RECENT_BITS])
+    }
+}
+
+impl Recent {
+    /// Of the text at `place`, which is interned in `all`. No word equals a separator.
+    #[inline(always)]
+    fn know(&mut self, padded: &[u8], place: Range<usize>, all: &mut Interner<u8>) -> Known {
+        let bytes = padded[place.start..].first_chunk().expect("it is padded");
+        if place.len() >= SHORT_BYTES_MAX {
+            return Known::of(&padded[place], all);
+        }
+        // With its length, since a separator may have zeros.
+        let key = u128::from_le_bytes(*bytes) & FIRST_BYTES[place.len()];
+        let key = key | (place.len() as u128) << (u128::BITS - 8);
+        let hash =
+            (key as u64 ^ ((key >> 64) as u64).rotate_left(8)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let cached = &mut self.0[(hash >> (u64::BITS - RECENT_BITS)) as usize];
+        if cached.0 != key {
+            *cached = (key, Known::of(&padded[place], all));
+        }
+        cached.1
+    }
+}
+
+impl Known {
+    #[inline(never)]
+    fn of(text: &[u8], all: &mut Interner<u8>) -> Self {
+        Self {
+            number: all.intern(text),
+            precedes_codes: precedes_codes(text),
+        }
+    }
+}
+
+/// `None` if it is a long one that has no `number`.
+#[inline(always)]
+pub(crate) fn separator_code(
+    separator: &[u8],
+    number: impl FnOnce() -> Option<u32>,
+) -> Option<u32> {
+    match separator {
+        &[byte] => Some(byte.into()),
+        _ if separator.is_empty() || separator.contains(&SLOT) => Some(BREAK),
+        _ => number().map(|it| OTHER_SEPARATOR.min(FIRST_LONG_SEPARATOR + it)),
+    }
+}
+
+/// Visits every token of a phrase, with what is between it and the one before.
+pub(crate) fn for_each_word<'a>(phrase: &'a [u8], mut visit: impl FnMut(&'a [u8], &'a [u8])) {
+    let mut last_end = 0;
+    for_each_window(phrase, |window| {
+        window.for_each(window.at_least(1), |_, word| {
+            let separator = std::mem::replace(&mut last_end, word.end)..word.start;
+            visit(&phrase[separator], &phrase[word]);
+        })
+    });
+}
