@@ -8,13 +8,15 @@ use arrow::{
 };
 use bytes::Bytes;
 use stratum_format::{Bloom, Column, Fixed, Footer, FormatError, GroupReader, Storage};
-use stratum_model::{Extent, TimeRanges};
+use stratum_model::{Entry, Extent, TimeRanges};
 use stratum_summary::DurationBucket;
 
 use crate::{Charge, Dictionaries, Field, Order, Usage, Words, sentences::Sentences};
 
 /// So a row's number, and the number of a value or of NULL, fit 16 bits.
 const ROWS_MAX: u32 = u16::MAX as u32;
+/// Every query waits for the newest flushed file, so several cores must be able to share its building.
+const FLUSHED_ROWS_MAX: u32 = 20_000;
 /// What a part costs beside its rows.
 const PART_OVERHEAD_BYTES: usize = 512;
 
@@ -41,7 +43,7 @@ pub struct Durations {
     pub buckets: Option<Vec<DurationBucket>>,
 }
 
-/// It never changes. A clone shares its parts, and [`Self::with`] makes one that has more.
+/// It never changes. A clone shares its parts, and a [`PartBuilder`] makes one that has more.
 #[derive(Clone)]
 pub struct Block {
     footer: Arc<Footer>,
@@ -53,6 +55,18 @@ pub struct Block {
     /// Holds `None` if the bodies were too long to index.
     words: Option<Option<Arc<Words>>>,
     charges: Vec<Arc<Charge>>,
+}
+
+/// Builds one part of a block, a row group at a time, so that other work can go between.
+pub struct PartBuilder<'a> {
+    block: &'a Block,
+    part: &'a Part,
+    fetched: &'a [(Extent, Bytes)],
+    /// Those that are left.
+    groups: Range<usize>,
+    /// What has been read: for words the latter.
+    columns: Vec<ArrayRef>,
+    sentences: Option<Sentences>,
 }
 
 impl Part {
@@ -72,12 +86,17 @@ impl Part {
 
 impl Block {
     /// Those of a file, with no parts. They hold its footer, which counts towards `usage`.
-    pub fn all_of(footer: &Arc<Footer>, usage: &Usage) -> Vec<Self> {
+    pub fn all_of(file: &Entry, footer: &Arc<Footer>, usage: &Usage) -> Vec<Self> {
+        let rows_max = if file.covered {
+            ROWS_MAX
+        } else {
+            FLUSHED_ROWS_MAX
+        };
         let charge = Arc::new(usage.charge(PART_OVERHEAD_BYTES + footer.memory_bytes()));
         let (mut blocks, mut rows) = (Vec::<Self>::new(), 0);
         for (number, group) in footer.groups().iter().enumerate() {
             rows += group.rows;
-            if let Some(last) = blocks.last_mut().filter(|_| rows <= ROWS_MAX) {
+            if let Some(last) = blocks.last_mut().filter(|_| rows <= rows_max) {
                 last.groups.end += 1;
                 continue;
             }
@@ -173,63 +192,6 @@ impl Block {
         extents
     }
 
-    /// The same block with one more part. `fetched` has its [`Self::extents`], verified.
-    pub fn with(
-        &self,
-        part: &Part,
-        fetched: &[(Extent, Bytes)],
-        dictionaries: &Dictionaries,
-    ) -> Result<Self, FormatError> {
-        let read = |group| {
-            let mut reader = GroupReader::new(self.footer.clone(), group);
-            reader.supply(fetched.iter().cloned());
-            reader.read(&self.source(part, group).expect("it is made of a column"))
-        };
-        let read_all = || (self.groups().map(read)).collect::<Result<Vec<ArrayRef>, _>>();
-        let mut block = self.clone();
-        let bytes = match part {
-            Part::IdFilters => {
-                let bytes_of = |group| {
-                    let extent = self.footer.filter(group)?;
-                    let found = fetched.iter().find(|it| it.0 == extent);
-                    Some(&found.expect("it was fetched").1[..])
-                };
-                let filters = self.groups().map(bytes_of);
-                block.id_filters = Some(filters.clone().map(|it| it.map(Bloom::decode)).collect());
-                filters.flatten().map(<[u8]>::len).sum()
-            }
-            Part::Order => {
-                let stored = read_all()?;
-                let times = stored
-                    .iter()
-                    .map(AsArray::as_primitive::<TimestampNanosecondType>);
-                let order = Order::new(times.flat_map(|it| it.values()).copied());
-                block.order.insert(order.into()).memory_bytes()
-            }
-            Part::Field(column) => {
-                let field = Arc::new(Field::new(column, &read_all()?, self.order(), dictionaries));
-                block.fields.push((column.clone(), field.clone()));
-                field.memory_bytes()
-            }
-            Part::Durations => {
-                block.durations = Some(Durations::new(&read_all()?, self.order()).into());
-                self.row_count() * (size_of::<i64>() + size_of::<DurationBucket>())
-            }
-            Part::Words => {
-                let mut sentences = Sentences::default();
-                for group in self.groups() {
-                    sentences.append(&read(group)?, self.footer.has_templates(group));
-                }
-                let words = Words::new(sentences, self.order()).map(Arc::new);
-                let words = block.words.insert(words).as_deref();
-                words.map_or(0, Words::memory_bytes)
-            }
-        };
-        let charge = dictionaries.usage.charge(PART_OVERHEAD_BYTES + bytes);
-        block.charges.push(charge.into());
-        Ok(block)
-    }
-
     /// The column of a row group that a part is made of.
     fn source(&self, part: &Part, group: usize) -> Option<Column> {
         Some(Column::Fixed(match part {
@@ -240,6 +202,89 @@ impl Block {
             Part::Words if self.footer.has_templates(group) => Fixed::Template,
             Part::Words => Fixed::Body,
         }))
+    }
+}
+
+impl<'a> PartBuilder<'a> {
+    /// `fetched` has the part's [`Block::extents`], verified.
+    pub fn new(block: &'a Block, part: &'a Part, fetched: &'a [(Extent, Bytes)]) -> Self {
+        Self {
+            block,
+            part,
+            fetched,
+            groups: block.groups(),
+            columns: Vec::new(),
+            sentences: None,
+        }
+    }
+
+    /// Takes in the next row group. False if none is left.
+    pub fn step(&mut self) -> Result<bool, FormatError> {
+        let next = self.groups.next();
+        let Some((group, column)) =
+            next.and_then(|it| Some((it, self.block.source(self.part, it)?)))
+        else {
+            return Ok(false);
+        };
+        let footer = &self.block.footer;
+        let mut reader = GroupReader::new(footer.clone(), group);
+        let extents = reader.missing([&column]).into_iter();
+        reader.supply(extents.map(|extent| (extent, self.bytes(extent).clone())));
+        let stored = reader.read(&column)?;
+        match self.part {
+            Part::Words => (self.sentences.get_or_insert_default())
+                .append(&stored, footer.has_templates(group)),
+            _ => self.columns.push(stored),
+        }
+        Ok(true)
+    }
+
+    /// The block with the part, after the last step.
+    pub fn finish(mut self, dictionaries: &Dictionaries) -> Block {
+        let (old, mut block) = (self.block, self.block.clone());
+        let bytes = match self.part {
+            Part::IdFilters => {
+                let filters = old
+                    .groups()
+                    .map(|it| Some(self.bytes(old.footer.filter(it)?)));
+                block.id_filters =
+                    Some(filters.clone().map(|it| Some(Bloom::decode(it?))).collect());
+                filters.flatten().map(Bytes::len).sum()
+            }
+            Part::Order => {
+                let times = self
+                    .columns
+                    .iter()
+                    .map(AsArray::as_primitive::<TimestampNanosecondType>);
+                let order = Order::new(times.flat_map(|it| it.values()).copied());
+                block.order.insert(order.into()).memory_bytes()
+            }
+            Part::Field(column) => {
+                let field = Arc::new(Field::new(column, &self.columns, old.order(), dictionaries));
+                block.fields.push((column.clone(), field.clone()));
+                field.memory_bytes()
+            }
+            Part::Durations => {
+                block.durations = Some(Durations::new(&self.columns, old.order()).into());
+                old.row_count() * (size_of::<i64>() + size_of::<DurationBucket>())
+            }
+            Part::Words => {
+                let words = self
+                    .sentences
+                    .take()
+                    .and_then(|it| Words::new(it, old.order()));
+                let words = block.words.insert(words.map(Arc::new)).as_deref();
+                words.map_or(0, Words::memory_bytes)
+            }
+        };
+        let charge = dictionaries.usage.charge(PART_OVERHEAD_BYTES + bytes);
+        block.charges.push(charge.into());
+        block
+    }
+
+    fn bytes(&self, extent: Extent) -> &'a Bytes {
+        let found = self.fetched.binary_search_by_key(&extent, |it| it.0);
+        &self.fetched[found.expect("it was fetched")].1
     }
 }
 

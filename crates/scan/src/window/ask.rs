@@ -41,9 +41,10 @@ impl Scan {
         let (signal, times) = (self.request.signal, self.filter.bounds());
         let files = newest.files(&query.snapshot, &query.tenant, signal, times);
         let (files, mut rows) = (files.filter(|it| plan.suits(it)).collect_vec(), 0);
+        let rows_min = window.rows_min(&(query.tenant.clone(), signal));
         let is_worth_it = files.iter().filter(|it| may_match(it)).any(|file| {
             rows += file.rows;
-            rows >= window.rows_min
+            rows >= rows_min
         });
         is_worth_it.then_some((WindowShare { newest, plan }, files))
     }

@@ -12,7 +12,7 @@ use stratum_catalog::Catalog;
 use stratum_format::Footer;
 use stratum_model::{Entry, ObjectName, TimeRanges};
 use stratum_store::Reads;
-use stratum_window::{Block, Dictionaries, Part, Usage};
+use stratum_window::{Block, Dictionaries, Part, PartBuilder, Usage};
 use tokio::{
     runtime::Handle,
     sync::{OnceCell, Semaphore, watch},
@@ -29,10 +29,11 @@ use crate::{
 const IDLE: Duration = Duration::from_secs(2);
 /// A block that could not be built is left to scans for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// What building holds for a moment, beside the text of the bodies.
+/// A merge brings seconds of building at once, which few queries wait for. So small queries go first.
+const SUMMARIZED_RANKS_AS: Duration = Duration::from_millis(150);
+/// What building a part holds for a moment. For words that is beside the text of one row group.
 const WORKING_BYTES_PER_ROW: usize = 48;
-/// Bodies are held both as they are and masked.
-const WORKING_COPIES_OF_TEXT: usize = 2;
+const WORKING_BYTES_PER_BODY: usize = 256;
 
 /// This node's share of the window.
 pub struct Window {
@@ -44,8 +45,9 @@ pub struct Window {
     pub(super) demand: Mutex<Demand>,
     /// Each with when it was last wanted.
     files: Mutex<AHashMap<ObjectName, (Instant, Arc<Resident>)>>,
-    /// For what builds have fetched and not yet decoded, in KiB.
-    fetching: Semaphore,
+    /// For what builds have fetched and not yet decoded, in KiB. Summarized files have their own, so
+    /// that they hold up no others.
+    fetching: [Semaphore; 2],
     runtime: Handle,
 }
 
@@ -100,7 +102,7 @@ impl Window {
             usage: Usage::default(),
             demand: Mutex::default(),
             files: Mutex::default(),
-            fetching: Semaphore::new(fetching_kib_max(bytes_max)),
+            fetching: [(); 2].map(|()| Semaphore::new(fetching_kib_max(bytes_max))),
             runtime: Handle::current(),
         }
     }
@@ -158,7 +160,7 @@ impl Window {
 }
 
 fn fetching_kib_max(bytes_max: usize) -> usize {
-    (bytes_max / 16).div_ceil(1024)
+    (bytes_max / 32).div_ceil(1024)
 }
 
 impl Resident {
@@ -168,7 +170,7 @@ impl Resident {
         }
         let open = async || {
             let footer = resources.footers.data(&self.entry, reads).await?;
-            let blocks = Block::all_of(&footer, &resources.window.usage);
+            let blocks = Block::all_of(&self.entry, &footer, &resources.window.usage);
             let slots = blocks.into_iter().map(Slot::new).collect();
             Ok(Opened { footer, slots })
         };
@@ -216,6 +218,7 @@ impl Resident {
         let reads = wanted.reads.with_own_priority();
         wanted.resources.window.runtime.spawn(async move {
             let account = resources.scheduler.open_account();
+            account.expect_more(SUMMARIZED_RANKS_AS * u32::from(is_summarized));
             let payer = account.clone();
             let build = async move {
                 let wanted = Wanted {
@@ -244,15 +247,18 @@ impl Resident {
         let (Resources { window, store, .. }, file) = (&**wanted.resources, &self.entry);
         let mut block = building.slot.state.borrow().block.clone();
         let parts = Vec::from_iter(wanted.parts.iter().filter(|it| !block.has(it)).cloned());
-        let text_bytes = file.group_bytes as usize * block.groups().len();
-        let working_bytes = block.row_count() * WORKING_BYTES_PER_ROW
-            + usize::from(parts.contains(&Part::Words)) * WORKING_COPIES_OF_TEXT * text_bytes;
+        let working_bytes = match parts.contains(&Part::Words) {
+            true => file.group_bytes as usize + block.row_count() * WORKING_BYTES_PER_BODY,
+            false => block.row_count() * WORKING_BYTES_PER_ROW,
+        };
         window.make_room(working_bytes, wanted.is_summarized)?;
 
         let extents = block.extents(&parts);
         let kib = extents.iter().map(|it| it.length as usize).sum::<usize>() / 1024;
         let kib = kib.min(fetching_kib_max(window.bytes_max)) as u32;
-        let _fetching = window.fetching.acquire_many(kib).await;
+        let _fetching = window.fetching[usize::from(wanted.is_summarized)]
+            .acquire_many(kib)
+            .await;
         // The builds that it waited for may have filled the window.
         window.make_room(working_bytes, wanted.is_summarized)?;
         let bytes = match is_tiny(file) {
@@ -264,10 +270,13 @@ impl Resident {
         // The cheap parts come first, and their queries need not wait for the others.
         let mut permit = account.cpu_permit().await;
         for part in &parts {
-            permit.pause().await;
             window.make_room(working_bytes, wanted.is_summarized)?;
             let _working = window.usage.charge(working_bytes);
-            block = block.with(part, &fetched, &self.dictionaries)?.into();
+            let mut builder = PartBuilder::new(&block, part, &fetched);
+            while builder.step()? {
+                permit.pause().await;
+            }
+            block = builder.finish(&self.dictionaries).into();
             (building.slot.state).send_modify(|it| it.block = block.clone());
         }
         building.has_succeeded = true;

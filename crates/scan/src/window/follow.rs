@@ -108,6 +108,14 @@ impl Window {
         (self.bytes_max > 0 && !is_old).then_some(Newest { recent })
     }
 
+    /// The rows below which files are scanned. It is less for a table whose blocks are kept up anyway.
+    pub(super) fn rows_min(&self, table: &(Tenant, Signal)) -> u64 {
+        match self.demand.lock().tables.contains_key(table) {
+            true => self.rows_min / 16,
+            false => self.rows_min,
+        }
+    }
+
     /// Notes that a query needs `parts` of `files`, which are of one table. Returns its dictionaries.
     pub(super) fn note_demand<'a>(
         &self,
