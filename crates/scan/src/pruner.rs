@@ -228,8 +228,10 @@ impl Pruner {
             },
             mut judged,
         ) = (&self.scan, 0);
-        let files = files.inspect(|_| judged += 1);
-        let files = Vec::from_iter(files.filter(|it| self.is_listed(it) && passes(it)).cloned());
+        let files = files
+            .filter(|it| self.is_listed(it))
+            .inspect(|_| judged += 1);
+        let files = Vec::from_iter(files.filter(|it| self.may_match(it) && passes(it)).cloned());
         counters.files_in_range.add(judged);
         counters.files_skipped.add(judged - files.len());
         query.count_as_left(files.iter().map(|file| file.rows).sum());
@@ -264,7 +266,7 @@ impl Pruner {
 
     /// Whether it is for this pruner to list a file.
     fn is_listed(&self, file: &Entry) -> bool {
-        self.taken.as_ref().is_none_or(|it| !it.has(file)) && self.may_match(file)
+        self.taken.as_ref().is_none_or(|it| !it.has(file))
     }
 
     fn may_match(&self, file: &Entry) -> bool {

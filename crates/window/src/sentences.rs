@@ -43,9 +43,9 @@ const RECENT_BITS: u32 = 13;
 /// Those of a block's rows, in the order of the file.
 #[derive(Default)]
 pub(crate) struct Sentences {
-    distinct: Interner<u32>,
+    pub distinct: Interner<u32>,
     /// By row: 0 if it has no body, or one more than the number of its sentence.
-    of_rows: Vec<u16>,
+    pub of_rows: Vec<u16>,
     cutter: Cutter,
 }
 
@@ -81,12 +81,15 @@ impl Sentences {
         });
     }
 
-    /// The distinct ones, the one of each row, and the vocabulary and the long separators. `None` if
-    /// there were too many words to number.
-    pub fn finish(self) -> Option<(Interner<u32>, Vec<u16>, [Interner<u8>; 2])> {
-        let mut texts = [self.cutter.vocabulary, self.cutter.long_separators];
+    /// The vocabulary and the long separators. `None` if there were too many words to number.
+    pub fn take_texts(&mut self) -> Option<[Interner<u8>; 2]> {
+        let texts = [
+            &mut self.cutter.vocabulary,
+            &mut self.cutter.long_separators,
+        ];
+        let mut texts = texts.map(std::mem::take);
         texts.iter_mut().for_each(Interner::shrink_to_fit);
-        (self.distinct.items().len() < WORDS_MAX).then_some((self.distinct, self.of_rows, texts))
+        (self.distinct.items().len() < WORDS_MAX).then_some(texts)
     }
 }
 

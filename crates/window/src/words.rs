@@ -46,9 +46,9 @@ pub struct Words {
 
 impl Words {
     /// `None` if the sentences have more words than there are positions.
-    pub(crate) fn new(sentences: Sentences, order: &Order) -> Option<Self> {
-        let (distinct, of_rows, [vocabulary, long_separators]) = sentences.finish()?;
-        let of_rows = order.sorted(&of_rows);
+    pub(crate) fn new(mut sentences: Sentences, order: &Order) -> Option<Self> {
+        let [vocabulary, long_separators] = sentences.take_texts()?;
+        let (distinct, of_rows) = (&sentences.distinct, order.sorted(&sentences.of_rows));
         let of_rows = of_rows.iter().map(|&it| u32::from(it)).zip(0..u16::MAX);
         let rows = Lists::new(1 + distinct.len() as usize, of_rows);
 
@@ -187,7 +187,7 @@ impl Sought<'_> {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::StringViewArray;
+    use arrow::array::{ArrayRef, StringViewArray};
     use proptest::prelude::*;
     use stratum_model::token::Needle;
 

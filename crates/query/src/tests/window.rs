@@ -49,6 +49,10 @@ fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
     let mut tests = vec![
         format!("service = '{service}'"),
         format!("host = '{service}-1'"),
+        format!(
+            "attributes['ref'] = '{}'",
+            id_text(fixture.random.random_range(0..IDS))
+        ),
         format!("host > '{service}'"),
         format!("time < {}", time(fixture)),
         "TRY_CAST(attributes['code'] AS BIGINT) >= 404".to_owned(),
@@ -78,6 +82,7 @@ fn query(fixture: &mut Fixture) -> String {
         "host",
         "attributes['code']",
         "attributes['ref']",
+        "coalesce(attributes['version'], resource['version'], attributes['rare.7'])",
         bin,
         bin,
     ];
@@ -174,7 +179,7 @@ async fn a_new_question_about_known_fields_reads_nothing() {
 
     let absent = |id| {
         format!(
-            "SELECT time FROM logs WHERE attributes['ref'] = '{}'",
+            "SELECT time FROM logs WHERE has_token(body, '{}')",
             id_text(id)
         )
     };

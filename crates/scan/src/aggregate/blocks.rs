@@ -11,7 +11,8 @@ use std::{ops::Range, sync::Arc};
 use ahash::AHashMap;
 use arrow::{
     array::{
-        Array, ArrayRef, Int64Array, RecordBatch, RecordBatchOptions, TimestampNanosecondArray,
+        Array, ArrayRef, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray,
+        TimestampNanosecondArray,
     },
     compute::interleave,
 };
@@ -59,8 +60,9 @@ struct Tally {
     buckets: Option<Buckets>,
     fields: Vec<Column>,
     has_percentiles: bool,
-    /// Each combination of the fields' dictionaries that has been met.
-    dictionaries: Vec<Vec<Arc<Dictionary>>>,
+    /// Each combination of the fields' dictionaries that has been met. A field that is NULL throughout
+    /// a block has none, and no place among the codes.
+    dictionaries: Vec<Vec<Option<Arc<Dictionary>>>>,
     cells: Cells,
     /// A direct-mapped cache of `cells`: some codes, the run of rows that had them, and their cell.
     recent: Box<[(u64, u32, u32); RECENT_CELLS]>,
@@ -177,7 +179,6 @@ impl Tally {
         let mut fields = columns.to_vec();
         fields.retain(|column| ![TIME, DURATION].contains(column));
         let suits = measures.iter().all(Measure::takes_weights)
-            && fields.len() <= FIELDS_MAX
             && (buckets.is_some() || !columns.contains(&TIME))
             && read.filter(|column| *column == DURATION).count() == percentiles;
         suits.then(|| Self {
@@ -192,12 +193,18 @@ impl Tally {
     }
 
     fn takes(&self, rows: &Gathered) -> bool {
-        !self.has_percentiles || rows.block.durations().buckets.is_some()
+        let present = self
+            .fields
+            .iter()
+            .filter(|it| !rows.block.field(it).is_null());
+        present.count() <= FIELDS_MAX
+            && (!self.has_percentiles || rows.block.durations().buckets.is_some())
     }
 
     fn add(&mut self, rows: &Gathered) {
-        let fields = Vec::from_iter(self.fields.iter().map(|it| rows.block.field(it)));
+        let mut fields = Vec::from_iter(self.fields.iter().map(|it| rows.block.field(it)));
         let (dictionaries, order) = (self.number_of_dictionaries(&fields), rows.block.order());
+        fields.retain(|field| !field.is_null());
         let mut end = rows.range.start;
         while let Some(first) = rows.first_from(end) {
             let bucket =
@@ -254,13 +261,25 @@ impl Tally {
     }
 
     fn number_of_dictionaries(&mut self, fields: &[&Field]) -> usize {
-        let own = || fields.iter().map(|field| field.dictionary());
-        let is_same = |known: &Vec<_>| known.iter().zip(own()).all(|(a, b)| Arc::ptr_eq(a, b));
+        let own = || {
+            fields
+                .iter()
+                .map(|it| (!it.is_null()).then(|| it.dictionary()))
+        };
+        let address = |dictionary: Option<&Arc<Dictionary>>| dictionary.map(Arc::as_ptr);
+        let is_same = |known: &Vec<Option<_>>| {
+            known
+                .iter()
+                .map(Option::as_ref)
+                .map(address)
+                .eq(own().map(address))
+        };
         self.dictionaries
             .iter()
             .rposition(is_same)
             .unwrap_or_else(|| {
-                self.dictionaries.push(own().cloned().collect());
+                self.dictionaries
+                    .push(own().map(|it| it.cloned()).collect());
                 self.dictionaries.len() - 1
             })
     }
@@ -272,10 +291,18 @@ impl Tally {
         let times = TimestampNanosecondArray::from_iter_values(cells.keys.iter().map(|it| it.time));
         let mut columns = vec![(TIME, Arc::new(times.with_timezone("UTC")) as ArrayRef)];
         for (place, column) in self.fields.iter().enumerate() {
-            let values = Vec::from_iter(dictionaries.iter().map(|it| it[place].values()));
+            let only_null = || Arc::new(StringViewArray::new_null(1)) as ArrayRef;
+            let own = dictionaries.iter().map(|all| all[place].as_ref());
+            let values = Vec::from_iter(own.map(|it| it.map_or_else(only_null, |it| it.values())));
             let values = Vec::from_iter(values.iter().map(|it| it as &dyn Array));
-            let shift = 16 * (self.fields.len() - 1 - place);
-            let value_of = |key: &Key| (key.dictionaries, usize::from((key.codes >> shift) as u16));
+            let value_of = |key: &Key| {
+                let all = &dictionaries[key.dictionaries];
+                let later = all[place + 1..].iter().flatten().count();
+                let code = all[place]
+                    .as_ref()
+                    .map_or(0, |_| (key.codes >> (16 * later)) as u16);
+                (key.dictionaries, usize::from(code))
+            };
             let places = Vec::from_iter(cells.keys.iter().map(value_of));
             columns.push((column.clone(), interleave(&values, &places)?));
         }

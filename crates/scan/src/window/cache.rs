@@ -3,7 +3,7 @@
 //! A build belongs to no query. It goes on if the query that began it is given up, since the next one
 //! will need the same blocks.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{cmp::Reverse, ops::Range, sync::Arc, time::Duration};
 
 use ahash::AHashMap;
 use futures::future::join_all;
@@ -19,7 +19,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::follow::Demand;
+use super::{Priority, follow::Demand};
 use crate::{
     Account, QueryError, Resources, Result,
     footer_cache::{is_tiny, read_data},
@@ -29,8 +29,6 @@ use crate::{
 const IDLE: Duration = Duration::from_secs(2);
 /// A block that could not be built is left to scans for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A merge brings seconds of building at once, which few queries wait for. So small queries go first.
-const SUMMARIZED_RANKS_AS: Duration = Duration::from_millis(150);
 /// What building a part holds for a moment. For words that is beside the text of one row group.
 const WORKING_BYTES_PER_ROW: usize = 48;
 const WORKING_BYTES_PER_BODY: usize = 256;
@@ -43,12 +41,17 @@ pub struct Window {
     pub(super) bytes_max: usize,
     pub(super) usage: Usage,
     pub(super) demand: Mutex<Demand>,
-    /// Each with when it was last wanted.
-    files: Mutex<AHashMap<ObjectName, (Instant, Arc<Resident>)>>,
-    /// For what builds have fetched and not yet decoded, in KiB. Summarized files have their own, so
-    /// that they hold up no others.
-    fetching: [Semaphore; 2],
+    files: Mutex<AHashMap<ObjectName, Held>>,
+    /// By priority: for what builds have fetched and not yet decoded, in KiB.
+    fetching: [Semaphore; Priority::COUNT],
     runtime: Handle,
+}
+
+struct Held {
+    resident: Arc<Resident>,
+    wanted_at: Instant,
+    /// It falls when the file is summarized.
+    priority: Priority,
 }
 
 /// A file that is, or is about to be, in the window.
@@ -81,7 +84,7 @@ pub(super) struct Wanted<'a> {
     pub resources: &'a Arc<Resources>,
     /// In order.
     pub parts: &'a [Part],
-    pub is_summarized: bool,
+    pub priority: Priority,
     pub reads: &'a Reads,
 }
 
@@ -102,7 +105,7 @@ impl Window {
             usage: Usage::default(),
             demand: Mutex::default(),
             files: Mutex::default(),
-            fetching: [(); 2].map(|()| Semaphore::new(fetching_kib_max(bytes_max))),
+            fetching: [(); _].map(|()| Semaphore::new(fetching_kib_max(bytes_max))),
             runtime: Handle::current(),
         }
     }
@@ -122,7 +125,11 @@ impl Window {
     pub(super) fn drop_idle(&self, idle: Duration) {
         let now = Instant::now();
         // Freed once the lock is released.
-        let _dropped = Vec::from_iter(self.files.lock().extract_if(|_, it| now - it.0 >= idle));
+        let _dropped = Vec::from_iter(
+            self.files
+                .lock()
+                .extract_if(|_, it| now - it.wanted_at >= idle),
+        );
     }
 
     /// Notes that the file is wanted `now`. `None` if it is new, and the window is full.
@@ -133,9 +140,9 @@ impl Window {
         now: Instant,
     ) -> Option<Arc<Resident>> {
         let mut files = self.files.lock();
-        if let Some((wanted_at, resident)) = files.get_mut(&file.object) {
-            *wanted_at = now;
-            return Some(resident.clone());
+        if let Some(held) = files.get_mut(&file.object) {
+            (held.wanted_at, held.priority) = (now, held.priority.max(Priority::of(file)));
+            return Some(held.resident.clone());
         } else if self.bytes() >= self.bytes_max {
             return None;
         }
@@ -144,18 +151,31 @@ impl Window {
             dictionaries: dictionaries.clone(),
             opened: OnceCell::new(),
         });
-        files.insert(file.object.clone(), (now, resident.clone()));
+        let held = Held {
+            resident: resident.clone(),
+            wanted_at: now,
+            priority: Priority::of(file),
+        };
+        files.insert(file.object.clone(), held);
         Some(resident)
     }
 
-    /// Summarized files serve only the queries with an edge in them, so they leave a quarter free.
-    fn make_room(&self, bytes: usize, is_summarized: bool) -> Result<()> {
-        let bytes_max = self.bytes_max - usize::from(is_summarized) * self.bytes_max / 4;
-        let fits = || self.bytes() + bytes <= bytes_max;
-        if !fits() {
+    /// Drops idle files, and then those of a lower priority, the oldest first.
+    fn make_room(&self, bytes: usize, priority: Priority) -> Result<()> {
+        let fits = || self.bytes() + bytes <= priority.share_of(self.bytes_max);
+        if !fits() && bytes <= priority.share_of(self.bytes_max) {
             self.drop_idle(IDLE);
+            while !fits() && self.take_least_below(priority).is_some() {}
         }
         fits().then_some(()).ok_or_else(QueryError::crowded)
+    }
+
+    fn take_least_below(&self, priority: Priority) -> Option<Held> {
+        let mut files = self.files.lock();
+        let below = files.iter().filter(|(_, held)| held.priority > priority);
+        let least = below.min_by_key(|(name, held)| (Reverse(held.priority), name.began));
+        let least = least?.0.clone();
+        files.remove(&least)
     }
 }
 
@@ -214,17 +234,17 @@ impl Resident {
             has_succeeded: false,
         };
         let (file, resources) = (self.clone(), wanted.resources.clone());
-        let (parts, is_summarized) = (wanted.parts.to_vec(), wanted.is_summarized);
+        let (parts, priority) = (wanted.parts.to_vec(), wanted.priority);
         let reads = wanted.reads.with_own_priority();
         wanted.resources.window.runtime.spawn(async move {
             let account = resources.scheduler.open_account();
-            account.expect_more(SUMMARIZED_RANKS_AS * u32::from(is_summarized));
+            account.expect_more(priority.ranks_as());
             let payer = account.clone();
             let build = async move {
                 let wanted = Wanted {
                     resources: &resources,
                     parts: &parts,
-                    is_summarized,
+                    priority,
                     reads: &reads,
                 };
                 file.build(building, &wanted, &payer).await
@@ -251,16 +271,16 @@ impl Resident {
             true => file.group_bytes as usize + block.row_count() * WORKING_BYTES_PER_BODY,
             false => block.row_count() * WORKING_BYTES_PER_ROW,
         };
-        window.make_room(working_bytes, wanted.is_summarized)?;
+        window.make_room(working_bytes, wanted.priority)?;
 
         let extents = block.extents(&parts);
         let kib = extents.iter().map(|it| it.length as usize).sum::<usize>() / 1024;
         let kib = kib.min(fetching_kib_max(window.bytes_max)) as u32;
-        let _fetching = window.fetching[usize::from(wanted.is_summarized)]
+        let _fetching = window.fetching[wanted.priority as usize]
             .acquire_many(kib)
             .await;
         // The builds that it waited for may have filled the window.
-        window.make_room(working_bytes, wanted.is_summarized)?;
+        window.make_room(working_bytes, wanted.priority)?;
         let bytes = match is_tiny(file) {
             true => read_data(store, file, &extents, wanted.reads).await?,
             false => (store.read_uncached(&file.object, &extents, wanted.reads)).await?,
@@ -270,7 +290,7 @@ impl Resident {
         // The cheap parts come first, and their queries need not wait for the others.
         let mut permit = account.cpu_permit().await;
         for part in &parts {
-            window.make_room(working_bytes, wanted.is_summarized)?;
+            window.make_room(working_bytes, wanted.priority)?;
             let _working = window.usage.charge(working_bytes);
             let mut builder = PartBuilder::new(&block, part, &fetched);
             while builder.step()? {

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use super::{
-    Window,
+    Priority, Window,
     cache::{Resident, Wanted},
 };
 use crate::Resources;
@@ -36,7 +36,6 @@ const LINGER: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 const FILES_AT_ONCE_MAX: usize = 64;
-const STAGES: usize = 3;
 
 /// Tells the files that belong in the window.
 #[derive(Clone, Copy)]
@@ -56,13 +55,8 @@ pub(super) struct Demand {
 #[derive(Clone)]
 struct Table {
     dictionaries: Arc<Dictionaries>,
-    /// By [`stage`]: when each part was last needed.
-    parts: [BTreeMap<Part, Instant>; STAGES],
-}
-
-/// Flushed, covered or summarized. Requests that rollups answer, for one, need only the first.
-fn stage(file: &Entry) -> usize {
-    usize::from(file.covered) + usize::from(file.summarized)
+    /// By the priority of the files: when each part was last needed.
+    parts: [BTreeMap<Part, Instant>; Priority::COUNT],
 }
 
 impl Newest {
@@ -123,8 +117,8 @@ impl Window {
         files: impl Iterator<Item = &'a Entry>,
         parts: &[Part],
     ) -> Arc<Dictionaries> {
-        let (mut is_needed, now) = ([false; STAGES], Instant::now());
-        files.for_each(|file| is_needed[stage(file)] = true);
+        let (mut is_needed, now) = ([false; Priority::COUNT], Instant::now());
+        files.for_each(|file| is_needed[Priority::of(file) as usize] = true);
         let mut demand = self.demand.lock();
         let table = demand.tables.entry(table).or_insert_with(|| Table {
             dictionaries: Dictionaries::new(self.usage.clone()).into(),
@@ -164,8 +158,8 @@ impl Demand {
     fn current(&mut self) -> AHashMap<(Tenant, Signal), Table> {
         let now = Instant::now();
         self.tables.retain(|_, table| {
-            let stages = table.parts.iter_mut();
-            stages.for_each(|parts| parts.retain(|_, at| now - *at < DEMAND_LASTS));
+            (table.parts.iter_mut())
+                .for_each(|parts| parts.retain(|_, at| now - *at < DEMAND_LASTS));
             table.parts.iter().any(|parts| !parts.is_empty())
         });
         if self.tables.is_empty() {
@@ -204,19 +198,27 @@ impl Follower {
         let (asked_before, now) = (std::mem::take(&mut self.asked), Instant::now());
         for ((tenant, signal), table) in tables {
             let files = newest.files(snapshot, tenant, *signal, TimeRange::ALL);
-            let mut files = Vec::from_iter(files.filter(|it| !table.parts[stage(it)].is_empty()));
+            let mut files = Vec::from_iter(
+                files.filter(|it| !table.parts[Priority::of(it) as usize].is_empty()),
+            );
             resources.cluster.keep_own(&mut files);
             for file in files {
-                let parts = &table.parts[stage(&file)];
+                let parts = &table.parts[Priority::of(&file) as usize];
                 let mut asked = asked_before.get(&file.object.unique).copied();
                 if let Some(resident) = resources.window.resident(&file, &table.dictionaries, now)
                     && asked < Some(parts.len())
                     && self.building.len() < FILES_AT_ONCE_MAX
                 {
                     asked = Some(parts.len());
-                    let recent = file.summarized.then_some(newest.recent);
+                    let priority = Priority::of(&file);
                     let parts = parts.keys().cloned().collect();
-                    (self.building).spawn(build(resources.clone(), resident, parts, recent));
+                    (self.building).spawn(build(
+                        resources.clone(),
+                        resident,
+                        parts,
+                        priority,
+                        newest,
+                    ));
                 }
                 self.asked.extend(asked.map(|it| (file.object.unique, it)));
             }
@@ -229,17 +231,18 @@ async fn build(
     resources: Arc<Resources>,
     file: Arc<Resident>,
     parts: Vec<Part>,
-    recent: Option<TimeRange>,
+    priority: Priority,
+    Newest { recent }: Newest,
 ) {
     let wanted = Wanted {
         resources: &resources,
         parts: &parts,
-        is_summarized: recent.is_some(),
+        priority,
         reads: &Reads::default(),
     };
     if let Ok(opened) = file.open(&resources, wanted.reads).await {
         let mut slots = Vec::from_iter(&opened.slots);
-        slots.retain(|slot| recent.is_none_or(|it| slot.times.overlaps(it)));
+        slots.retain(|slot| priority != Priority::Summarized || slot.times.overlaps(recent));
         file.blocks(&slots, &wanted).await;
     }
 }

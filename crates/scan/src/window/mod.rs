@@ -21,12 +21,13 @@ mod cache;
 mod follow;
 mod gathered;
 mod plan;
+mod priority;
 mod read;
 mod selector;
 
-use self::follow::Newest;
 pub(crate) use self::{ask::WindowShare, gathered::Gathered};
 pub use self::{
     cache::Window,
     read::{FoundRow, WindowFile, WindowRead},
 };
+use self::{follow::Newest, priority::Priority};

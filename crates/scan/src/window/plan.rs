@@ -5,7 +5,7 @@ use stratum_model::Entry;
 use stratum_plan::{Output, Predicate, Scalar};
 use stratum_window::Part;
 
-use super::selector::phrase_of;
+use super::{Priority, selector::phrase_of};
 use crate::Scan;
 
 /// For more, a home's answer would be long, and reading the rows would be most of the cost anyway.
@@ -18,6 +18,8 @@ pub(super) struct WindowPlan {
     pub job: Job,
     /// In the order in which they can be built.
     pub parts: Vec<Part>,
+    /// Whether it seeks a value that looks like an id, as a pod's name does.
+    is_for_index: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,14 +37,12 @@ impl WindowPlan {
         let prune = || Self {
             job: Job::Prune,
             parts: vec![Part::IdFilters],
+            is_for_index: true,
         };
         Self::answering(scan).or_else(|| scan.filter.seeks_ids().then(prune))
     }
 
     fn answering(scan: &Scan) -> Option<Self> {
-        if scan.filter.is_for_index() {
-            return None;
-        }
         let mut parts = vec![Part::Order];
         let job = match &scan.request.output {
             Output::Rows(_) => {
@@ -58,12 +58,20 @@ impl WindowPlan {
         add_tested(&scan.request.predicate, &mut parts)?;
         parts.sort();
         parts.dedup();
-        (parts.len() <= PARTS_MAX).then_some(Self { job, parts })
+        (parts.len() <= PARTS_MAX).then_some(Self {
+            job,
+            parts,
+            is_for_index: scan.filter.is_for_index(),
+        })
     }
 
-    /// Whether its blocks would help. The index knows the ids of a covered file.
+    /// Whether its blocks would help. The index knows the ids of a covered file, and a field of
+    /// ids would take much memory.
     pub fn suits(&self, file: &Entry) -> bool {
-        self.job != Job::Prune || !file.covered
+        match self.job {
+            Job::Prune => !file.covered,
+            _ => !self.is_for_index || Priority::of(file) == Priority::Late,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use stratum_window::{Block, Dictionaries};
 use tokio::{task::JoinSet, time::Instant};
 
 use super::{
-    Gathered,
+    Gathered, Priority,
     cache::{Opened, Slot, Wanted},
     plan::{Job, WindowPlan},
     selector::Selector,
@@ -140,7 +140,7 @@ impl Scan {
         let wanted = Wanted {
             resources,
             parts: &plan.parts,
-            is_summarized: file.summarized,
+            priority: Priority::of(file),
             reads: &self.query.reads,
         };
         let slots = slots.iter().filter(may_match).collect_vec();
