@@ -8,7 +8,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_model::{Entry, Kind, StoredSpan, TimeRange};
-use stratum_plan::{Output, ScanRequest, Share, Sources, summaries::Located};
+use stratum_plan::{Counter, Output, ScanRequest, Share, Sources, summaries::Located};
 
 use crate::{
     Compiler, Counters, Execution, Result,
@@ -77,16 +77,20 @@ impl Scan {
     pub fn partial_results(&self) -> BoxStream<'static, Result<RecordBatch>> {
         let cells_in = |times| cells_in(self, times);
         let sources = Sources::choose(&self.request, self.filter.severities, cells_in);
-        let from_rows = self.read_share(sources.rows);
         match (sources.rollups, sources.summaries, &*self.batcher) {
             (Some(plan), _, Batcher::Groups(aggregation)) => {
                 let from_rollups = RollupScan::new(self, aggregation, plan).run();
-                stream::select(from_rollups, from_rows).boxed()
+                stream::select(from_rollups, self.read_share(sources.rows)).boxed()
             }
             (_, Some(plan), Batcher::Groups(aggregation)) => {
-                stream::select(SummaryScan::run(self, aggregation, plan, None), from_rows).boxed()
+                let edges = self.dense_edges(&plan);
+                let answered = edges.iter().copied().fold(plan.counted, TimeRange::hull);
+                let from_rows = self.read_share(Share::Besides(Counter::Summaries, answered));
+                let others = [SummaryScan::run(self, aggregation, plan, None), from_rows];
+                let from_edges = edges.into_iter().map(|edge| self.read_edge(edge));
+                stream::select_all(from_edges.chain(others)).boxed()
             }
-            _ => from_rows,
+            _ => self.read_share(sources.rows),
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod collisions;
 mod costs;
+mod edges;
 mod failures;
 mod fan_out;
 mod fixture;

@@ -15,6 +15,7 @@ mod blocks;
 mod cache;
 mod deduplicate;
 mod distinct;
+mod edges;
 mod extremes;
 mod float_sums;
 mod histogram;

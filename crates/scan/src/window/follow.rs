@@ -94,6 +94,11 @@ impl Newest {
 }
 
 impl Window {
+    /// Whether it holds even the summarized files of these times.
+    pub(crate) fn is_recent(&self, times: TimeRange) -> bool {
+        self.bytes_max > 0 && (self.catalog.clock()).is_ok_and(|it| times.min >= it.now - RECENT)
+    }
+
     /// `None` if the snapshot is so old that its files would have to be built again.
     pub(super) fn newest(&self, snapshot: &Snapshot) -> Option<Newest> {
         let oldest = self.demand.lock().versions.front().copied();

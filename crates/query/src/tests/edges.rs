@@ -1,0 +1,68 @@
+//! Exact bounds that cut through ten seconds of very many rows.
+
+use stratum_model::{Log, MINUTE, Origin, SECOND, Signal};
+
+use super::{
+    fixture::{Fixture, lines},
+    records::Record,
+};
+
+const ROWS: i64 = 400_000;
+
+/// `busy` has most rows, and no `timeout`. All of `down`'s have one, and some of `flaky`'s.
+fn log(start: i64, number: i64) -> Record {
+    let (service, body) = match number % 50 {
+        0 => ("down", "timeout of a call"),
+        1 => ("flaky", "timeout after 10.2.0.17"),
+        2 | 3 => ("flaky", "a call"),
+        _ => ("busy", "all is well"),
+    };
+    let origin = Origin {
+        resource: vec![("service.name".into(), service.into())],
+        ..Origin::default()
+    };
+    let log = Log {
+        time: start + number * (10 * SECOND / ROWS),
+        severity_number: if number % 7 == 0 { 17 } else { 9 },
+        body: body.into(),
+        ..Log::default()
+    };
+    Record::Log(origin, log)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dense_edge_is_counted_exactly_and_read_only_where_its_period_has_a_match() {
+    let mut fixture = Fixture::new(1).await;
+    fixture.summarizes = true;
+    let start = fixture.start + 10 * MINUTE;
+    let rows = (0..ROWS).map(|number| log(start, number));
+    let flushed = fixture.commit(Signal::Logs, rows.collect()).await;
+    fixture.merge(vec![flushed.into()], false).await;
+    let bound = fixture.time(10 * MINUTE + 3 * SECOND + 7);
+    let count = |side: &str, test: &str| {
+        format!(
+            "SELECT service, level, count(*) FROM logs WHERE time {side} {bound} AND {test}
+             GROUP BY 1, 2 ORDER BY 1, 2"
+        )
+    };
+    // Each of its words is there, so no bloom filter could rule it out.
+    let absent = count(">=", "has_token(body, 'call timeout')");
+    assert_eq!(fixture.sql(&absent).await.unwrap().stats.files_read, 0);
+
+    let late = (0..ROWS).step_by(997).map(|number| log(start, number));
+    fixture.commit(Signal::Logs, late.collect()).await;
+    let plain = fixture.plain();
+    for test in [
+        "has_token(body, 'timeout')",
+        "has_token(body, 'timeout') IS NOT TRUE",
+        "NOT has_token(body, 'a call') AND level = 'ERROR'",
+        "has_token(body, 'call') AND service <> 'down'",
+        "has_token(body, 'after 10.2') IS NOT TRUE",
+        "(has_token(body, 'well') OR level = 'ERROR')",
+    ] {
+        for sql in [">=", "<"].map(|side| count(side, test)) {
+            let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+            assert_eq!(fixture.lines(&sql).await, expected, "{sql}");
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The old edges of a range whose bounds are exact.
+//!
+//! Summaries count by ten seconds, so the rows of a period that a bound cuts through must be read. For a
+//! search of all services those are millions of bodies. But the period's own counts settle most services:
+//!
+//! | of its rows in the whole period, there pass | what is read of the edge |
+//! |---|---|
+//! | none | nothing |
+//! | all, as is usual for a negated word | the times and the levels |
+//! | some | all that the request tests |
+//!
+//! Invariant: an edge's summarized rows are read by two scans, of which one names some services and the
+//! other leaves out exactly those. Rows that are not summarized are no business of this module.
+
+use std::{cmp::Reverse, collections::HashMap, sync::Arc};
+
+use arrow::{
+    array::{AsArray, RecordBatch},
+    datatypes::Int64Type,
+};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use itertools::{Itertools, izip};
+use stratum_format::{Column, Fixed, Severity};
+use stratum_model::{Entry, TimeRange};
+use stratum_plan::{
+    Counter, Measure, Output, Predicate, ScanRequest, Share,
+    summaries::{Located, Place, SummaryPlan},
+};
+use stratum_summary::Resolution;
+
+use super::{SummaryScan, Unsettled};
+use crate::{Result, Scan, reducer::Batcher};
+
+type States = BoxStream<'static, Result<RecordBatch>>;
+
+/// A period of fewer rows is read in less time than the two round trips for its counts.
+const PERIOD_ROWS_MIN: f64 = 300_000.0;
+/// Each task that a peer gets has their names. The busiest so many have most of the rows.
+const UNTESTED_SERVICES_MAX: usize = 400;
+
+fn period_of(edge: TimeRange) -> TimeRange {
+    TimeRange::window(edge.min, Resolution::TenSeconds.length())
+}
+
+impl Scan {
+    /// Those beside the times that `plan` counts which are worth [narrowing](Self::read_edge).
+    pub(crate) fn dense_edges(&self, plan: &SummaryPlan) -> Vec<TimeRange> {
+        let is_of_one_term =
+            plan.has_one_condition() && plan.leaves.iter().any(|it| it.term.is_some());
+        if !is_of_one_term || self.filter.services().is_some() {
+            return Vec::new();
+        }
+        let is_worth_it = |&edge: &TimeRange| {
+            !edge.is_empty()
+                && !self.query.resources.window.is_recent(edge)
+                && self.summarized_rows_in(period_of(edge)) >= PERIOD_ROWS_MIN
+        };
+        let edges = self.request.times.without(plan.counted).into_iter();
+        edges.filter(is_worth_it).collect()
+    }
+
+    /// As if each file's rows were spread evenly over its times.
+    fn summarized_rows_in(&self, times: TimeRange) -> f64 {
+        let length = |times: TimeRange| (times.max as f64 - times.min as f64 + 1.0).max(0.0);
+        let rows = |file: &Arc<Entry>| {
+            let ranges = file.times.ranges().iter();
+            let within: f64 = ranges
+                .clone()
+                .map(|it| length(it.intersection(times)))
+                .sum();
+            file.rows as f64 * within / ranges.copied().map(length).sum::<f64>()
+        };
+        let (query, signal) = (&self.query, self.filter.signal);
+        let partitions = query.snapshot.partitions(&query.tenant, signal, times);
+        let files = partitions
+            .filter(|it| it.summarized)
+            .flat_map(|it| it.files_in(times));
+        files.map(rows).sum()
+    }
+
+    /// The states of the summarized rows of an edge.
+    pub(crate) fn read_edge(&self, edge: TimeRange) -> States {
+        let scan = self.clone();
+        let planned = async move { scan.narrowed_scans(edge).await };
+        stream::once(planned).try_flatten().boxed()
+    }
+
+    async fn narrowed_scans(&self, edge: TimeRange) -> Result<States> {
+        let (predicate, period) = (&self.request.predicate, period_of(edge));
+        let labels = [Fixed::Service, Fixed::severity(self.filter.signal)].map(Column::Fixed);
+        let is_of_label = |test: &&Predicate| test.columns().all(|it| labels.contains(&it));
+        let of_labels = Predicate::all(predicate.conjuncts().iter().filter(is_of_label).cloned());
+        let (mut passing, all) = tokio::try_join!(
+            self.count_period(period, predicate),
+            self.count_period(period, &of_labels)
+        )?;
+
+        let (passing_rows, all_rows) = (rows_by_service(&passing), rows_by_service(&all));
+        let whole = passing_rows
+            .iter()
+            .filter(|it| all_rows.get(it.0) == Some(it.1));
+        let busiest = whole.k_smallest_by_key(UNTESTED_SERVICES_MAX, |it| (Reverse(*it.1), *it.0));
+        let names = busiest.map(|it| it.0.to_string()).sorted().collect_vec();
+        passing
+            .retain(|it| (it.service.as_ref()).is_none_or(|it| names.binary_search(it).is_err()));
+
+        let read = |predicate, located: Option<Located>| -> Result<_> {
+            let request = ScanRequest {
+                times: edge,
+                predicate,
+                ..ScanRequest::clone(&self.request)
+            };
+            let mut scan = Scan::new(self.query.clone(), request, self.counters.clone())?;
+            scan.located = located.map(Arc::new);
+            Ok(scan.read_share(Share::Instead(Counter::Summaries, edge)))
+        };
+        let located = Some(passing.into_iter().collect());
+        if names.is_empty() {
+            return read(predicate.clone(), located);
+        }
+        let names = names.into_iter().map(Into::into).collect();
+        let is_named = Predicate::In(Fixed::Service.into(), names);
+        let is_other = Predicate::NotTrue(is_named.clone().into());
+        let tested = read(Predicate::all([predicate.clone(), is_other]), located)?;
+        let untested = read(Predicate::all([of_labels, is_named]), None)?;
+        Ok(stream::select(tested, untested).boxed())
+    }
+
+    /// Every place in one period where summarized rows may pass.
+    async fn count_period(&self, times: TimeRange, predicate: &Predicate) -> Result<Vec<Place>> {
+        let signal = self.filter.signal;
+        let output = Output::Groups {
+            keys: vec![Fixed::Service.into(), Fixed::severity(signal).into()],
+            measures: vec![Measure::CountRows],
+        };
+        let request = ScanRequest::new(signal, times, predicate.clone(), output);
+        let scan = Scan::new(self.query.clone(), request, self.counters.clone())?;
+        let place = |service, of_errors, rows| Place {
+            service,
+            times,
+            of_errors,
+            rows,
+        };
+        // There is no plan if the start of the period has expired.
+        let (Some(plan), Batcher::Groups(aggregation)) =
+            (SummaryPlan::new(&scan.request), &*scan.batcher)
+        else {
+            return Ok(vec![place(None, None, 0)]);
+        };
+        let (mut places, unsettled) = (Vec::new(), Unsettled::default());
+        let mut all_states = SummaryScan::run(&scan, aggregation, plan, Some(unsettled.clone()));
+        while let Some(states) = all_states.try_next().await? {
+            let [services, severities] = [0, 1].map(|it| states.column(it).as_string_view());
+            let counts = states.column(2).as_primitive::<Int64Type>().values();
+            places.extend(
+                izip!(services, severities, counts).map(|(service, severity, &rows)| {
+                    let is_error =
+                        severity.is_some_and(|it| Severity::of(it.as_bytes()).is_error());
+                    place(service.map(str::to_owned), Some(is_error), rows as u64)
+                }),
+            );
+        }
+        places.append(&mut unsettled.lock());
+        Ok(places)
+    }
+}
+
+/// Of the services whose rows are all counted.
+fn rows_by_service(places: &[Place]) -> HashMap<&str, u64> {
+    let (mut rows, mut uncounted) = (HashMap::new(), Vec::new());
+    for place in places {
+        match (place.service.as_deref(), place.rows) {
+            (None, _) => return HashMap::new(),
+            (Some(service), 0) => uncounted.push(service),
+            (Some(service), more) => *rows.entry(service).or_default() += more,
+        }
+    }
+    uncounted.into_iter().for_each(|it| _ = rows.remove(it));
+    rows
+}
