@@ -3,19 +3,17 @@
 //! Two are of one class if they give each test the same truth, and the output the same values. So to
 //! a search for one host there are two streams: that one, and all the others, which are unwanted.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
+use ahash::RandomState;
+use itertools::Itertools;
 use stratum_format::{Column, Fixed};
 use stratum_plan::summaries::{Leaf, LeafKind};
 use stratum_summary::{
     DistinctLabels, DurationBucket, FieldValue, Label, Segment, SegmentName, Truth, UNWANTED,
 };
 
-use super::{
-    SummaryScan,
-    patterns::Content,
-    shapes::{Numbered, Shape},
-};
+use super::{SummaryScan, patterns::Content, shapes::Shape};
 use crate::{Result, aggregate::weighted::Weighted};
 
 /// The class of each of some things, and one thing of each class.
@@ -25,7 +23,7 @@ pub(super) struct Classified<T> {
 }
 
 /// A service, and the values of the query's fields in one of its streams.
-pub(super) type Stream = (String, Vec<FieldValue>);
+pub(super) type Stream = (Arc<str>, Vec<FieldValue>);
 
 /// An example of a class of durations.
 #[derive(Clone, Copy, Default)]
@@ -54,10 +52,11 @@ impl<T> Default for Classified<T> {
 
 impl<T> Classified<T> {
     /// Each comes with what sets its class apart, or `None` if it is unwanted.
-    fn new<K: Clone + Eq + std::hash::Hash>(things: impl Iterator<Item = (T, Option<K>)>) -> Self {
-        let (mut all, mut keys) = (Self::default(), Numbered::default());
+    fn new<K: Eq + std::hash::Hash>(things: impl Iterator<Item = (T, Option<K>)>) -> Self {
+        let (mut all, mut known) = (Self::default(), HashMap::with_hasher(RandomState::new()));
         for (thing, key) in things {
-            let class = key.map_or(UNWANTED, |key| keys.number(key));
+            let next = all.examples.len() as u32;
+            let class = key.map_or(UNWANTED, |key| *known.entry(key).or_insert(next));
             all.classes.push(class);
             if class as usize == all.examples.len() {
                 all.examples.push(thing);
@@ -84,23 +83,27 @@ impl SummaryScan {
                 .iter()
                 .map(|&it| attributes.distinct[it as usize].clone());
             let own = own.map(|it| (it.clone(), Some(by_severity.then_some(it.severity))));
-            let examples =
-                Vec::from_iter(segment.services().into_iter().map(|it| (it, Vec::new())));
+            let examples = Vec::from_iter(
+                segment
+                    .services()
+                    .into_iter()
+                    .map(|it| (it.into(), Vec::new())),
+            );
             let classes = (0..examples.len() as u32).collect();
             return Ok((Classified::new(own), Classified { classes, examples }));
         };
         let [attributes, Classified { classes, examples }] =
             self.classify_labels(service, [attributes, segment.streams(&self.plan.fields)])?;
+        let service = Arc::<str>::from(service);
         let examples = examples
             .into_iter()
-            .map(|it| (service.to_owned(), it.values))
+            .map(|it| (service.clone(), it.values))
             .collect();
         Ok((attributes, Classified { classes, examples }))
     }
 
     fn shows_severity(&self) -> bool {
-        let severity = Column::Fixed(Fixed::severity(self.scan.filter.signal));
-        self.aggregation.input.columns.contains(&severity)
+        (self.aggregation).reads(Fixed::severity(self.scan.filter.signal))
     }
 
     fn classify_labels(
@@ -140,7 +143,12 @@ impl SummaryScan {
         }
         let by_severity = self.shows_severity() || sides.contains(&Some(Side::Both));
 
-        let classify = |DistinctLabels { distinct, places }, side: Side| -> Result<_> {
+        let classify = |DistinctLabels {
+                            mut distinct,
+                            places,
+                        },
+                        side: Side|
+         -> Result<_> {
             let is_own = |leaf: &usize| sides[*leaf] == Some(side);
             let own = Vec::from_iter((0..sides.len()).filter(is_own));
             let truths = if own.is_empty() {
@@ -148,28 +156,32 @@ impl SummaryScan {
             } else {
                 self.judge_labels(service, &distinct)?
             };
+            // A busy service has thousands of streams in each segment, so their keys only borrow.
+            let own_truths = (0..distinct.len()).cartesian_product(&own);
+            let own_truths = Vec::from_iter(own_truths.map(|(at, &leaf)| truths[leaf][at]));
+            let values = distinct.iter().cartesian_product(&by_value);
+            let values = Vec::from_iter(values.map(|(label, &field)| &label.values[field]));
             let key = |(at, label): (usize, &Label)| {
-                let of_leaf = |leaf| {
-                    if is_own(&leaf) {
-                        truths[leaf][at]
-                    } else {
-                        Truth::ANY
-                    }
+                let of_leaf = |leaf| match is_own(&leaf) {
+                    true => truths[leaf][at],
+                    false => Truth::ANY,
                 };
-                let key = self.plan.test.truth(&of_leaf).may_pass().then(|| {
-                    let truths = Vec::from_iter(own.iter().map(|&leaf| truths[leaf][at]));
-                    let values =
-                        Vec::from_iter(by_value.iter().map(|&it| label.values[it].clone()));
-                    (truths, values, by_severity.then_some(label.severity))
-                });
-                (label.clone(), key)
+                let key = (
+                    &own_truths[at * own.len()..][..own.len()],
+                    &values[at * by_value.len()..][..by_value.len()],
+                    by_severity.then_some(label.severity),
+                );
+                (at, self.plan.test.truth(&of_leaf).may_pass().then_some(key))
             };
             let all = Classified::new(distinct.iter().enumerate().map(key));
-            let classes = places
-                .iter()
-                .map(|&place| all.classes[place as usize])
-                .collect();
-            Ok(Classified { classes, ..all })
+            let take = |at: usize| Label {
+                severity: distinct[at].severity,
+                values: std::mem::take(&mut distinct[at].values),
+            };
+            Ok(Classified {
+                classes: places.iter().map(|&it| all.classes[it as usize]).collect(),
+                examples: all.examples.into_iter().map(take).collect(),
+            })
         };
         let [attributes, streams] = labels;
         Ok([

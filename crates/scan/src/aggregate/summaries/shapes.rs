@@ -45,7 +45,7 @@ pub(super) struct Shape {
 /// The rows of all the segments so far.
 #[derive(Default)]
 struct Shapes {
-    services: Numbered<String>,
+    services: Numbered<Arc<str>>,
     shapes: Numbered<Shape>,
     /// By shape.
     rows: Vec<i64>,
