@@ -47,8 +47,34 @@ struct Size {
     horizon: i64,
 }
 
-/// The `newest` files are put to the window first.
+/// The `newest` files are put to the window.
 pub(crate) async fn in_waves<O: Reducer>(
+    pruner: Pruner,
+    mut newest: Vec<Arc<Entry>>,
+    top_k: &TopK,
+    morsels: &mut Morsels<O>,
+) -> Result<()> {
+    // Late rows would hardly raise the bar, and the last of their files is still on its way to its home.
+    // So the waves do not wait for them.
+    let late = Vec::from_iter(newest.extract_if(.., |it| pruner.scan.wants_only_late_rows(it)));
+    let (left, ()) = try_join(
+        Box::pin(pruner.scan.ask_window(late, None, Some(top_k))),
+        Box::pin(find_first_rows(pruner.clone(), newest, top_k, morsels)),
+    )
+    .await?;
+    if !left.is_empty() {
+        let mut wave = open_all(&pruner, left, true).try_concat().await?;
+        let beaten = wave.extract_if(.., |it| top_k.top.promise_of_group(it) < top_k.bar());
+        (pruner.scan.query).count_as_ruled_out(beaten.map(|it| u64::from(it.row_count())).sum());
+        morsels.start_wave(wave).await?;
+        morsels.finish().await?;
+    }
+    morsels.reread(top_k.take_winners(i64::MIN)).await?;
+    morsels.finish().await
+}
+
+/// The `newest` files are put to the window first. It returns while the last rows are still being read whole.
+async fn find_first_rows<O: Reducer>(
     pruner: Pruner,
     newest: Vec<Arc<Entry>>,
     top_k: &TopK,
@@ -74,8 +100,7 @@ pub(crate) async fn in_waves<O: Reducer>(
         waves.has_searched = true;
         waves.size = waves.size.next(top_k.len(), top_k.top.rows);
     }
-    morsels.reread(top_k.take_winners(i64::MIN)).await?;
-    morsels.finish().await
+    morsels.reread(top_k.take_winners(i64::MIN)).await
 }
 
 /// What is carried from one wave to the next.

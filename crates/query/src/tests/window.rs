@@ -4,6 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
 use stratum_model::{Kind, MINUTE, SECOND, Signal, TimeRange};
+use tokio::task::JoinSet;
 
 use super::{
     fixture::{Fixture, config},
@@ -74,8 +75,9 @@ fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
 
 fn query(fixture: &mut Fixture) -> String {
     let signal = *Signal::ALL.choose(&mut fixture.random).unwrap();
-    let (from, filter) = (time(fixture), predicate(fixture, signal, 3));
-    let rows = format!("{} WHERE time >= {from} AND {filter}", signal.name());
+    let side = pick(fixture, &[">=", "<"]);
+    let (bound, filter) = (time(fixture), predicate(fixture, signal, 3));
+    let rows = format!("{} WHERE time {side} {bound} AND {filter}", signal.name());
     let bin = "date_bin(INTERVAL '7 minutes', time)";
     let keys = [
         "service",
@@ -134,11 +136,14 @@ async fn cost(fixture: &Fixture, sql: &str) -> (usize, u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_answer_equals_a_full_scan_however_little_the_window_holds() {
-    for (seed, window_bytes) in [(70, 1 << 30), (71, 1 << 20)] {
+    let check = |(seed, window_bytes)| async move {
         let mut fixture = Fixture::new(seed).await;
         fixture.fan_out_with([], with_window(window_bytes));
         check(fixture).await;
-    }
+    };
+    JoinSet::from_iter([(70, 1 << 30), (71, 1 << 20)].map(check))
+        .join_all()
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

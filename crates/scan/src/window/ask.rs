@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{FoundRow, Newest, WindowFile, plan::WindowPlan};
+use super::{FoundRow, Newest, Priority, WindowFile, plan::WindowPlan};
 use crate::{QueryError, Result, Scan, pruner::Candidate, top_k::TopK};
 
 /// Tells the files that a scan puts to the window.
@@ -47,6 +47,11 @@ impl Scan {
             rows >= rows_min
         });
         is_worth_it.then_some((WindowShare { newest, plan }, files))
+    }
+
+    /// Whether this is a file with late rows that reaches beyond the scan's times.
+    pub(crate) fn wants_only_late_rows(&self, file: &Entry) -> bool {
+        Priority::of(file) == Priority::Late && file.times.hull().max > self.filter.window.max
     }
 
     /// Sends the partial states of `files` to `states`, or offers their first rows to `top_k`. Returns
