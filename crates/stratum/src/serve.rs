@@ -405,7 +405,11 @@ impl Server {
             large_queries: self.background.large_queries.clone(),
             large_query_cpu: stratum_query::LARGE_QUERY_CPU,
             cache_bytes: results as usize,
-            window_bytes: shares.window as usize,
+            window_bytes: if results > 0 {
+                shares.window as usize
+            } else {
+                0
+            },
             window_above_rows: self.flags.window_above,
             tier,
             spill_dir: dir,

@@ -74,6 +74,9 @@ pub struct Args {
     /// Of the two servers that have a cache.
     #[arg(long, default_value = "0", help_heading = SERVER_FLAGS)]
     pub(super) fan_out_above: String,
+    /// Likewise. At 0 they answer for all new files from memory.
+    #[arg(long, default_value_t = 0, help_heading = SERVER_FLAGS)]
+    pub(super) window_above: u64,
     #[arg(long, default_value = "30d", help_heading = SERVER_FLAGS)]
     pub(super) retention: humantime::Duration,
     /// [default: 2s, or 40s for accidents and oddities, so that each is undone in time]

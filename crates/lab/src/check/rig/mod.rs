@@ -101,6 +101,7 @@ impl Rig {
                     &args.fan_out_above
                 },
             )
+            .env("STRATUM_WINDOW_ABOVE", args.window_above.to_string())
             .flag("retention", args.retention)
             .env("STRATUM_GRACE", args.grace().to_string())
             .flag("snapshot-lifetime", args.snapshot_lifetime)

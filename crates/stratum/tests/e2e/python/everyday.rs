@@ -9,11 +9,12 @@ use super::python_with;
 use crate::bed::{Bed, node};
 use crate::real_data;
 
-/// Of the lines of `logs`, or else of made-up rows.
-async fn compare(logs: &[String]) {
+/// Of the lines of `logs`, or else of made-up rows. The node that has no summaries scans, unless it
+/// has `window_above` rows.
+async fn compare(logs: &[String], window_above: u64) {
     let (compacted, plain) = tokio::join!(
         Bed::start([node("all")]),
-        Bed::start([node("ingest,query,catalog")])
+        Bed::start([node("ingest,query,catalog").flag("window-above", window_above)])
     );
     let variable = |name, default: &str| std::env::var(name).unwrap_or(default.to_owned());
     let (seed, queries) = (
@@ -43,12 +44,21 @@ async fn compare(logs: &[String]) {
 
 #[tokio::test]
 async fn summaries_of_made_up_rows_answer_as_scans_and_duckdb_do() {
-    compare(&[]).await;
+    compare(&[], u64::MAX).await;
+}
+
+#[tokio::test]
+async fn summaries_of_real_logs_answer_as_scans_and_duckdb_do() {
+    compare_on_real_logs(u64::MAX).await;
+}
+
+#[tokio::test]
+async fn the_window_answers_for_real_logs_as_summaries_and_duckdb_do() {
+    compare_on_real_logs(0).await;
 }
 
 /// `STRATUM_TEST_LOGS` may name other logs, as `PATH` lists folders.
-#[tokio::test]
-async fn summaries_of_real_logs_answer_as_scans_and_duckdb_do() {
+async fn compare_on_real_logs(window_above: u64) {
     let usual = [
         "trainticket/logs.csv.zst",
         "formats/elastic-examples.tar.zst",
@@ -60,8 +70,6 @@ async fn summaries_of_real_logs_answer_as_scans_and_duckdb_do() {
         None => usual.into_iter().map(real_data::path).collect(),
     };
     let Some(logs) = logs else { return };
-    compare(&Vec::from_iter(
-        logs.iter().map(|it| it.display().to_string()),
-    ))
-    .await;
+    let logs = Vec::from_iter(logs.iter().map(|it| it.display().to_string()));
+    compare(&logs, window_above).await;
 }
