@@ -70,6 +70,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Compaction is behind, so queries on recent data are slow." }
 
+      - alert: StratumCompactionDebt
+        expr: max(stratum_compaction_debt_seconds{rows="live"}) > 3 or max(stratum_compaction_debt_seconds{rows="all"}) > 600
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "More is sent than compactors can merge and summarize, so queries slow down and heavy senders are refused." }
+
       - alert: StratumStoreErrors
         expr: sum by (instance) (rate(stratum_store_failures_total[5m])) / sum by (instance) (rate(stratum_store_requests_total[5m])) > 0.05
         for: 5m

@@ -5,6 +5,7 @@ use http::{Method, header::CONTENT_TYPE};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use stratum_catalog::Trouble;
 
 use crate::{
     AppState,
@@ -61,6 +62,13 @@ pub struct Status {
     all_tenants: Option<Holdings>,
     /// Files that compaction would work on now, or is working on.
     compaction_backlog: usize,
+    /// For how long compactors would be busy with the rows that wait for their first merge or their
+    /// summary. From a few seconds on, late records and the heaviest services are refused.
+    compaction_debt_seconds: u64,
+    /// Of the key's tenant: services that were refused within the last minute for sending more than their share.
+    refused_services: Vec<String>,
+    /// Likewise, those that sent a request which a retry would double.
+    services_without_identity: Vec<String>,
     /// Copies that `stratum recover` has made under `damaged/`. They go once their rows must have expired.
     damaged_files: usize,
     nodes: Vec<Member>,
@@ -110,6 +118,13 @@ async fn status(State(node): State<AppState>, grant: Grant) -> Result<Json<Statu
         bytes: totals.bytes,
         rows: totals.rows,
     });
+    let services_with = |trouble| {
+        let notes = status
+            .services
+            .iter()
+            .filter(|it| it.tenant == grant.tenant && it.trouble == trouble);
+        notes.map(|it| it.service.clone()).collect()
+    };
     // One without roles is a visitor, such as `stratum verify`.
     let members = status
         .nodes
@@ -120,6 +135,9 @@ async fn status(State(node): State<AppState>, grant: Grant) -> Result<Json<Statu
         own,
         all_tenants: grant.is_admin.then_some(all),
         compaction_backlog: status.backlog,
+        compaction_debt_seconds: catalog.compaction_debt().total.as_secs(),
+        refused_services: services_with(Trouble::Refused),
+        services_without_identity: services_with(Trouble::NoIdentity),
         damaged_files: status.damaged_files,
         nodes: members
             .map(|node| Member {

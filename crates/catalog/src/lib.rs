@@ -65,6 +65,7 @@ mod settings;
 mod simulation;
 mod state;
 mod store_id;
+mod strain;
 mod system;
 mod watched;
 
@@ -79,4 +80,5 @@ pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
 pub use settings::Settings;
 pub use state::{Fingerprint, Level, Partition, Revision, Snapshot, Totals};
+pub use strain::{CompactionDebt, CompactorLoad, LIVE_AGE_MAX, ServiceNote, Trouble};
 pub use stratum_dedup::{Ids, StoredRowIds};

@@ -10,7 +10,10 @@ use stratum_model::{
 };
 use stratum_wire::{message, oneof};
 
-use crate::state::{Cursor, Level, Page, Revision, Totals};
+use crate::{
+    state::{Cursor, Level, Page, Revision, Totals},
+    strain::{CompactionDebt, ServiceNote, StrainReport},
+};
 
 /// The longest that the leader holds a [`Request::Follow`], and so how often an idle node is heard
 /// from.
@@ -43,6 +46,7 @@ pub enum Request {
         node: NodeInfo,
         cursor: Option<Cursor>,
         in_touch: bool,
+        strain: Option<StrainReport>,
     },
     Status {
         with_backlog: bool,
@@ -87,7 +91,7 @@ pub enum Request {
 oneof!(Request {
     1 Apply(operation),
     2 Heartbeat,
-    3 Follow { 1 node, 2 cursor, 3 in_touch },
+    3 Follow { 1 node, 2 cursor, 3 in_touch, 190 strain },
     4 Status { 1 with_backlog },
     5 Claim { 1 id, 2 entries },
     6 Release { 1 id },
@@ -130,6 +134,7 @@ pub enum Reply {
         /// Objects that compactors are working on.
         claimed: usize,
         damaged_files: usize,
+        services: Vec<ServiceNote>,
     },
     Done(bool),
     Claimed(Vec<ObjectName>),
@@ -159,7 +164,7 @@ pub enum Reply {
 oneof!(Reply {
     1 Outcome(outcome, epoch),
     2 Heartbeat(heartbeat, page),
-    3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed, 6 damaged_files },
+    3 Status { 1 heartbeat, 2 leader, 3 nodes, 4 backlog, 5 claimed, 6 damaged_files, 190 services },
     4 Done(is_done),
     5 Claimed(objects),
     6 Overloaded,
@@ -216,6 +221,7 @@ pub struct Heartbeat {
     pub expired_before: Nanos,
     pub totals: Totals,
     pub is_backlogged: bool,
+    pub compaction_debt: CompactionDebt,
     /// Of flushed files, from all ingesters, over about the last ten seconds.
     pub commits_per_second: f64,
     /// As the lease names the leader.
@@ -290,6 +296,7 @@ message!(Heartbeat {
     171 recovered_as,
     180 level,
     181 level_max,
+    195 compaction_debt,
     189 ticket,
 });
 

@@ -58,6 +58,28 @@ pub async fn run(args: Args) -> Result<()> {
         let files = counted(files, "damaged file");
         writeln!(out, "{files} set aside under damaged/\n")?;
     }
+    if let seconds @ 1.. = number("compaction_debt_seconds") {
+        writeln!(out, "Compactors are {seconds} s behind\n")?;
+    }
+    for (field, title) in [
+        (
+            "refused_services",
+            "Refused for sending more than their share",
+        ),
+        (
+            "services_without_identity",
+            "Sending logs that a retry would double",
+        ),
+    ] {
+        let services = status[field].as_array().into_iter().flatten();
+        let services = services
+            .filter_map(Value::as_str)
+            .map(output::inert)
+            .join(", ");
+        if !services.is_empty() {
+            writeln!(out, "{title}: {services}\n")?;
+        }
+    }
     let nodes = status["nodes"]
         .as_array()
         .into_iter()

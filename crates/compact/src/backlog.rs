@@ -87,6 +87,22 @@ impl Stream<'_> {
     }
 }
 
+/// The files of one stream that await their first merge, as far as the policy sees them.
+pub(crate) fn oldest_flushed(
+    snapshot: &Snapshot,
+    tenant: &Tenant,
+    signal: Signal,
+    observer: &impl Observer,
+) -> Vec<Arc<Entry>> {
+    let mut free = 0;
+    let has_room = |file: &Arc<Entry>| {
+        free += usize::from(!observer.is_taken(file));
+        free <= FLUSHED_PLANNED_MAX
+    };
+    let files = snapshot.uncovered(tenant, signal, TimeRange::ALL);
+    files.take_while(has_room).collect()
+}
+
 impl Backlog {
     /// For a compactor with this configuration.
     pub fn new(config: Config) -> Self {
@@ -119,12 +135,7 @@ impl Backlog {
         observer: &impl Observer,
     ) -> Vec<Vec<Arc<Entry>>> {
         let of_stream = |stream: Stream| {
-            let mut free = 0;
-            let has_room = |file: &Arc<Entry>| {
-                free += usize::from(!observer.is_taken(file));
-                free <= FLUSHED_PLANNED_MAX
-            };
-            let mut files: Vec<_> = stream.uncovered(snapshot).take_while(has_room).collect();
+            let mut files = oldest_flushed(snapshot, stream.tenant, stream.signal, observer);
             files.extend(
                 stream
                     .days

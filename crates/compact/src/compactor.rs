@@ -2,10 +2,7 @@
 
 use std::{
     collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -14,19 +11,22 @@ use stratum_memory::job::Pool;
 use stratum_model::Version;
 use stratum_store::Store;
 use tokio::{
+    runtime::Handle,
     task::{self, JoinError, JoinSet},
-    time::Instant,
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Config, RetentionRule,
     backlog::Backlog,
+    debt::{DebtMeter, Queue},
     error::JobError,
-    policy::{self, Job},
-    slots::{self, Slot},
+    planner::{Planner, Situation},
+    policy::Job,
+    slots::{self, Lane, Slot},
+    threads::Priority,
     watchlist::Watchlist,
-    worker::Worker,
+    worker::{Progress, Worker},
 };
 
 /// Between plans while there is work. Each asks the leader two questions.
@@ -39,7 +39,12 @@ const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 pub struct Compactor {
     worker: Worker,
     config: Config,
-    backlog: Arc<Backlog>,
+    planner: Planner,
+    /// `None` if its queue is not to hold writers back.
+    debt: Option<DebtMeter>,
+    /// Whose threads have the priority of writes, on a node that takes any.
+    writers: Option<Handle>,
+    has_queries: bool,
     watchlist: Watchlist,
     /// The first that it saw.
     first_version: Option<Version>,
@@ -50,13 +55,13 @@ pub struct Compactor {
 struct Running {
     job: Job,
     slot: Slot,
-    wants_core: Arc<AtomicBool>,
+    progress: Arc<Progress>,
 }
 
 impl Running {
     fn slot(&self) -> Slot {
         let mut slot = self.slot;
-        slot.wants_core = self.wants_core.load(Relaxed);
+        slot.wants_core = self.progress.wants_core.load(Relaxed);
         slot
     }
 }
@@ -64,11 +69,13 @@ impl Running {
 impl Compactor {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let worker = Worker::new(catalog, store, config);
-        let backlog = Arc::new(Backlog::new(config));
         Self {
+            planner: Planner::new(worker.limits, Backlog::new(config)),
+            debt: Some(DebtMeter::new()),
+            writers: None,
+            has_queries: false,
             worker,
             config,
-            backlog,
             watchlist: Watchlist::default(),
             first_version: None,
             tasks: JoinSet::new(),
@@ -89,10 +96,25 @@ impl Compactor {
         self
     }
 
+    /// Gives live jobs the priority of this runtime's threads, which decode and encode writes. They then
+    /// get a third of a processor that writes would otherwise fill. That also puts them before queries, so
+    /// on a node that `has_queries` they get it only while more are waiting.
+    pub fn beside_writers(mut self, writers: Option<Handle>, has_queries: bool) -> Self {
+        (self.writers, self.has_queries) = (writers, has_queries);
+        self
+    }
+
+    /// For one that has a fraction of the capacity that writers count on.
+    pub(crate) fn holding_no_writer_back(mut self) -> Self {
+        self.debt = None;
+        self
+    }
+
     /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their
     /// work.
     pub async fn run(mut self, cancel: CancellationToken) {
         cancel.run_until_cancelled(self.work()).await;
+        self.worker.catalog.report_compactor_load(None);
         self.tasks.shutdown().await;
     }
 
@@ -104,81 +126,95 @@ impl Compactor {
             while let Some(ended) = self.tasks.try_join_next_with_id() {
                 pause = pause.max(self.conclude(ended));
             }
-            match self.start_merges().await {
-                // With very many files, planning must not take a core of its own.
-                Ok(planning) => pause = pause.max(planning * 4),
-                Err(error) => {
-                    tracing::debug!(%error, "cannot plan merges");
-                    pause = OUTAGE_PAUSE;
-                }
+            if let Err(error) = self.start_merges().await {
+                tracing::debug!(%error, "cannot plan merges");
+                self.worker.catalog.report_compactor_load(None);
+                pause = OUTAGE_PAUSE;
             }
             metrics::gauge!("stratum_compact_merges_running").set(self.running.len() as f64);
             metrics::gauge!("stratum_compact_files_set_aside")
                 .set(self.watchlist.files_set_aside() as f64);
             tokio::time::sleep(pause).await;
-            if self.running.is_empty() && !self.watchlist.is_waiting() {
+            if self.running.is_empty() && !self.watchlist.is_waiting() && !self.planner.is_waiting()
+            {
                 let _ = tokio::time::timeout(IDLE_PAUSE, changes.changed()).await;
             }
         }
     }
 
-    /// Returns how long the policy took.
-    async fn start_merges(&mut self) -> Result<Duration, CatalogError> {
-        let catalog = &self.worker.catalog;
-        // In this order, another compactor's inputs are either claimed or gone.
-        let mut claimed = catalog.claimed().await;
-        let snapshot = catalog.recent_snapshot().await?;
-        let (now, keep_since, limits) = (
-            catalog.clock()?.now,
-            snapshot.dropped_before(),
-            self.worker.limits,
-        );
-        let first_version = *self.first_version.get_or_insert(snapshot.version());
-        claimed.extend(
-            self.running
-                .values()
-                .flat_map(|merge| &merge.job.inputs)
-                .map(|input| input.object.clone()),
-        );
-
-        let started = Instant::now();
-        let (backlog, mut watchlist) = (self.backlog.clone(), std::mem::take(&mut self.watchlist));
-        let planning = task::spawn_blocking(move || {
-            let mut observer = watchlist.observe(&claimed);
-            let streams = backlog.unsettled(&snapshot, now, &observer);
-            let jobs = streams
-                .iter()
-                .flat_map(|files| policy::plan(files, now, limits, &mut observer))
-                .collect();
-            drop(observer);
-            // One that is claimed is having its last try.
-            watchlist.note_given_up(&backlog.set_aside(&streams, now) - &claimed);
-            (watchlist, jobs)
-        });
-        let jobs;
-        (self.watchlist, jobs) = planning.await.unwrap_or_default();
-
-        for (job, slot) in slots::admit(
-            jobs,
-            self.running.values().map(Running::slot).collect(),
-            self.config,
-        ) {
-            let wants_core = Arc::new(AtomicBool::new(slot.wants_core));
+    async fn start_merges(&mut self) -> Result<(), CatalogError> {
+        let situation = self.situation().await?;
+        let first_version = *(self.first_version).get_or_insert(situation.snapshot.version());
+        let keep_since = situation.snapshot.dropped_before();
+        let plan = self.planner.plan(situation).await;
+        if let Some(given_up) = plan.given_up {
+            self.watchlist.note_given_up(given_up);
+        }
+        let running = self.running.values().map(Running::slot).collect();
+        let (admitted, queue) = slots::admit(plan.jobs, running, self.config, plan.live_since);
+        self.report(queue);
+        for (job, slot) in admitted {
+            self.planner.note_started(&job);
+            let priority = match (slot.lane, &self.writers) {
+                (Lane::Live, Some(writers)) if queue.live_rows > 0 || !self.has_queries => {
+                    Priority::OfWrites(writers.clone())
+                }
+                (Lane::Live, _) => Priority::Live,
+                (Lane::Late, _) => Priority::Late,
+                (Lane::Short | Lane::Long, _) => Priority::Background,
+            };
+            let progress = Arc::new(Progress {
+                priority,
+                wants_core: slot.wants_core.into(),
+                ..Progress::default()
+            });
             let running = Running {
                 job: job.clone(),
                 slot,
-                wants_core: wants_core.clone(),
+                progress: progress.clone(),
             };
             // This process may have been started because the same job ended the last.
             let is_suspect = job.inputs.iter().any(|input| {
                 input.object.began < first_version && !self.watchlist.has_survived(&input.object)
             });
             let worker = self.worker.clone();
-            let run = async move { worker.run(&job, keep_since, is_suspect, &wants_core).await };
+            let run = async move { worker.run(&job, keep_since, is_suspect, &progress).await };
             let task = self.tasks.spawn(run);
             self.running.insert(task.id(), running);
         }
-        Ok(started.elapsed())
+        Ok(())
+    }
+
+    async fn situation(&mut self) -> Result<Situation, CatalogError> {
+        let catalog = &self.worker.catalog;
+        // In this order, another compactor's inputs are either claimed or gone.
+        let mut claimed = catalog.claimed().await;
+        let snapshot = catalog.recent_snapshot().await?;
+        let inputs = self.running.values().flat_map(|it| &it.job.inputs);
+        claimed.extend(inputs.map(|input| input.object.clone()));
+        Ok(Situation {
+            snapshot,
+            now: catalog.clock()?.now,
+            taken: claimed
+                .iter()
+                .chain(self.watchlist.unreadable())
+                .cloned()
+                .collect(),
+            claimed,
+        })
+    }
+
+    fn report(&mut self, queue: Queue) {
+        metrics::gauge!("stratum_compact_waiting_rows").set(queue.rows as f64);
+        if let Some(debt) = &mut self.debt {
+            let mut awaited = self
+                .running
+                .values()
+                .filter(|it| it.job.is_awaited_by_queries());
+            let is_computing = awaited.any(|it| it.progress.is_computing.load(Relaxed));
+            let load = debt.measure(queue, is_computing, self.config.cores);
+            self.worker.catalog.report_compactor_load(Some(load));
+        }
     }
 
     /// Returns how long to pause.
@@ -193,7 +229,15 @@ impl Compactor {
             inputs.for_each(|input| self.watchlist.set_aside(input.object.clone()));
             (panic.id(), Err(JobError::Bug(panic.to_string())))
         });
-        let (Some(Running { job, .. }), Err(error)) = (self.running.remove(&id), outcome) else {
+        let Some(Running { job, progress, .. }) = self.running.remove(&id) else {
+            return PAUSE;
+        };
+        let Err(error) = outcome else {
+            if let (Some(debt), Some(computing)) = (&mut self.debt, progress.computed_in.get())
+                && job.is_awaited_by_queries()
+            {
+                debt.count_job(job.rows(), *computing);
+            }
             return PAUSE;
         };
         metrics::counter!("stratum_compact_merges_total", "step" => job.name(), "outcome" => "failed")

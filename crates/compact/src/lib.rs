@@ -1,8 +1,8 @@
 //! Merges small files into large ones, and indexes, rolls up and summarizes their rows, while
 //! writes and queries go on.
 //!
-//! `backlog` knows which days have work, `policy` decides on jobs, and `slots` which there is room
-//! for. `worker` does one: a `merge` rewrites its inputs, and `derive` only reads them. `compactor` is
+//! `backlog` knows which days have work, `policy` decides on jobs when `planner` asks, `slots` which there is room
+//! for, and `debt` what the others amount to. `worker` does one: a `merge` rewrites its inputs, and `derive` only reads them. `compactor` is
 //! the loop. Any number of compactors may run: each
 //! plans alike from its own snapshot, and claims keep them off each other's work.
 //!
@@ -14,13 +14,16 @@ mod backlog;
 mod classes;
 mod compactor;
 mod config;
+mod debt;
 mod derive;
 mod error;
 mod merge;
+mod planner;
 mod policy;
 mod read_back;
 mod slots;
 mod stand_in;
+mod threads;
 mod watchlist;
 mod worker;
 

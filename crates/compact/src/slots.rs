@@ -1,11 +1,18 @@
-//! Which of the planned merges a compactor has room for. Long ones never take all of it, so short
-//! ones never wait long. Deriving again comes after all else, and has at most half the cores.
+//! Which of the planned jobs a compactor has room for.
+//!
+//! Live jobs, which every query of the last minutes waits for, have cores of their own, and a quarter
+//! of the memory while live rows are coming. So no amount of other work stops them. Each other lane may
+//! always have one job, so they starve nothing either. Long jobs never take all the room, so short ones
+//! never wait long. Deriving again comes after all else, and has at most half the cores.
 //!
 //! A merge of 256 tiny files is mostly round trips. So a small merge counts against the cores only
 //! while it computes.
 
+use stratum_model::Nanos;
+
 use crate::{
     Config,
+    debt::Queue,
     policy::{Job, Step},
 };
 
@@ -20,25 +27,29 @@ const ALL_MEMORY: u64 = 1 << 60;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Slot {
     memory_bytes: u64,
-    lane: Lane,
+    pub lane: Lane,
     step: Step,
     /// Whether it has a core, waits for one, or is so large that one is kept for it.
     pub wants_core: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Lane {
+pub(crate) enum Lane {
     /// Short merges of merged files.
     Short,
-    /// What every query waits for: first merges and summaries.
+    /// First merges and summaries that have live rows.
     Live,
+    /// The others, as of a backlog or a bulk load.
+    Late,
     Long,
 }
 
 impl Slot {
-    fn of(job: &Job) -> Self {
+    fn of(job: &Job, live_since: Option<Nanos>) -> Self {
+        let is_live = |since| job.inputs.iter().any(|it| it.times.hull().max >= since);
         let lane = match job.step {
-            Step::First | Step::Summarize => Lane::Live,
+            Step::First | Step::Summarize if live_since.is_some_and(is_live) => Lane::Live,
+            Step::First | Step::Summarize => Lane::Late,
             Step::Rederive => Lane::Long,
             _ if job.bytes() <= SHORT_BYTES_MAX => Lane::Short,
             _ => Lane::Long,
@@ -56,17 +67,27 @@ impl Slot {
     }
 }
 
-/// The jobs to start beside those that are running.
-pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> Vec<(Job, Slot)> {
-    let mut jobs: Vec<_> = jobs.into_iter().map(|job| (Slot::of(&job), job)).collect();
-    // Live work goes by age, or after an outage one signal or tenant would wait until another had
-    // no backlog.
+/// The jobs to start beside those that are running, and what the others amount to. Rows are live from
+/// `live_since` on, which is `None` while none are coming.
+pub(crate) fn admit(
+    jobs: Vec<Job>,
+    mut running: Vec<Slot>,
+    config: Config,
+    live_since: Option<Nanos>,
+) -> (Vec<(Job, Slot)>, Queue) {
+    let mut jobs = Vec::from_iter(
+        jobs.into_iter()
+            .map(|job| (Slot::of(&job, live_since), job)),
+    );
+    // First merges and summaries go by age, or after an outage one signal or tenant would wait until
+    // another had no backlog. But live summaries go first. The queue then forms right behind admission,
+    // where a change of the rate shows at once.
     jobs.sort_by_key(|(slot, job)| {
-        (
-            slot.lane,
-            (slot.lane == Lane::Live).then(|| job.inputs[0].object.began),
-            job.step,
-        )
+        let began = job
+            .is_awaited_by_queries()
+            .then(|| job.inputs[0].object.began);
+        let is_live_merge = slot.lane == Lane::Live && job.step == Step::First;
+        (slot.lane, is_live_merge, began, job.step)
     });
     // One long merge goes first if none is running. Under a flood of small ones it would otherwise
     // never find memory.
@@ -77,42 +98,68 @@ pub(crate) fn admit(jobs: Vec<Job>, mut running: Vec<Slot>, config: Config) -> V
     {
         jobs[..=first_long].rotate_right(1);
     }
-    let mut admitted = Vec::new();
+    let (mut admitted, mut queue) = (Vec::new(), Queue::default());
+    // The first job that lacked memory. Only live ones pass it, and only in what it will leave them.
+    let mut first_in_line = None::<Slot>;
     for (slot, job) in jobs {
-        let fits = |among: &[Slot], jobs_max, memory_bytes_max| {
-            let memory_bytes =
-                slot.memory_bytes + among.iter().map(|slot| slot.memory_bytes).sum::<u64>();
-            // A flushed file must be merged even if it is too large for the budget.
-            among.is_empty() || among.len() < jobs_max && memory_bytes <= memory_bytes_max
+        let may_pass = |first: Slot| {
+            let live = running.iter().filter(|it| it.lane == Lane::Live);
+            (slot.lane == Lane::Live && first.lane != Lane::Live)
+                && slot.fits(live.chain([&first]), usize::MAX, config.memory_bytes)
         };
-        let long: Vec<_> = running
-            .iter()
-            .copied()
-            .filter(|slot| slot.lane == Lane::Long)
-            .collect();
-        if slot.lane == Lane::Long
-            && !fits(&long, config.cores * 3 / 4, config.memory_bytes / 4 * 3)
-        {
+        let is_next = first_in_line.is_none_or(may_pass)
+            && slot.has_room_in_its_lane(&running, config, live_since.is_some());
+        if is_next && slot.fits(running.iter(), usize::MAX, config.memory_bytes) {
+            running.push(slot);
+            admitted.push((job, slot));
             continue;
         }
-        let repairs = long.iter().filter(|slot| slot.step == Step::Rederive);
-        if slot.step == Step::Rederive && repairs.count() >= config.cores.div_ceil(2) {
-            continue;
-        }
-        let has_free_core = running.iter().filter(|slot| slot.wants_core).count() < config.cores;
-        if !has_free_core
-            || !fits(
-                &running,
-                config.cores * MERGES_PER_CORE_MAX,
-                config.memory_bytes,
-            )
-        {
-            break;
-        }
-        running.push(slot);
-        admitted.push((job, slot));
+        first_in_line = is_next.then_some(slot).or(first_in_line);
+        queue.rows += u64::from(job.is_awaited_by_queries()) * job.rows();
+        queue.live_rows += u64::from(slot.lane == Lane::Live) * job.rows();
     }
-    admitted
+    (admitted, queue)
+}
+
+impl Slot {
+    fn has_room_in_its_lane(self, running: &[Self], config: Config, has_live_rows: bool) -> bool {
+        let Config {
+            cores,
+            memory_bytes,
+        } = config;
+        let in_lane = || running.iter().filter(|it| it.lane == self.lane);
+        let computing_in_lane = in_lane().filter(|it| it.wants_core).count();
+        let jobs_max = cores * MERGES_PER_CORE_MAX;
+        if self.lane == Lane::Live {
+            return computing_in_lane < cores && in_lane().count() < jobs_max;
+        }
+        let has_free_core = running.iter().filter(|it| it.wants_core).count() < cores;
+        if self.step == Step::Rederive {
+            let repairs = in_lane().filter(|it| it.step == Step::Rederive);
+            if !has_free_core || repairs.count() >= cores.div_ceil(2) {
+                return false;
+            }
+        }
+        let not_live = running.iter().filter(|it| it.lane != Lane::Live);
+        let unreserved_bytes = memory_bytes - u64::from(has_live_rows) * memory_bytes / 4;
+        in_lane().next().is_none()
+            || (has_free_core || computing_in_lane == 0)
+                && self.fits(not_live, jobs_max, unreserved_bytes)
+                && (self.lane != Lane::Long
+                    || self.fits(in_lane(), cores * 3 / 4, memory_bytes / 4 * 3))
+    }
+
+    /// A job fits by itself, since a flushed file must be merged even if it is too large for the budget.
+    fn fits<'a>(
+        self,
+        among: impl Iterator<Item = &'a Self>,
+        jobs_max: usize,
+        memory_bytes_max: u64,
+    ) -> bool {
+        let add = |(jobs, bytes), slot: &Self| (jobs + 1, bytes + slot.memory_bytes);
+        let (others, memory_bytes) = among.fold((0, self.memory_bytes), add);
+        others == 0 || others < jobs_max && memory_bytes <= memory_bytes_max
+    }
 }
 
 #[cfg(test)]
@@ -120,6 +167,12 @@ mod tests {
     use super::{Step::*, *};
     use crate::policy::{Limits, LongAfter, made_up_file, plan};
     use stratum_model::{Entry, TimeRange};
+
+    const LIVE: Option<Nanos> = Some(Nanos::MIN);
+
+    fn admit(jobs: Vec<Job>, running: Vec<Slot>, config: Config) -> Vec<(Job, Slot)> {
+        super::admit(jobs, running, config, LIVE).0
+    }
 
     /// Jobs are a step and the MiB that they read. Each needs twice that of the 1,000 MiB there
     /// are.
@@ -129,7 +182,7 @@ mod tests {
         };
         let running = running
             .iter()
-            .map(|running| Slot::of(&job(running)))
+            .map(|running| Slot::of(&job(running), LIVE))
             .collect();
         let config = Config {
             memory_bytes: 1_000 << 20,
@@ -161,9 +214,44 @@ mod tests {
         check(
             &[(First, 50); 2],
             &[(First, 50), (First, 50), (Grow, 1), (Settle, 99)],
-            &[(Settle, 99), (Grow, 1), (First, 50)],
+            &[(Settle, 99), (Grow, 1), (First, 50), (First, 50)],
         );
         check(&[(First, 150); 2], &[(First, 50), (Settle, 250)], &[]);
+    }
+
+    #[test]
+    fn other_work_never_stops_live_jobs() {
+        let live = [(First, 20); 4];
+        check(&[(Settle, 50); 3], &live, &live);
+        // A long job waits for memory, and short ones that hang have all their places.
+        check(
+            &[(Grow, 16); 16],
+            &[(Settle, 280), (Grow, 1), (First, 50)],
+            &[(First, 50)],
+        );
+    }
+
+    #[test]
+    fn live_rows_go_before_late_ones_and_the_rest_are_counted() {
+        let job = |(began, time)| {
+            let file = Entry {
+                rows: 10,
+                times: TimeRange::at(time).into(),
+                ..made_up_file(began, 400 << 20)
+            };
+            Job::new(First, &[&file.into()])
+        };
+        let config = Config {
+            memory_bytes: 1 << 30,
+            cores: 2,
+        };
+        let jobs = [(1, 0), (2, 0), (3, 100), (4, 100)].map(job);
+        let (admitted, queue) = super::admit(jobs.to_vec(), Vec::new(), config, Some(50));
+        assert_eq!(
+            Vec::from_iter(admitted.into_iter().map(|it| it.0)),
+            jobs[2..3]
+        );
+        assert_eq!((queue.rows, queue.live_rows), (30, 10));
     }
 
     #[test]
@@ -193,7 +281,7 @@ mod tests {
     fn deriving_again_takes_only_what_is_left() {
         let repairs = [(Rederive, 50); 9];
         check(&[], &repairs, &[(Rederive, 50); 2]);
-        let live = [(First, 50), (First, 50), (Summarize, 50), (Summarize, 50)];
+        let live = [(Summarize, 50), (Summarize, 50), (First, 50), (First, 50)];
         check(&[], &[&repairs[..], &live].concat(), &live);
     }
 
@@ -228,7 +316,7 @@ mod tests {
                 memory_bytes,
                 cores,
             };
-            let admitted = admit(vec![largest(live)], vec![Slot::of(&merge)], config);
+            let admitted = admit(vec![largest(live)], vec![Slot::of(&merge, LIVE)], config);
             assert_eq!(admitted.len(), 1, "{live:?}");
         }
     }

@@ -42,7 +42,7 @@ pub async fn stand_in(
             relieved.cancel();
         };
         tokio::join!(
-            compactor().run(relieved.clone()),
+            compactor().holding_no_writer_back().run(relieved.clone()),
             relieved.run_until_cancelled(relief)
         );
     }

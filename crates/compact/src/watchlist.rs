@@ -20,9 +20,6 @@ const SURVIVED_MAX: usize = 100_000;
 
 #[derive(Default)]
 pub(crate) struct Watchlist {
-    /// Entries carry no time of arrival, so a file's age runs from when the policy first asked for
-    /// it.
-    first_seen: HashMap<ObjectName, Instant>,
     unreadable: HashMap<ObjectName, Unreadable>,
     /// The inputs of jobs that failed, and did not end this process.
     survived: HashSet<ObjectName>,
@@ -93,42 +90,61 @@ impl Watchlist {
 
     /// Whether a plan may find work later, even if no file is added or removed.
     pub fn is_waiting(&self) -> bool {
-        !self.first_seen.is_empty() || self.files_to_retry() > 0
+        self.files_to_retry() > 0
     }
 
-    /// The observer for one plan. Files that it is not asked about are forgotten.
-    pub fn observe<'a>(&'a mut self, claimed: &'a HashSet<ObjectName>) -> impl Observer {
+    /// The files that are not to be tried again yet.
+    pub fn unreadable(&mut self) -> impl Iterator<Item = &ObjectName> {
         let now = Instant::now();
         // A file that has not failed again by then has been merged, or is gone.
         self.unreadable
             .retain(|_, file| file.retry_at + LONGEST_WAIT > now);
+        let waiting = self.unreadable.iter().filter(move |it| it.1.retry_at > now);
+        waiting.map(|(object, _)| object)
+    }
+}
+
+/// Entries carry no time of arrival, so a file's age runs from when the policy first asked for it.
+#[derive(Default)]
+pub(crate) struct Ages {
+    first_seen: HashMap<ObjectName, Instant>,
+}
+
+impl Ages {
+    pub fn is_empty(&self) -> bool {
+        self.first_seen.is_empty()
+    }
+
+    /// The observer for one plan. Files that it is not asked about are forgotten.
+    pub fn observe<'a>(&'a mut self, taken: &'a HashSet<ObjectName>) -> impl Observer {
         Round {
-            earlier: std::mem::take(&mut self.first_seen),
-            watchlist: self,
-            claimed,
-            now,
+            earlier: std::mem::take(self),
+            ages: self,
+            taken,
+            now: Instant::now(),
         }
     }
 }
 
 struct Round<'a> {
-    watchlist: &'a mut Watchlist,
-    earlier: HashMap<ObjectName, Instant>,
-    claimed: &'a HashSet<ObjectName>,
+    ages: &'a mut Ages,
+    earlier: Ages,
+    taken: &'a HashSet<ObjectName>,
     now: Instant,
 }
 
 impl Observer for Round<'_> {
     fn is_taken(&self, file: &Entry) -> bool {
-        let unreadable = self.watchlist.unreadable.get(&file.object);
-        self.claimed.contains(&file.object) || unreadable.is_some_and(|it| it.retry_at > self.now)
+        self.taken.contains(&file.object)
     }
 
     fn age(&mut self, file: &Entry) -> Nanos {
-        let first_seen = self.earlier.get(&file.object).copied().unwrap_or(self.now);
-        self.watchlist
+        let first_seen = *self
+            .earlier
             .first_seen
-            .insert(file.object.clone(), first_seen);
+            .get(&file.object)
+            .unwrap_or(&self.now);
+        self.ages.first_seen.insert(file.object.clone(), first_seen);
         (self.now - first_seen).as_nanos() as Nanos
     }
 }

@@ -5,7 +5,7 @@
 //! that the next is smaller.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -16,7 +16,10 @@ use stratum_format::FormatError;
 use stratum_memory::job::{Account, Pool};
 use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, Setback, TimeRange};
 use stratum_store::{Store, StoreError};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::Semaphore,
+    time::{Duration, Instant},
+};
 
 use crate::{
     Config, RetentionRule, check_object,
@@ -24,6 +27,7 @@ use crate::{
     error::JobError,
     merge::{Output, check_rows, merge},
     policy::{Job, Limits, Setbacks, Step},
+    threads::Priority,
 };
 
 /// Enough to fetch a first merge in a round trip or two, and few enough to leave the network to
@@ -36,10 +40,21 @@ pub(crate) struct Worker {
     pub catalog: Catalog,
     pub store: Store,
     pub limits: Limits,
-    pub cores: Arc<Semaphore>,
+    /// For other jobs and for live ones, which outrank those and so need not wait for them.
+    pub cores: Arc<[Semaphore; 2]>,
     /// What its jobs really hold.
     pub memory: Arc<Pool>,
     pub rules: Arc<[RetentionRule]>,
+}
+
+/// What a running job and its compactor tell each other.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub priority: Priority,
+    /// Set when its inputs are here at the latest, and cleared when its outputs are made.
+    pub wants_core: AtomicBool,
+    pub is_computing: AtomicBool,
+    pub computed_in: OnceLock<Duration>,
 }
 
 impl Worker {
@@ -48,7 +63,7 @@ impl Worker {
             catalog,
             store,
             limits: Limits::within(config.memory_bytes),
-            cores: Arc::new(Semaphore::new(config.cores)),
+            cores: Arc::new([config.cores; 2].map(Semaphore::new)),
             memory: Pool::new(config.memory_bytes),
             rules: Arc::default(),
         }
@@ -57,14 +72,13 @@ impl Worker {
     /// Losing the job to another compactor is no error. Nor is a damaged index, rollup or summary,
     /// which can be made again.
     ///
-    /// A job `is_suspect` if it may have killed a compactor. `wants_core` is set when its inputs are
-    /// here, and cleared when its outputs are made.
+    /// A job `is_suspect` if it may have killed a compactor.
     pub async fn run(
         &self,
         planned: &Job,
         keep_since: Nanos,
         is_suspect: bool,
-        wants_core: &AtomicBool,
+        progress: &Progress,
     ) -> Result<(), JobError> {
         let Some(_claim) = self.catalog.claim(planned.inputs.clone()).await else {
             return Ok(());
@@ -72,7 +86,7 @@ impl Worker {
         let setbacks = Setbacks::new(self.limits, self.catalog.clock()?.now);
         let mut job = planned.clone();
         let in_case = is_suspect.then(|| setbacks.after(planned, false));
-        let outcome = self.compute_and_swap(&mut job, keep_since, in_case, wants_core);
+        let outcome = self.compute_and_swap(&mut job, keep_since, in_case, progress);
         let Err(error) = outcome.await else {
             return Ok(());
         };
@@ -118,7 +132,7 @@ impl Worker {
         job: &mut Job,
         keep_since: Nanos,
         in_case: Option<Setback>,
-        wants_core: &AtomicBool,
+        progress: &Progress,
     ) -> Result<(), JobError> {
         let (memory, mut outputs) = (self.memory.open(job.memory_bytes()), Vec::new());
         if job.step != Step::Replace {
@@ -131,7 +145,7 @@ impl Worker {
             {
                 return Ok(());
             }
-            let computing = self.compute(job, inputs, keep_since, memory.clone(), wants_core);
+            let computing = self.compute(job, inputs, keep_since, memory.clone(), progress);
             outputs = computing.or_else(|error| self.confirm(error)).await?;
         }
         let mut entries = self.put(job, outputs).await?;
@@ -170,17 +184,20 @@ impl Worker {
         inputs: Vec<(Arc<Entry>, Bytes)>,
         keep_since: Nanos,
         memory: Arc<Account>,
-        wants_core: &AtomicBool,
+        progress: &Progress,
     ) -> Result<Vec<Output>, JobError> {
         let rate = match job.step {
             Step::Summarize | Step::Rederive => Some(self.rows_per_second(job).await?),
             _ => None,
         };
         let (limits, rules, job) = (self.limits, self.rules.clone(), job.clone());
-        wants_core.store(true, Relaxed);
-        let _core = self.cores.acquire().await;
+        progress.wants_core.store(true, Relaxed);
+        let _core = self.cores[usize::from(progress.priority.is_live())]
+            .acquire()
+            .await;
+        progress.is_computing.store(true, Relaxed);
         let (step, started) = (job.name(), Instant::now());
-        let (priority, group_bytes) = (job.step, Limits::group_bytes(self.memory.bytes_max()));
+        let group_bytes = Limits::group_bytes(self.memory.bytes_max());
         let work = move || {
             let outputs = match rate {
                 Some(rows_per_second) => derive(&job, &inputs, keep_since, rows_per_second),
@@ -193,9 +210,11 @@ impl Worker {
                 .try_for_each(|output| read_back(&job, output))?;
             Ok::<_, JobError>(outputs)
         };
-        let outputs = in_background(priority, move || memory.run(work)).await;
-        wants_core.store(false, Relaxed);
+        let outputs = progress.priority.run(move || memory.run(work)).await;
+        progress.wants_core.store(false, Relaxed);
+        progress.is_computing.store(false, Relaxed);
         let outputs = outputs???;
+        progress.computed_in.get_or_init(|| started.elapsed());
         metrics::histogram!("stratum_compact_job_seconds", "step" => step)
             .record(started.elapsed());
         Ok(outputs)
@@ -331,35 +350,4 @@ fn read_back(job: &Job, output: &Output) -> Result<(), JobError> {
 
 fn transfers_in_flight(bytes_each: u64) -> usize {
     ((TRANSFER_BYTES_IN_FLIGHT_MAX / bytes_each.max(1)) as usize).clamp(2, TRANSFERS_IN_FLIGHT_MAX)
-}
-
-/// Runs `work` on a new thread of lower priority than queries and writes.
-///
-/// Not on Tokio's blocking pool: a thread cannot get its priority back, and shutdown would wait for
-/// a long merge.
-async fn in_background<T: Send + 'static>(
-    step: Step,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, JobError> {
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new()
-        .name("merge".into())
-        .spawn(move || {
-            // Starving first merges or summaries would slow the very queries that starve them, so
-            // their priority is only a little lower.
-            lower_priority(if step <= Step::Summarize { 2 } else { 8 });
-            let _ = sender.send(work());
-        })?;
-    receiver
-        .await
-        .map_err(|_| JobError::Bug("a merge panicked".into()))
-}
-
-/// Only Linux keeps a niceness for each thread.
-#[expect(unsafe_code, reason = "nix has no wrapper for nice")]
-fn lower_priority(niceness: i32) {
-    if cfg!(target_os = "linux") {
-        // SAFETY: it takes an integer and touches no memory.
-        unsafe { nix::libc::nice(niceness) };
-    }
 }

@@ -62,8 +62,7 @@ impl CpuPool {
 
     /// Only for a tenant that has jobs waiting, and at least its share of them.
     pub fn is_behind(&self, tenant: &Tenant) -> bool {
-        let rounds = self.queued() / self.threads;
-        if Duration::from_micros(rounds as u64 * self.job_micros.load(Relaxed)) <= WAIT_MAX {
+        if self.wait() <= WAIT_MAX {
             return false;
         }
         let lanes = self.lanes.lock();
@@ -71,6 +70,12 @@ impl CpuPool {
         let tenants = lanes.values().filter(|lane| jobs_in(lane) > 0).count();
         let own = lanes.get(tenant).map_or(0, jobs_in);
         own > 1 && own >= self.jobs() / tenants.max(1)
+    }
+
+    /// How long a new job would be queued.
+    pub fn wait(&self) -> Duration {
+        let rounds = self.queued() / self.threads;
+        Duration::from_micros(rounds as u64 * self.job_micros.load(Relaxed))
     }
 
     /// Those that run and those that wait.

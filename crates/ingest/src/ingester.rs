@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{Either, ready};
-use stratum_catalog::Catalog;
+use stratum_catalog::{Catalog, ServiceNote, Trouble};
 use stratum_dedup::IdentityBuilder;
 use stratum_model::{DAY, Signal, Tenant, nanos};
 use stratum_store::Store;
@@ -25,6 +25,7 @@ use crate::{
     pressure::Pressure,
     retry_check::RetryChecker,
     row_finder::RowFinder,
+    shedding::{Sender, Shedder, Strain},
     time_check::RejectionCheck,
 };
 
@@ -34,6 +35,11 @@ const BATCH_BYTES_MAX: usize = 24 << 20;
 /// From decoding to the answer, besides the flush interval. Each step of a flush has a timeout of its
 /// own, but those add up to longer than any client waits.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(17);
+/// A request with no longer a body waits behind no longer one, and is read though those are refused.
+/// It is some hundred records, or a thousand if they are compressed.
+pub const SMALL_BODY_BYTES_MAX: usize = 32 << 10;
+const FLOODED: WriteError =
+    WriteError::Overloaded("far more is sent than can be merged and summarized");
 const DECODING_IS_BEHIND: WriteError = WriteError::Overloaded("requests are waiting to be decoded");
 
 #[derive(Clone, Debug)]
@@ -56,7 +62,9 @@ pub struct Envelope {
 #[derive(Clone)]
 pub struct Ingester {
     cores: usize,
-    decoding: Arc<CpuPool>,
+    /// For other requests, and for small ones.
+    decoding: Arc<[CpuPool; 2]>,
+    shedder: Arc<Shedder>,
     pub(crate) copies: Arc<Copies>,
     pub(crate) rejection_check: Arc<RejectionCheck>,
     answer_time_max: Duration,
@@ -85,10 +93,11 @@ impl Ingester {
             open: Default::default(),
         };
         // Two at least, since one may be waiting for the memory of those behind it.
-        let decoding = Arc::new(CpuPool::new(config.cores.max(2)));
+        let decoding = Arc::new([config.cores.max(2); 2].map(CpuPool::new));
         Self {
             cores: config.cores,
             decoding,
+            shedder: Shedder::new(config.cores),
             copies: Arc::default(),
             rejection_check: Arc::default(),
             answer_time_max: ANSWER_TIME_MAX.saturating_add(config.flush_interval),
@@ -99,25 +108,52 @@ impl Ingester {
     /// Comes before the first byte of a body is read. The caller charges the body to the
     /// reservation as it arrives.
     pub fn admit(&self, tenant: &Tenant) -> Result<Reservation, WriteError> {
-        let (admission, flusher) = (self.find_room(tenant), &self.batcher.flusher);
+        self.admit_body(tenant, usize::MAX)
+    }
+
+    /// As [`Self::admit`], for a body of at least so many bytes. One that may be small is let in though
+    /// there is no room for others, so the caller must tell the reservation its length as it arrives.
+    pub fn admit_body(&self, tenant: &Tenant, bytes_min: usize) -> Result<Reservation, WriteError> {
+        let flusher = &self.batcher.flusher;
+        let admission = self.check_open().and_then(|()| self.find_room(tenant));
         // Degraded flushing would not help a node that waits for the bucket or for compaction.
-        let is_computing = self.decoding.jobs() + flusher.encoding.jobs() >= self.cores;
+        let is_computing = self.is_computing();
         flusher
             .pressure
             .count_request(Instant::now(), admission.is_err(), is_computing);
         if admission.is_err() && is_computing {
             flusher.catalog.note_overload();
         }
-        admission
+        match admission {
+            Err(refusal @ WriteError::Overloaded(_))
+                if bytes_min <= SMALL_BODY_BYTES_MAX && !flusher.catalog.is_backlogged() =>
+            {
+                self.check_room(tenant, true)?;
+                self.batcher.budget.admit_if_small(tenant, refusal)
+            }
+            admission => admission,
+        }
+    }
+
+    fn check_open(&self) -> Result<(), WriteError> {
+        let catalog = &self.batcher.flusher.catalog;
+        catalog.clock().map_err(WriteError::unavailable)?;
+        catalog.check_writable().map_err(WriteError::unavailable)
     }
 
     fn find_room(&self, tenant: &Tenant) -> Result<Reservation, WriteError> {
-        self.check_room(tenant)?;
+        self.check_room(tenant, false)?;
         self.batcher.flusher.check_room(tenant)?;
-        let catalog = &self.batcher.flusher.catalog;
-        catalog.clock().map_err(WriteError::unavailable)?;
-        catalog.check_writable().map_err(WriteError::unavailable)?;
+        if self.shedder.is_flooded_by(tenant) {
+            return Err(FLOODED);
+        }
         self.batcher.budget.admit(tenant)
+    }
+
+    /// Whether writes have work for every core.
+    fn is_computing(&self) -> bool {
+        let pools = self.decoding.iter().chain([&self.batcher.flusher.encoding]);
+        pools.map(CpuPool::jobs).sum::<usize>() >= self.cores
     }
 
     /// How old a record may be, as far as this node knows without asking.
@@ -141,7 +177,7 @@ impl Ingester {
             async move {
                 // Again, since many requests may have been admitted together, or this one's body may
                 // have been slow.
-                ingester.check_room(&envelope.tenant)?;
+                ingester.check_room(&envelope.tenant, memory.is_small)?;
                 let request = ingester
                     .decode(memory, &envelope, decode)
                     .instrument(span!("decode"))
@@ -183,10 +219,10 @@ impl Ingester {
         self.batcher.tasks.wait().await;
     }
 
-    fn check_room(&self, tenant: &Tenant) -> Result<(), WriteError> {
+    fn check_room(&self, tenant: &Tenant, is_small: bool) -> Result<(), WriteError> {
         if self.batcher.draining.is_cancelled() {
             Err(WriteError::unavailable("this node is shutting down"))
-        } else if self.decoding.is_behind(tenant) {
+        } else if self.decoding[usize::from(is_small)].is_behind(tenant) {
             Err(DECODING_IS_BEHIND)
         } else {
             Ok(())
@@ -211,15 +247,50 @@ impl Ingester {
         );
         let (signal, catalog) = (envelope.signal, &self.batcher.flusher.catalog);
         let random = catalog.random() as u32;
+        let decoding = &self.decoding[usize::from(memory.is_small)];
+        let (ingester, tenant) = (self.clone(), envelope.tenant.clone());
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
-            decode(&mut intake)?;
-            intake.finish(random)
+            intake.sender = Some(ingester.shedder.begin(&tenant, ingester.strain()));
+            let decoded = decode(&mut intake);
+            let sender = intake.sender.take().expect("it was just set");
+            let request = decoded.and_then(|()| intake.finish(random));
+            ingester.account_for(tenant, sender, request.as_ref().ok());
+            request
         };
-        let request = self.decoding.run(&envelope.tenant, job).await??;
+        let request = decoding.run(&envelope.tenant, job).await??;
         metrics::counter!("stratum_ingest_doubtful_records_total")
             .increment(request.identity.doubtful_rows.into());
         Ok(request)
+    }
+
+    fn strain(&self) -> Strain {
+        let flusher = &self.batcher.flusher;
+        let pools = self.decoding.iter().chain([&flusher.encoding]);
+        let queue = pools.map(CpuPool::wait).max().unwrap_or_default();
+        Strain::of(flusher.catalog.compaction_debt(), queue)
+    }
+
+    /// `request` is `None` unless it has been decoded.
+    fn account_for(&self, tenant: Tenant, sender: Sender, request: Option<&Request>) {
+        let flusher = &self.batcher.flusher;
+        let trouble = if sender.was_refused {
+            metrics::counter!("stratum_ingest_shed_requests_total").increment(1);
+            flusher.pressure.count_late_refusal(self.is_computing());
+            Some(Trouble::Refused)
+        } else {
+            let identity = request.inspect(|_| sender.charge()).map(|it| &it.identity);
+            let is_unknown =
+                identity.is_some_and(|it| it.request.is_none() && it.doubtful_rows > 0);
+            is_unknown.then_some(Trouble::NoIdentity)
+        };
+        if let Some((trouble, service)) = trouble.zip(sender.service) {
+            flusher.catalog.note_service(ServiceNote {
+                trouble,
+                tenant,
+                service,
+            });
+        }
     }
 
     pub(crate) async fn answer_once_checked(

@@ -6,7 +6,7 @@ use stratum_dedup::{Identity, IdentityBuilder, TooManyIds};
 use stratum_format::{Additions, Rows, RowsBuilder};
 use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
-use crate::{Reservation, WriteError, cpu_limit::CpuLimit, urgency::Urgency};
+use crate::{Reservation, WriteError, cpu_limit::CpuLimit, shedding::Sender, urgency::Urgency};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
@@ -36,6 +36,8 @@ pub struct Intake {
     /// What the builder held once it had its first origin.
     first_origin_bytes: usize,
     pub(crate) cpu_limit: CpuLimit,
+    /// `None` if it is not to be refused for who sent it.
+    pub(crate) sender: Option<Sender>,
     parts: Vec<Rows>,
     memory: Reservation,
     part_bytes: usize,
@@ -91,6 +93,7 @@ impl Intake {
             builder_has_scope: false,
             first_origin_bytes: 0,
             cpu_limit: CpuLimit::for_decoding(),
+            sender: None,
             parts: Vec::new(),
             memory,
             part_bytes: 0,
@@ -157,7 +160,7 @@ impl Intake {
         self.identity.add_log(origin, log, time, verdict);
         stratum_dedup::strip_line(log);
         log.time = time;
-        self.push(origin, verdict, |builder| {
+        self.push(origin, time, verdict, |builder| {
             builder.push_parsed_log(log, additions)
         })
     }
@@ -178,7 +181,7 @@ impl Intake {
         self.identity.add_log(source, &sent, time, verdict);
         self.identity.note_rewritten();
         row.time = time;
-        self.push(origin, verdict, |builder| builder.push_log(&row))?;
+        self.push(origin, time, verdict, |builder| builder.push_log(&row))?;
         Ok(verdict)
     }
 
@@ -196,7 +199,7 @@ impl Intake {
         let time = stated(span.start).unwrap_or(0);
         let verdict = self.judge(time)?;
         self.identity.add_span(origin, span, time, verdict);
-        self.push(origin, verdict, |builder| builder.push_span(span))
+        self.push(origin, time, verdict, |builder| builder.push_span(span))
     }
 
     /// Counts a record that could not be stored at any time.
@@ -269,6 +272,7 @@ impl Intake {
     fn push(
         &mut self,
         origin: &Origin,
+        time: Nanos,
         verdict: Result<(), Rejection>,
         push_row: impl FnOnce(&mut RowsBuilder),
     ) -> Result<(), WriteError> {
@@ -278,6 +282,10 @@ impl Intake {
         }
         if !self.builder_has_resource {
             self.builder.set_origin(origin);
+            if let Some(sender) = &mut self.sender {
+                let age = self.clock.now.saturating_sub(time);
+                sender.begin_run(self.builder.service(), age, self.buffer_bytes)?;
+            }
         } else if !self.builder_has_scope {
             self.builder.set_scope(origin);
         }
@@ -286,6 +294,7 @@ impl Intake {
             self.first_origin_bytes = self.builder.memory_bytes();
         }
         push_row(&mut self.builder);
+        self.sender.iter_mut().for_each(Sender::count_record);
         self.charge()?;
         // Columns are full at a power of two. A part that ended just after it would be half empty.
         let bytes_max = PART_BYTES >> u8::from(self.builder.len().is_power_of_two());

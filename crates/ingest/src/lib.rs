@@ -6,7 +6,7 @@
 //! 2. A request with an id is stored once, however many copies arrive and wherever
 //!    (`stratum_dedup`, `copies`, `flush`), and however late (`row_finder`).
 //! 3. All that a write holds is charged to one budget, and overload is refused before it costs CPU
-//!    (`memory`, `cpu_pool`).
+//!    (`memory`, `cpu_pool`). Late records and heavy senders are refused first (`shedding`).
 //!
 //! Nothing here knows a wire format: the caller's decoder fills an [`Intake`].
 
@@ -26,6 +26,7 @@ mod memory;
 mod pressure;
 mod retry_check;
 mod row_finder;
+mod shedding;
 mod slow_retry_checks;
 mod stalls;
 mod time_check;
@@ -35,7 +36,7 @@ mod urgency;
 pub use ack::Ack;
 pub use adoption::{adopt_uploads, adoptable};
 pub use error::WriteError;
-pub use ingester::{Config, Envelope, Ingester};
+pub use ingester::{Config, Envelope, Ingester, SMALL_BODY_BYTES_MAX};
 pub use intake::{Intake, Sent, Verdict};
 pub use memory::Reservation;
 pub use stratum_format::{Additions, bytes_as_text};

@@ -7,7 +7,7 @@
 //! small ones.
 //!
 //! A tenant that holds little is not refused for what others hold. Its requests then go into a
-//! *reserve*, which is a small budget of its own.
+//! *reserve*, which is a small budget of its own. Half of that is open to any tenant's small requests.
 //!
 //! A request that outgrows the reserve is refused all the same, which gives its tenant a *claim* for as
 //! long as its retries may take. A tenant that holds far more makes room: at once it gives up the bodies
@@ -30,7 +30,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::WriteError;
+use crate::{SMALL_BODY_BYTES_MAX, WriteError};
 
 /// Long enough for the flushes in flight to end and give their memory back.
 const WAIT_MAX: Duration = Duration::from_secs(4);
@@ -99,18 +99,29 @@ impl Budget {
 
     pub fn admit(self: &Arc<Self>, tenant: &Tenant) -> Result<Reservation, WriteError> {
         metrics::gauge!("stratum_ingest_memory_bytes").set(self.used.load(SeqCst) as f64);
-        let own = Arc::clone(
-            self.used_by_tenant
-                .lock()
-                .entry(tenant.clone())
-                .or_default(),
-        );
+        let own = self.used_by(tenant);
         self.check_share(&own, 0, false)?;
         let opened = self.open(own.clone()).or_else(|full| match &self.reserve {
             Some(reserve) if own.load(SeqCst) < reserve.bytes_max / 2 => reserve.open(own.clone()),
             _ => Err(full),
         });
         opened.inspect_err(|_| self.claims.add(&own))
+    }
+
+    /// For a request that would get this `refusal`, but whose body may be small.
+    pub fn admit_if_small(
+        &self,
+        tenant: &Tenant,
+        refusal: WriteError,
+    ) -> Result<Reservation, WriteError> {
+        let has_room = |it: &&Arc<Self>| it.used.load(SeqCst) < it.bytes_max / 2;
+        let own = self.used_by(tenant);
+        let reserve = self.reserve.as_ref().filter(has_room);
+        let Some(mut reservation) = reserve.and_then(|it| it.open(own).ok()) else {
+            return Err(refusal);
+        };
+        reservation.refusal_if_large = Some(refusal);
+        Ok(reservation)
     }
 
     /// `asking` are the bytes of the request in question, which may be over half by itself.
@@ -139,6 +150,8 @@ impl Budget {
             used_by_tenant,
             bytes: 0,
             expected_bytes: 0,
+            is_small: false,
+            refusal_if_large: None,
         };
         if used <= self.bytes_max / 4 * 3 && !self.has_waiter() && reservation.try_resize(0) {
             return Ok(reservation);
@@ -155,6 +168,11 @@ impl Budget {
         }
     }
 
+    fn used_by(&self, tenant: &Tenant) -> Arc<AtomicUsize> {
+        let mut used_by_tenant = self.used_by_tenant.lock();
+        used_by_tenant.entry(tenant.clone()).or_default().clone()
+    }
+
     fn has_waiter(&self) -> bool {
         self.first_in_line.available_permits() == 0
     }
@@ -166,9 +184,20 @@ pub struct Reservation {
     used_by_tenant: Arc<AtomicUsize>,
     bytes: usize,
     expected_bytes: usize,
+    /// Whether its body is known to be small so far.
+    pub(crate) is_small: bool,
+    /// If it was admitted only for being small.
+    refusal_if_large: Option<WriteError>,
 }
 
 impl Reservation {
+    /// Says how long the body is at least. Fails if only a small one has room.
+    pub fn note_body_length(&mut self, bytes: usize) -> Result<(), WriteError> {
+        self.is_small = bytes <= SMALL_BODY_BYTES_MAX;
+        let refusal = self.refusal_if_large.as_ref().filter(|_| !self.is_small);
+        refusal.cloned().map_or(Ok(()), Err)
+    }
+
     /// Later sizes count as no less than this guess at the request's final need, so that one which
     /// would not fit is refused before it is decoded. A wild guess is cut down, and never makes a
     /// request too large.

@@ -36,6 +36,13 @@ impl Pressure {
         period.crowded_out += u64::from(is_refused && is_computing);
     }
 
+    /// For a request that has been counted as admitted.
+    pub fn count_late_refusal(&self, is_computing: bool) {
+        let mut period = self.0.lock();
+        period.refused += 1;
+        period.crowded_out += u64::from(is_computing);
+    }
+
     /// Whether the last period was swamped.
     pub fn calls_for_degraded_flush(&self, now: Instant) -> bool {
         let mut period = self.0.lock();

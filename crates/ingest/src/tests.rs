@@ -32,6 +32,7 @@ use crate::{
     *,
 };
 
+mod admission;
 mod adoption;
 mod equal_rows;
 mod flushes;

@@ -260,7 +260,11 @@ impl Server {
         if flags.has(NodeRole::Compact) {
             let compactor =
                 Compactor::new(catalog.clone(), background_store, self.compact_config())
-                    .with_peak_memory(Shares::of(self.memory_bytes, &flags.roles).compact_peak);
+                    .with_peak_memory(Shares::of(self.memory_bytes, &flags.roles).compact_peak)
+                    .beside_writers(
+                        ingester.is_some().then(|| self.background.ingest.clone()),
+                        flags.has(NodeRole::Query),
+                    );
             self.background
                 .transfers
                 .spawn(compactor.run(compaction.clone()));

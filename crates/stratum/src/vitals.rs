@@ -43,6 +43,9 @@ pub async fn watch(catalog: Catalog) {
         if let Some(age) = catalog.snapshot_age() {
             metrics::gauge!("stratum_snapshot_age_seconds").set(age);
         }
+        let debt = catalog.compaction_debt();
+        metrics::gauge!("stratum_compaction_debt_seconds", "rows" => "all").set(debt.total);
+        metrics::gauge!("stratum_compaction_debt_seconds", "rows" => "live").set(debt.live);
         sleep(Duration::from_secs(1)).await;
     }
 }

@@ -123,7 +123,7 @@ pub async fn export<R: Send + 'static>(
             return Err(over_the_limit().into());
         }
         quota.admit_write(Instant::now())?;
-        let mut memory = ingester.admit(&envelope.tenant)?;
+        let mut memory = ingester.admit_body(&envelope.tenant, claimed_bytes as usize)?;
         let (growth, progress) = (packing.growth(), Progress::new(node.slow_export_bytes()));
         let chunks = (&mut body).inspect_ok(|chunk| progress.add(chunk.len()));
         let bytes = select! {
@@ -192,6 +192,7 @@ async fn read(
         if length > BODY_BYTES_MAX {
             return Err(over_the_limit());
         }
+        memory.note_body_length(length)?;
         quota.charge_write(chunk.len(), Instant::now());
         memory.expect(length * growth);
         memory.resize(length).await?;

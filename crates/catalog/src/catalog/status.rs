@@ -12,6 +12,7 @@ use crate::{
     node::Link,
     protocol::{NodeInfo, Reply, Request, least_merge_memory},
     state::Totals,
+    strain::{CompactionDebt, CompactorLoad, ServiceNote},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +31,8 @@ pub struct Status {
     pub backlog: usize,
     /// Copies under `damaged/`, as of the leader's last sweep.
     pub damaged_files: usize,
+    /// Of all tenants, in order.
+    pub services: Vec<ServiceNote>,
 }
 
 impl Catalog {
@@ -50,6 +53,22 @@ impl Catalog {
     pub fn flushed_files(&self) -> u64 {
         let state = self.link.context.replica.get();
         state.map_or(0, |state| state.file_index().uncompacted)
+    }
+
+    /// As of the last heartbeat.
+    pub fn compaction_debt(&self) -> CompactionDebt {
+        (self.latest()).map_or_else(|_| Default::default(), |it| it.heartbeat.compaction_debt)
+    }
+
+    /// For this node's heartbeats from now on.
+    pub fn report_compactor_load(&self, load: Option<CompactorLoad>) {
+        self.link.strain.update(|it| it.compactor = load);
+    }
+
+    /// Has every node's status name a service, for a minute.
+    pub fn note_service(&self, note: ServiceNote) {
+        let now = self.link.context.host.now();
+        self.link.strain.update(|it| it.note(note, now));
     }
 
     pub async fn totals_of(&self, tenant: &Tenant) -> Result<Totals> {
@@ -110,10 +129,11 @@ impl Catalog {
             backlog,
             claimed,
             damaged_files,
+            services,
         }) = reply
         {
             link.hear(heartbeat, asked);
-            status.damaged_files = damaged_files;
+            (status.damaged_files, status.services) = (damaged_files, services);
             // A merge may be under way that the policy would no longer start.
             (status.leader, status.nodes, status.backlog) =
                 (Some(leader), nodes, backlog.unwrap_or(0).max(claimed));

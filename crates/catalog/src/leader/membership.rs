@@ -6,9 +6,13 @@ use std::{
     time::Duration,
 };
 
+use itertools::Itertools;
 use tokio::time::Instant;
 
-use crate::protocol::NodeInfo;
+use crate::{
+    protocol::NodeInfo,
+    strain::{CompactionDebt, ServiceNote, StrainReport},
+};
 
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -19,6 +23,8 @@ const PEERS_MAX: [(bool, usize); 2] = [(true, 16), (false, 3)];
 pub struct Membership {
     own_address: String,
     heard: BTreeMap<String, (NodeInfo, Instant)>,
+    /// By address, of those that have something to report.
+    strains: BTreeMap<String, StrainReport>,
     /// When another node last showed that it gets the leader's answers, or else when the leader
     /// began.
     pub last_company: Instant,
@@ -32,6 +38,7 @@ impl Membership {
         Self {
             own_address,
             heard: BTreeMap::new(),
+            strains: BTreeMap::new(),
             last_company: now,
             swept: now,
             peers: Vec::new(),
@@ -39,7 +46,17 @@ impl Membership {
         }
     }
 
-    pub fn hear(&mut self, node: NodeInfo, in_touch: bool, now: Instant) {
+    pub fn hear(
+        &mut self,
+        node: NodeInfo,
+        in_touch: bool,
+        strain: Option<StrainReport>,
+        now: Instant,
+    ) {
+        match strain {
+            Some(strain) => self.strains.insert(node.address.clone(), strain),
+            None => self.strains.remove(&node.address),
+        };
         if in_touch && node.address != self.own_address {
             self.last_company = now;
         }
@@ -54,9 +71,21 @@ impl Membership {
         self.heard.values().map(|(node, _)| node.clone()).collect()
     }
 
+    pub fn compaction_debt(&self) -> CompactionDebt {
+        CompactionDebt::of(&Vec::from_iter(
+            self.strains.values().filter_map(|it| it.compactor),
+        ))
+    }
+
+    pub fn service_notes(&self) -> Vec<ServiceNote> {
+        let notes = self.strains.values().flat_map(|it| &it.services);
+        notes.sorted().dedup().cloned().collect()
+    }
+
     fn drop_silent(&mut self, now: Instant) {
         self.heard
             .retain(|_, (_, heard)| now < *heard + SILENCE_MAX);
+        (self.strains).retain(|address, _| self.heard.contains_key(address));
         let some = |(holds_files, count)| {
             let nodes = self.heard.values().map(|(node, _)| node);
             nodes

@@ -194,8 +194,9 @@ impl Leader {
                 node,
                 cursor,
                 in_touch,
+                strain,
             } => {
-                self.membership.lock().hear(node, in_touch, now);
+                self.membership.lock().hear(node, in_touch, strain, now);
                 if in_touch {
                     // A lapse is news too: the sooner a standby hears of it, the sooner it leads.
                     let news = pin!(self.news_for(cursor));
@@ -226,6 +227,7 @@ impl Leader {
                     backlog,
                     claimed,
                     damaged_files: self.garbage.damaged_files(),
+                    services: self.membership.lock().service_notes(),
                 }
             }
             Request::Claim { id, entries } => {
@@ -281,12 +283,14 @@ impl Leader {
         let host = &self.context.host;
         let (bucket_time, uptime) = (self.clocks.bucket_now(), self.clocks.uptime());
         let stored = Heartbeat::of(state, bucket_time, uptime);
+        let compaction_debt = self.membership.lock().compaction_debt();
         let (clock, wall_clock) = (&state.head().clock, host.wall_clock());
         Heartbeat {
             earliest: stored.earliest.min(self.clocks.time_for_expiry()),
             outvoting: clock.outvoting(bucket_time, wall_clock, uptime),
             disputing: clock.disputing(stored.earliest, wall_clock, uptime),
             jumped: self.clocks.jumped(),
+            compaction_debt,
             stamped_until: self.clocks.stamped_until(),
             commits_per_second: self.commits.lock().per_second(self.clocks.uptime()),
             holder: self.leadership.holder,
@@ -325,6 +329,7 @@ impl Heartbeat {
             expired_before: head.expired_before(),
             totals: state.file_index().totals,
             is_backlogged: transaction::is_backlogged(state),
+            compaction_debt: Default::default(),
             commits_per_second: 0.0,
             holder: 0,
             term: 0,

@@ -23,12 +23,13 @@ pub async fn follow(link: &Link) {
         let was_under_way = catch_up.is_some();
         let mut catch_up = catch_up.or_else(|| wants_feed.then(|| CatchUp::from(replica.get())));
 
+        let asked = link.context.host.now();
         let request = Request::Follow {
             node: link.node(),
             cursor: catch_up.as_ref().map(CatchUp::cursor),
             in_touch,
+            strain: link.strain.update(|it| it.report(asked)),
         };
-        let asked = link.context.host.now();
         let reply = link.try_call(&request, TIMEOUT).await;
         // Only this task starts afresh, so that it mixes no pages of two histories.
         let is_restored = matches!(reply, Ok(Reply::AnotherHistory));

@@ -18,6 +18,7 @@ use crate::{
     naming::Names,
     protocol::{Call, FOLLOW_HOLD, Heartbeat, NodeInfo, Reply, Request},
     state::{Level, Revision},
+    strain::Strain,
     watched::Watched,
 };
 
@@ -69,6 +70,7 @@ pub struct Link {
     pub readiness_asked: Watched<Option<Instant>>,
     /// Set to have this node give up the lead once, if it has it and another could take it.
     pub is_leaving: Watched<bool>,
+    pub strain: Watched<Strain>,
     pub timer: Timer,
     pub names: Names,
     pub(super) leaderless: Leaderless,
@@ -91,6 +93,7 @@ impl Link {
             readiness_asked: Watched::default(),
             is_leaving: Watched::default(),
             names: Names::default(),
+            strain: Watched::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),

@@ -69,6 +69,11 @@ impl Job {
         }
     }
 
+    /// Whether every query of its times scans its rows until it is done.
+    pub fn is_awaited_by_queries(&self) -> bool {
+        self.step <= Step::Summarize
+    }
+
     /// What it reads.
     pub fn bytes(&self) -> u64 {
         match self.step {

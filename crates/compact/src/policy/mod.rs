@@ -59,9 +59,52 @@ pub(crate) fn plan(
     observer: &mut impl Observer,
 ) -> Vec<Job> {
     let setbacks = Setbacks::new(limits, now);
+    plan_by_day(files, now, limits, observer, |day, entries, observer| {
+        let mut jobs = deriving::rederive(&entries, limits, observer);
+        let (files, mut derived): (Files, Files) = entries.into_iter().partition(is_data);
+        let is_wanted = Kind::ALL.map(|kind| files.iter().any(|it| it.wanted().includes(kind)));
+        derived.retain(|object| deriving::may_merge(object, |kind| is_wanted[kind as usize]));
+        derived.retain(|object| setbacks.inputs_max(object) > 1);
+        jobs.extend(derived::plan(
+            derived,
+            now,
+            limits,
+            day.is_writing,
+            observer,
+        ));
+        jobs.extend(day.plan(files, observer));
+        jobs
+    })
+}
+
+/// Those jobs of [`plan`] that follow from data files which are not summarized, whatever else their
+/// days have: first merges, and the summaries of dense data.
+pub(crate) fn plan_newest(
+    files: &[Arc<Entry>],
+    now: Nanos,
+    limits: Limits,
+    observer: &mut impl Observer,
+) -> Vec<Job> {
+    plan_by_day(files, now, limits, observer, |day, mut files, observer| {
+        files.retain(|file| day.setbacks.inputs_max(file) > 0);
+        let dense = Some(Unsummarized::among(&files, limits)).filter(Unsummarized::are_dense);
+        dense.map_or_else(Vec::new, |it| {
+            it.plan(day.is_writing, limits.live(), observer)
+        })
+    })
+}
+
+/// The first merges, and what `plan_day` makes of the other objects of each day and retention class.
+fn plan_by_day<O: Observer>(
+    files: &[Arc<Entry>],
+    now: Nanos,
+    limits: Limits,
+    observer: &mut O,
+    plan_day: impl Fn(Day, Files, &mut O) -> Vec<Job>,
+) -> Vec<Job> {
+    let setbacks = Setbacks::new(limits, now);
     let is_tried = |file: &Entry| setbacks.inputs_max(file) > 0;
     let is_writing = files.iter().any(|file| file.merges == 0 && is_tried(file));
-    let is_data = |entry: &&Arc<Entry>| entry.object.kind == Kind::Data;
     let (mut flushed, rest): (Files, Files) =
         files.iter().partition(|it| is_data(it) && !it.covered);
     flushed.retain(|file| is_tried(file) && !observer.is_taken(file));
@@ -74,24 +117,21 @@ pub(crate) fn plan(
         .into_iter()
         .sorted_by_key(|&((day, class), _)| (-day, class))
     {
-        jobs.extend(deriving::rederive(&entries, limits, observer));
-        let (files, mut derived): (Files, Files) = entries.into_iter().partition(is_data);
-        let is_wanted = Kind::ALL.map(|kind| files.iter().any(|it| it.wanted().includes(kind)));
-        derived.retain(|object| deriving::may_merge(object, |kind| is_wanted[kind as usize]));
-        derived.retain(|object| setbacks.inputs_max(object) > 1);
-        jobs.extend(derived::plan(derived, now, limits, is_writing, observer));
-
         let day = Day {
             is_over: day < now.div_euclid(DAY),
             is_writing,
             limits,
             setbacks,
         };
-        jobs.extend(day.plan(files, observer));
+        jobs.extend(plan_day(day, entries, observer));
     }
     jobs.into_iter()
         .flat_map(|job| setbacks.split(job))
         .collect()
+}
+
+fn is_data(entry: &&Arc<Entry>) -> bool {
+    entry.object.kind == Kind::Data
 }
 
 /// What the plan for the covered files of one day and retention class goes by.

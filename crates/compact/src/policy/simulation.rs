@@ -37,6 +37,12 @@ struct Grain {
     rows: u64,
 }
 
+impl Grain {
+    fn is_alike(&self, other: &Self) -> bool {
+        (self.service, self.time / MINUTE) == (other.service, other.time / MINUTE)
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Workload {
     seconds: i64,
@@ -146,8 +152,7 @@ impl World {
         self.files.push(file.into());
         // A long run would otherwise hold too many.
         grains.dedup_by(|next, last| {
-            let is_alike = (next.service, next.time / MINUTE) == (last.service, last.time / MINUTE);
-            let joins = is_alike && state.merges > 2;
+            let joins = next.is_alike(last) && state.merges > 2;
             last.rows += u64::from(joins) * next.rows;
             joins
         });
@@ -208,6 +213,9 @@ impl World {
                 .for_each(|(_, job, _)| self.finish(job, limits));
         }
         let mut jobs = plan(&self.files, now, limits, &mut Knowledge(self));
+        let since = now - stratum_catalog::LIVE_AGE_MAX;
+        let is_live = |file: &Arc<Entry>| !file.summarized && file.times.hull().max >= since;
+        let live_since = self.files.iter().any(is_live).then_some(since);
         for compactor in 0..self.running.len() {
             jobs.retain(|job| !self.taken.contains(&job.inputs[0].object.unique));
             for (busy, _, slot) in &mut self.running[compactor] {
@@ -217,7 +225,10 @@ impl World {
                 jobs.clone(),
                 self.running[compactor].iter().map(|job| job.2).collect(),
                 config,
-            ) {
+                live_since,
+            )
+            .0
+            {
                 assert!(
                     job.inputs
                         .iter()
@@ -386,11 +397,13 @@ impl Workload {
             assert!(world.now < last_write + HOUR, "merging does not end");
         }
         world.check_settled();
-        let grains: Vec<_> = world
-            .files
-            .iter()
-            .flat_map(|file| &world.contents[&file.object.unique].1)
-            .collect();
+        // Only those of files with several merges have been joined. Unless all count so, one large file
+        // with fewer merges can have a tenth of the sample.
+        let grains_of = |file: &Arc<Entry>| {
+            let grains = world.contents[&file.object.unique].1.iter();
+            grains.dedup_by(|a, b| a.is_alike(b))
+        };
+        let grains = Vec::from_iter(world.files.iter().flat_map(grains_of));
         let grains =
             Vec::from_iter((0..1_000).map(|_| grains[random.random_range(0..grains.len())]));
         let of_quiet = |rank| world.files_to_read(service_of_rank(rank), last_write, DAY);

@@ -133,6 +133,11 @@ impl RowsBuilder {
         self.set_scope(origin);
     }
 
+    /// That of the rows which are pushed next.
+    pub fn service(&self) -> &str {
+        self.table.str(self.origin_cells[0].1)
+    }
+
     /// As [`Self::set_origin`], for one whose resource is that of the last. It is not stored again.
     pub fn set_scope(&mut self, origin: &Origin) {
         self.signature.clone_from(&self.resource_signature);

@@ -71,7 +71,7 @@ pub enum Preset {
     Ingest,
     /// An old backlog, then three times the ingest while a third of the nodes die, with 200
     /// engineers and 200 dashboards asking throughout. --nodes counts the writers, which have two
-    /// thirds of --cores, and there are as many query nodes. --rate should be half of what the
+    /// thirds of --cores at most, and there are as many query nodes. --rate should be half of what the
     /// writers can merge and summarize.
     Storm,
 }

@@ -133,7 +133,7 @@ async fn storm(
     let phases = Phases::from(start, args.crowd.duration);
     let whole = start..phases.after.end;
     let sender = |stream: Stream, period: &Range<Instant>| Sender {
-        exporter: Exporter::new(&ingesters, args.data.gzip),
+        exporter: Exporter::new(&ingesters, args.data.gzip).holding(args.data.in_flight_max),
         stream,
         ledger: Ledger::default(),
         period: period.clone(),
@@ -221,14 +221,15 @@ async fn start_nodes(args: &RigArgs, bucket: &s3::Server) -> Result<Cluster> {
         0 => Vec::new(),
         count => rig::set_cores_aside(args.first_core, count)?,
     };
-    let (of_writers, of_queriers) = cores.split_at(cores.len() * 2 / 3);
+    let for_queries = cores.len().div_ceil(3).max(args.nodes);
+    let (of_writers, of_queriers) = cores.split_at(cores.len().saturating_sub(for_queries));
     for (roles, cores) in [
         ("ingest,compact,catalog", of_writers),
         ("query", of_queriers),
     ] {
         ensure!(
             args.cores == 0 || cores.len() >= args.nodes,
-            "--cores must be 0, or at least three times --nodes"
+            "--cores must be 0, or at least twice --nodes"
         );
         for node in 0..args.nodes {
             let mut spec = NodeSpec::new(roles)

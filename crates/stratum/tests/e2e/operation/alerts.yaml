@@ -7,6 +7,9 @@ tests:
       - { series: 'up{job="stratum"}', values: 1x20 }
       - { series: 'stratum_catalog_leader{instance="a"}', values: 1x20 }
       - { series: 'stratum_catalog_uncompacted_files{instance="a"}', values: 40x20 }
+      # A bulk load.
+      - { series: 'stratum_compaction_debt_seconds{rows="all"}', values: 90x20 }
+      - { series: 'stratum_compaction_debt_seconds{rows="live"}', values: 0x20 }
       # What a former leader last counted.
       - { series: 'stratum_catalog_leader{instance="b"}', values: 0x20 }
       - { series: 'stratum_catalog_uncompacted_files{instance="b"}', values: 9000x20 }
@@ -34,6 +37,7 @@ tests:
       - { series: 'up{job="stratum"}', values: 0x20 }
       - { series: stratum_catalog_leader, values: 1x20 }
       - { series: stratum_catalog_uncompacted_files, values: 9000x20 }
+      - { series: 'stratum_compaction_debt_seconds{rows="live"}', values: 6x20 }
       - { series: stratum_catalog_terms_total, values: 0+1x20 }
       - { series: stratum_snapshot_age_seconds, values: 0+60x20 }
       - { series: 'stratum_request_seconds_bucket{route="/v1/logs", status="200", le="10"}', values: 0+90x20 }
@@ -63,6 +67,7 @@ tests:
           - { labels: '{alertname="StratumWritesRefused"}', value: 1 }
           - { labels: '{alertname="StratumDataDropped"}', value: 1 }
           - { labels: '{alertname="StratumBacklog"}', value: 1 }
+          - { labels: '{alertname="StratumCompactionDebt"}', value: 1 }
           - { labels: '{alertname="StratumStoreErrors"}', value: 1 }
           - { labels: '{alertname="StratumDamagedData"}', value: 1 }
           - { labels: '{alertname="StratumQueriesWaiting"}', value: 1 }

@@ -1,0 +1,139 @@
+//! How well the writers keep up, as each node tells the leader with its heartbeat.
+//!
+//! Compactors report their queue and their speed. The leader turns those into one *debt*, and sends it
+//! to every node, where it steers admission. Ingesters report the services that an operator should hear
+//! of. None of this is stored: a new leader has it all within a second.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use stratum_model::{MINUTE, Nanos, Tenant};
+use stratum_wire::{message, oneof};
+use tokio::time::Instant;
+
+/// Records up to this old are *live*, and go before *late* ones. It is twice as long as a Collector
+/// retries, so that being refused does not make a sender's records late.
+pub const LIVE_AGE_MAX: Nanos = 10 * MINUTE;
+/// For how long a service is named after its last such request.
+const NOTE_LIFETIME: Duration = Duration::from_mins(1);
+/// Of one node and one kind of trouble.
+const NOTES_MAX: usize = 16;
+
+/// For how long all compactors' cores would be busy with the rows that are due for their first merge or
+/// their summary, and that no job has room for yet. Every query scans those rows meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CompactionDebt {
+    pub total: Duration,
+    /// The part that live rows have run up while compactors were busy.
+    pub live: Duration,
+    /// Whether a compactor is busy, and finishes jobs. Otherwise refusing writes would cure nothing.
+    pub is_being_paid: bool,
+}
+message!(CompactionDebt { 1 total, 2 live, 3 is_being_paid });
+
+/// One compactor's view. All see the same queue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CompactorLoad {
+    pub waiting_rows: u64,
+    /// See [`CompactionDebt::live`].
+    pub live_rows: u64,
+    /// Of all its cores. 0 until it has finished a job.
+    pub rows_per_second: u64,
+    pub is_busy: bool,
+}
+message!(CompactorLoad { 1 waiting_rows, 2 live_rows, 3 rows_per_second, 4 is_busy });
+
+/// Why the status names a service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trouble {
+    /// It sends more than its share of what an overloaded cluster can take.
+    Refused,
+    /// A retry would double its logs.
+    NoIdentity,
+}
+oneof!(Trouble { 1 Refused, 2 NoIdentity });
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ServiceNote {
+    pub trouble: Trouble,
+    pub tenant: Tenant,
+    pub service: String,
+}
+message!(ServiceNote { 1 trouble, 2 tenant, 3 service });
+
+/// What goes with one heartbeat.
+#[derive(Clone, Debug, Default)]
+pub struct StrainReport {
+    pub compactor: Option<CompactorLoad>,
+    pub services: Vec<ServiceNote>,
+}
+message!(StrainReport { 1 compactor, 2 services });
+
+/// What this node has to report.
+#[derive(Default)]
+pub struct Strain {
+    pub compactor: Option<CompactorLoad>,
+    /// Each with when it was last true.
+    notes: BTreeMap<ServiceNote, Instant>,
+}
+
+impl Strain {
+    pub fn note(&mut self, note: ServiceNote, now: Instant) {
+        let alike = self.notes.keys().filter(|it| it.trouble == note.trouble);
+        if alike.count() < NOTES_MAX || self.notes.contains_key(&note) {
+            self.notes.insert(note, now);
+        }
+    }
+
+    /// `None` if there is nothing to tell.
+    pub fn report(&mut self, now: Instant) -> Option<StrainReport> {
+        self.notes.retain(|_, at| now < *at + NOTE_LIFETIME);
+        (self.compactor.is_some() || !self.notes.is_empty()).then(|| StrainReport {
+            compactor: self.compactor,
+            services: self.notes.keys().cloned().collect(),
+        })
+    }
+}
+
+impl CompactionDebt {
+    /// Slower compactors count as this fast. Queries pay for rows, so a few are no reason to refuse
+    /// anybody, however long they take to merge.
+    const ROWS_PER_SECOND_MIN: f64 = 500_000.0;
+
+    pub(crate) fn of(compactors: &[CompactorLoad]) -> Self {
+        let speed: f64 = compactors.iter().map(|it| it.rows_per_second as f64).sum();
+        let time_for = |rows: fn(&CompactorLoad) -> u64| {
+            let rows = compactors.iter().map(rows).max().unwrap_or(0);
+            Duration::from_secs_f64(rows as f64 / speed.max(Self::ROWS_PER_SECOND_MIN))
+        };
+        Self {
+            total: time_for(|it| it.waiting_rows),
+            live: time_for(|it| it.live_rows),
+            is_being_paid: compactors.iter().any(|it| it.is_busy),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compactors_share_one_queue() {
+        let seconds = |loads: &[(u64, u64)]| {
+            let loads = loads
+                .iter()
+                .map(|&(waiting_rows, rows_per_second)| CompactorLoad {
+                    waiting_rows,
+                    rows_per_second,
+                    ..CompactorLoad::default()
+                });
+            CompactionDebt::of(&Vec::from_iter(loads)).total.as_secs()
+        };
+        assert_eq!(seconds(&[]), 0);
+        assert_eq!(
+            seconds(&[(60_000_000, 2_000_000), (50_000_000, 1_000_000)]),
+            20
+        );
+        assert_eq!(seconds(&[(1_000_000, 10_000)]), 2, "few rows");
+    }
+}

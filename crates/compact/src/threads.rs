@@ -1,0 +1,57 @@
+//! The threads on which jobs compute, and their priorities.
+//!
+//! Each job gets a new one, and none of Tokio's blocking pool: a thread cannot get its priority back,
+//! and shutdown would wait for a long merge.
+
+use tokio::{runtime::Handle, sync::oneshot};
+
+use crate::error::JobError;
+
+#[derive(Clone, Default)]
+pub(crate) enum Priority {
+    /// For a live job: that of this runtime's threads, which decode and encode writes.
+    OfWrites(Handle),
+    /// Starving first merges or summaries would slow the very queries that starve them, so this is
+    /// only a little lower than theirs.
+    Live,
+    Late,
+    #[default]
+    Background,
+}
+
+impl Priority {
+    pub fn is_live(&self) -> bool {
+        matches!(self, Self::OfWrites(_) | Self::Live)
+    }
+
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JobError> {
+        // A thread inherits the niceness of the one that starts it.
+        let (parent, niceness) = match self {
+            Self::OfWrites(runtime) => (runtime.clone(), 0),
+            Self::Live => (Handle::current(), 2),
+            Self::Late => (Handle::current(), 5),
+            Self::Background => (Handle::current(), 8),
+        };
+        let (sender, receiver) = oneshot::channel();
+        let run = move || {
+            lower_priority(niceness);
+            let _ = sender.send(work());
+        };
+        let thread = std::thread::Builder::new().name("merge".into());
+        let started = parent.spawn(async { thread.spawn(run) }).await;
+        started.map_err(std::io::Error::other)??;
+        (receiver.await).map_err(|_| JobError::Bug("a merge panicked".into()))
+    }
+}
+
+/// Only Linux keeps a niceness for each thread.
+#[expect(unsafe_code, reason = "nix has no wrapper for nice")]
+fn lower_priority(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        // SAFETY: it takes an integer and touches no memory.
+        unsafe { nix::libc::nice(niceness) };
+    }
+}

@@ -1,0 +1,296 @@
+//! Whom to refuse when the cluster cannot take all that it is offered: late records first, then the
+//! heaviest services, and never a quiet one.
+//!
+//! A connection says little of a sender, since gateways and load balancers carry many. So a request is
+//! judged at its first record, by that one's service and time:
+//!
+//! 1. The *strain*, from 0 to 1, follows the compaction debt and this node's own queues. Late records
+//!    feel it sooner than live ones, and not at all on a node that gets no live ones.
+//! 2. The strain sets a *fair rate*, from more than this node could take down to [`QUIET_RATE`].
+//! 3. A request is refused if it would take its service over that rate. All late records together
+//!    count as one service.
+//!
+//! The debt grows while more is admitted than compactors can take, which lowers the fair rate until it
+//! no longer does. That is max-min fairness, with no estimate of the capacity.
+//!
+//! To be judged, a request must have been read and decompressed. In a flood that would take the time
+//! of the admitted ones, so beyond a budget requests are refused unread. journal/admission.md has the runs.
+
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use stratum_catalog::{CompactionDebt, LIVE_AGE_MAX};
+use stratum_model::{Nanos, Tenant, checksum};
+use tokio::time::Instant;
+
+use crate::{SMALL_BODY_BYTES_MAX, WriteError};
+
+/// Records a second, of one service on one node, that are never refused here.
+const QUIET_RATE: f64 = 1_000.0;
+const RATE_PER_CORE_MAX: f64 = 200_000.0;
+/// To tell a request's records from its length.
+const BYTES_PER_RECORD: usize = 256;
+/// Seconds of debt over which the strain on live records, and on late ones, rises from 0 to 1.
+const DEBT_BANDS: [Range<f64>; 2] = [3.0..9.0, 0.5..3.0];
+/// The same, of seconds in this node's queues. From one second on, it reads only small requests.
+const QUEUE_BANDS: [Range<f64>; 2] = [0.5..1.0, 0.2..0.5];
+/// Rates are of the last one or two of these.
+const PERIOD: Duration = Duration::from_secs(1);
+/// For how long after a live request late ones give way.
+const LIVE_LIFETIME: Duration = Duration::from_secs(30);
+const SERVICES_MAX: usize = 1 << 15;
+/// The share of the processor that may go to requests which are read and then refused.
+const WASTE_SHARE_MAX: f64 = 0.15;
+/// About what receiving a body costs.
+const READ_BYTES_PER_SECOND: f64 = 1.5e9;
+
+const TOO_HEAVY: WriteError = WriteError::Overloaded("this service is sending more than its share");
+const LATE: WriteError = WriteError::Overloaded("old records must wait for live ones");
+
+/// A hash of a tenant and a service.
+type Key = (u32, u32);
+const ALL_LATE: Key = (0, 0);
+
+pub(crate) struct Shedder {
+    cores: usize,
+    recent: Mutex<Recent>,
+}
+
+struct Recent {
+    /// The last, and the one that is under way.
+    periods: [Period; 2],
+    began: Instant,
+    last_live_request: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Period {
+    admitted_records: HashMap<Key, u32>,
+    /// By the hash of the tenant.
+    wasted: HashMap<u32, Duration>,
+}
+
+/// How hard the cluster and this node are pressed, from 0 to 1, for live records and for late ones.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Strain([f64; 2]);
+
+impl Strain {
+    pub fn of(debt: CompactionDebt, queue: Duration) -> Self {
+        let within = |time: Duration, band: &Range<f64>| {
+            ((time.as_secs_f64() - band.start) / (band.end - band.start)).clamp(0.0, 1.0)
+        };
+        let debts = [debt.live, debt.total].map(|it| it * u32::from(debt.is_being_paid));
+        Self(
+            [0, 1]
+                .map(|it| within(debts[it], &DEBT_BANDS[it]).max(within(queue, &QUEUE_BANDS[it]))),
+        )
+    }
+}
+
+/// Follows one request as it is decoded.
+pub(crate) struct Sender {
+    shedder: Arc<Shedder>,
+    strain: Strain,
+    tenant: u32,
+    began: Instant,
+    /// Each run of records of one service.
+    runs: Vec<(Key, u32)>,
+    is_late: bool,
+    /// That of its first record.
+    pub service: Option<String>,
+    pub was_refused: bool,
+}
+
+impl Shedder {
+    pub fn new(cores: usize) -> Arc<Self> {
+        let recent = Mutex::new(Recent {
+            periods: Default::default(),
+            began: Instant::now(),
+            last_live_request: None,
+        });
+        Arc::new(Self { cores, recent })
+    }
+
+    pub fn begin(self: &Arc<Self>, tenant: &Tenant, strain: Strain) -> Sender {
+        Sender {
+            shedder: self.clone(),
+            strain,
+            tenant: hash_of(tenant),
+            began: Instant::now(),
+            runs: Vec::new(),
+            is_late: false,
+            service: None,
+            was_refused: false,
+        }
+    }
+
+    /// Whether so much time has gone to refused requests that this tenant's are to be refused unread.
+    pub fn is_flooded_by(&self, tenant: &Tenant) -> bool {
+        let mut recent = self.recent.lock();
+        let seconds = recent.advance();
+        let wasted = recent.periods.iter().map(|it| &it.wasted);
+        let tenants = wasted.clone().map(HashMap::len).max().unwrap_or(0);
+        let own: Duration = wasted.filter_map(|it| it.get(&hash_of(tenant))).sum();
+        own.as_secs_f64() * tenants as f64 > seconds * self.cores as f64 * WASTE_SHARE_MAX
+    }
+
+    /// Geometric, so that a step in the strain takes the same share off any rate.
+    fn fair_rate(&self, strain: f64) -> f64 {
+        match strain {
+            0.0 => f64::INFINITY,
+            _ => {
+                QUIET_RATE.powf(strain) * (self.cores as f64 * RATE_PER_CORE_MAX).powf(1.0 - strain)
+            }
+        }
+    }
+}
+
+fn hash_of(tenant: &Tenant) -> u32 {
+    checksum(tenant.as_str().as_bytes())
+}
+
+impl Recent {
+    /// Returns how many seconds the periods then cover.
+    fn advance(&mut self) -> f64 {
+        let age = self.began.elapsed();
+        if age >= PERIOD {
+            let [_, last] = std::mem::take(&mut self.periods);
+            if age < 2 * PERIOD {
+                self.periods[0] = last;
+            }
+            self.began = Instant::now();
+        }
+        (PERIOD + self.began.elapsed()).as_secs_f64()
+    }
+}
+
+impl Sender {
+    /// Comes before each run of records of one resource, the first of which is `age` old.
+    pub fn begin_run(
+        &mut self,
+        service: &str,
+        age: Nanos,
+        request_bytes: usize,
+    ) -> Result<(), WriteError> {
+        let is_first = self.service.is_none();
+        if is_first {
+            self.service = Some(service.to_owned());
+            self.is_late = age > LIVE_AGE_MAX;
+        }
+        // A small request is no backlog, though its sender's clock may be wrong.
+        let key = match self.is_late && request_bytes > SMALL_BODY_BYTES_MAX {
+            true => ALL_LATE,
+            false => (self.tenant, checksum(service.as_bytes())),
+        };
+        if self.runs.last().is_none_or(|last| last.0 != key) && self.runs.len() < SERVICES_MAX {
+            self.runs.push((key, 0));
+        }
+        if is_first && self.is_over_its_share(key, request_bytes) {
+            self.was_refused = true;
+            return Err(if key == ALL_LATE { LATE } else { TOO_HEAVY });
+        }
+        Ok(())
+    }
+
+    pub fn count_record(&mut self) {
+        if let Some((_, records)) = self.runs.last_mut() {
+            *records += 1;
+        }
+    }
+
+    /// Charges each service with its records, once the request has been decoded.
+    pub fn charge(&self) {
+        let mut recent = self.shedder.recent.lock();
+        recent.advance();
+        let admitted = &mut recent.periods[1].admitted_records;
+        for (key, records) in &self.runs {
+            if admitted.len() < SERVICES_MAX || admitted.contains_key(key) {
+                *admitted.entry(*key).or_default() += records;
+            }
+        }
+    }
+
+    fn is_over_its_share(&self, key: Key, request_bytes: usize) -> bool {
+        let mut recent = self.shedder.recent.lock();
+        if !self.is_late {
+            recent.last_live_request = Some(Instant::now());
+        } else if (recent.last_live_request).is_none_or(|it| it.elapsed() > LIVE_LIFETIME) {
+            return false;
+        }
+        let seconds = recent.advance();
+        let admitted = (recent.periods.iter()).filter_map(|it| it.admitted_records.get(&key));
+        let records = admitted.sum::<u32>() as usize + request_bytes / BYTES_PER_RECORD;
+        let strain = self.strain.0[usize::from(key == ALL_LATE)];
+        let is_over = records as f64 / seconds > self.shedder.fair_rate(strain);
+        if is_over {
+            let reading = Duration::from_secs_f64(request_bytes as f64 / READ_BYTES_PER_SECOND);
+            // By the clock, decompressing can seem to take any time on a starved node.
+            *recent.periods[1].wasted.entry(self.tenant).or_default() +=
+                reading + self.began.elapsed().min(reading * 4);
+        }
+        is_over
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::HOUR;
+
+    use super::*;
+
+    /// A sender's service, the age of its records, and how many it offers in each tenth of a second.
+    type Offer = (&'static str, Nanos, usize);
+
+    /// Plays a minute against compactors that take 100,000 records a second. Returns the percentage of each
+    /// offer that was admitted in its second half.
+    async fn play<const N: usize>(offers: [Offer; N], is_being_paid: bool) -> [usize; N] {
+        let (shedder, mut queue, mut admitted) = (Shedder::new(8), [0usize; 2], [0; N]);
+        for tick in 0..600 {
+            let [live, total] =
+                [queue[0], queue[0] + queue[1]].map(|it| Duration::from_micros(10 * it as u64));
+            let debt = CompactionDebt {
+                total,
+                live,
+                is_being_paid,
+            };
+            for ((service, age, records), admitted) in offers.into_iter().zip(&mut admitted) {
+                for _ in 0..records.div_ceil(500) {
+                    let records = records.min(500);
+                    let mut sender =
+                        shedder.begin(&Tenant::default(), Strain::of(debt, Duration::ZERO));
+                    if sender
+                        .begin_run(service, age, records * BYTES_PER_RECORD)
+                        .is_ok()
+                    {
+                        (0..records).for_each(|_| sender.count_record());
+                        sender.charge();
+                        queue[usize::from(age > 0)] += records;
+                        *admitted += records * usize::from(tick >= 300);
+                    }
+                }
+            }
+            let spare = 10_000usize.saturating_sub(queue[0]);
+            queue = [
+                queue[0].saturating_sub(10_000),
+                queue[1].saturating_sub(spare),
+            ];
+            tokio::time::advance(PERIOD / 10).await;
+        }
+        std::array::from_fn(|it| (admitted[it] as f64 / 3.0 / offers[it].2 as f64).round() as usize)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_heaviest_service_gets_what_the_others_leave() {
+        let offers = [("burst", 0, 30_000), ("busy", 0, 4_000), ("quiet", 0, 20)];
+        assert_eq!(play(offers, true).await, [20, 100, 100]);
+        assert_eq!(play(offers, false).await, [100; 3], "no compactor works");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_gets_what_live_records_leave_or_all_that_it_asks_for() {
+        let backlog = ("old", HOUR, 30_000);
+        let offers = [backlog, ("live", 0, 7_000), ("wrong clock", HOUR, 20)];
+        assert_eq!(play(offers, true).await, [10, 100, 100]);
+        assert_eq!(play([backlog], true).await, [100]);
+    }
+}

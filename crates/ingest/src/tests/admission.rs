@@ -1,0 +1,84 @@
+//! Who is refused in an overload, and what the status says of them.
+
+use stratum_catalog::{CompactorLoad, Trouble};
+use stratum_model::Value;
+
+use super::*;
+
+/// One log of this `service`, in a request of so many `bytes`.
+async fn write_as(
+    ingester: &Ingester,
+    service: &'static str,
+    time: Nanos,
+    bytes: usize,
+) -> Result<Ack, WriteError> {
+    let decode = move |intake: &mut Intake| {
+        let origin = Origin {
+            resource: vec![("service.name".into(), Value::Text(service.into()))],
+            ..Origin::default()
+        };
+        intake.hold_buffers(bytes)?;
+        intake.push_log(
+            &origin,
+            &mut Log {
+                time,
+                ..Log::default()
+            },
+        )
+    };
+    let memory = ingester.admit(&Tenant::default())?;
+    ingester.write(memory, envelope(), decode).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compactors_debt_refuses_heavy_senders_and_the_status_names_them() {
+    let cluster = Cluster::new().await;
+    let (ingester, catalog) = (cluster.ingester(Duration::ZERO), &cluster.catalog);
+    let after_heartbeats = || tokio::time::sleep(Duration::from_secs(2));
+    catalog.report_compactor_load(Some(CompactorLoad {
+        waiting_rows: 60_000_000,
+        live_rows: 60_000_000,
+        rows_per_second: 1_000_000,
+        is_busy: true,
+    }));
+    after_heartbeats().await;
+    let refusal = write_as(&ingester, "burst", cluster.now, 2 << 20).await;
+    assert!(matches!(refusal, Err(WriteError::Overloaded(_))));
+    write_as(&ingester, "quiet", cluster.now, 1_000)
+        .await
+        .unwrap();
+    write_as(&ingester, "timeless", 0, 1_000).await.unwrap();
+    after_heartbeats().await;
+    let named = catalog.status().await.services;
+    assert_eq!(
+        Vec::from_iter(named.iter().map(|it| (it.trouble, &*it.service))),
+        [
+            (Trouble::Refused, "burst"),
+            (Trouble::NoIdentity, "timeless")
+        ]
+    );
+
+    catalog.report_compactor_load(None);
+    after_heartbeats().await;
+    write_as(&ingester, "burst", cluster.now, 2 << 20)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_request_is_let_in_while_its_tenants_large_ones_fill_the_memory() {
+    let (cluster, tenant) = (Cluster::new().await, Tenant::default());
+    let ingester = cluster.ingester(Duration::ZERO);
+    let mut hoard = ingester.admit(&tenant).unwrap();
+    hoard.resize(15 << 20).await.unwrap();
+    assert!(
+        ingester
+            .admit_body(&tenant, SMALL_BODY_BYTES_MAX + 1)
+            .is_err()
+    );
+    // A gRPC request does not say its length.
+    let mut memory = ingester.admit_body(&tenant, 0).unwrap();
+    assert_eq!(memory.note_body_length(SMALL_BODY_BYTES_MAX), Ok(()));
+    let refusal = memory.note_body_length(SMALL_BODY_BYTES_MAX + 1);
+    assert!(matches!(refusal, Err(WriteError::Overloaded(_))));
+}
