@@ -74,8 +74,8 @@ starts at the 95th percentile gains about 25 ms at the 99th (computed). Nor did 
 
 - **The budget does not grow with the store.** At 400,000 records a second it is spent, and batches wait the whole interval.
   A large store could afford more PUTs, but they would be more small files for queries of the newest seconds. We left that to the setting.
-- **One busy tenant slows the acks of all**, though never beyond the fixed wait that they had before. On such a cluster an SDK is back to
-  about 800 records a second ([docs/collector.md](../docs/collector.md)).
+- **One busy tenant slows the acks of all**, though never beyond the fixed wait that they had before. An SDK's full batches have since got
+  [a budget and a path of their own](quick-acks.md).
 - After a takeover the new leader's rate starts at zero, so for about a second only each node's own count holds it back.
 
 ## Wrong guesses

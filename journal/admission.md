@@ -1,0 +1,61 @@
+# Under overload, the right things wait
+
+**The problem.** Ingesters could take twice what compactors could merge and summarize, and took it. Merges ranked below writes, so they all but stopped just when they were needed.
+Queries scan what has no summary, so they paid, even on nodes of their own. What was refused was refused blindly: a service of 420 records a second as often as the one that had burst.
+
+Nothing can raise the capacity. The best that can be done is to acknowledge exactly that much, with a short queue, and to choose well whom to refuse.
+
+## What to measure
+
+| the debt is | against it |
+|---|---|
+| flushed files, as before | Queries pay for rows |
+| the age of the oldest row without a summary | One stuck job stops all writes. And it follows a change of the rate only after the whole queue |
+| those rows over the rate of ingest | A surge hides it. Refusing then lowers the rate, which raises the debt, and so refuses more |
+| **the rows of jobs that are due and have no room, over the compactors' speed** | Built. It is zero in a healthy cluster, and without a compactor nobody reports any |
+
+Only the last was built. Each compactor reports its queue and its speed with its heartbeat, and the leader sends the quotient back with its own. Live senders answer only for what piled up while a compactor was
+computing and finishing jobs. So a restart of the compactors, a slow bucket or a bulk load refuses none of them afterwards.
+
+## Whom to refuse
+
+A connection does not name a sender: gateways and balancers carry many. So a request is judged at its first record, by that one's service and age. The debt sets a fair rate, and a service over it is refused.
+That is a proportional controller on a queue, and needs no estimate of the capacity. A gateway's mixed request is refused about as often as its records are of heavy services. Records over ten minutes old
+count as one sender and are refused first, but only on a node that also gets live ones, so a bulk load on an idle cluster is not held back. Bodies of up to 32 KiB have memory and a queue of their own.
+
+## The compactor's reserve
+
+- Live first merges and summaries no longer wait for a core that other merges hold, and keep a quarter of the memory. They pass a long job that waits for memory, in what it will leave them.
+- On a node that ingests they run at the priority of writes. If it also answers queries, they do so only while others queue.
+- The newest files are planned five times a second, whatever the plan of all days takes. That runs beside them.
+
+## Measured
+
+    stratum-lab bench --preset storm --cores 6 --rate 40k --in-flight-max 2M --engineers 20 --dashboards 10 --duration 160s --settle-max 45s --check-each 2 --memory 3GiB
+
+Three writers and three query nodes of one core each, on a busy machine. One run each. The new server was built with less optimisation, and had some changes to queries too, so the rows on people are not this change's alone.
+
+| | target | 3dbc815f | with this |
+|---|--:|--:|--:|
+| people's p50 / p99 ms, during and after; failed | p99 1,000; none | 1,623 / endless; 15 of 190 | 238 / **2,569**; 0 of 462 |
+| quiet tries refused; their worst ack p99, ms | none; 3,000 | 927 of 5,126; 15,148 | 0 of 4,107; 2,815 |
+| live data while the backlog loads | all | 100% | 100% |
+| acknowledged in the storm, of the survivors' capacity | 80% | 122% | 91% |
+| rows without a summary when the load ended, by the survivors' counters | | 11.6M | 2.8M |
+| wrong answers | none | 0 of 103 | 0 of 160 |
+
+Neither had settled 45 s after the end. The new one had no queue of first merges or summaries left by then. Live summaries were put before live first merges after this run.
+
+## What failed
+
+- **The first version collapsed,** at `--rate 60k` with 8M records in flight for each sender: its run ended when a sender gave up. It ignored queues of under two million rows, which for compactors so small was 36 s of work.
+  So the debt jumped between nothing and far too much. Compactors now count as doing at least 500,000 rows a second, which has the same purpose and no step.
+- **Raising the priority of live jobs only once others queued came too late.** A thread cannot get its priority back, and the two that had begun low merged 0.2M rows in 25 s.
+- That run was not repeated, and had a third cause which remains. Senders that retry every two seconds with thousands of requests in flight made 400 refusals a second for each core, and refusing costs something too.
+  `Retry-After` is promised to be 2, so they cannot be told to wait longer.
+
+## Still wrong
+
+- Summaries fall due 20 s after their rows, so a sudden backlog is felt that late. The debt then overshot to 9.7 s, and for some 20 s little but quiet senders got in.
+- Requests of under about 1,000 records whose first service is quiet are never refused for the debt, however many they are.
+- Once 15% of the processor goes to requests that are read and then refused, large ones are refused unread, and so blindly.

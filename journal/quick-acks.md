@@ -1,0 +1,65 @@
+# One round trip for an SDK that is dropping records
+
+**The problem.** An OpenTelemetry SDK at its defaults has one request of 512 records in flight, queues 2,048, and drops the rest. So it can send 512 records for each
+*mean* ack, plus the 25 to 35 ms that Python takes to encode them. At 3,000 logs a second Python's SDK lost 29,033 of 90,000.
+
+## Every wait on an ack's path
+
+The stand-in's PUTs take 60 ms at the median and 250 at the 99th percentile, and its reads 30 and 150. Means are computed from that.
+
+| wait | mean, ms | what was done |
+|---|--:|---|
+| for other requests | 4 to 400 | none for a full batch; little while requests are few |
+| decoding, asking for the ids, encoding | about 5 | nothing |
+| the file's PUT | 72 | beside the version, for a full batch |
+| the leader's look for another node's file | 38 | gone where the leader uploads the file |
+| the version that is being written | 0 alone; about 45 at ten requests a second | nothing. The catalog has one write in flight |
+| the version: the slowest of two PUTs and three reads | about 105 | nothing. The reads fence it, and would leave a gap if they were sent earlier |
+
+The roofline is one PUT, 72 ms. Two rounds of PUTs come to 182 ms, which is 2,400 records a second. So having the leader upload first, which was the plan, could not reach 3,000.
+
+## Options
+
+| | |
+|---|---|
+| The upload is the commit | Every query would have to list the bucket. Not built |
+| Send each PUT twice, and take the first reply | About 120 ms (computed), for twice the PUTs. But it leans on the stand-in's latencies being independent, and leaves late writes of the catalog's log behind. Not built |
+| **The leader uploads, then commits** | Changes no invariant. Built, for files of up to 128 KiB that have a request of 100 records or more |
+| **The file is logged in its version** | Built, for a request of exactly 512 records in one block |
+
+A logged file breaks an old invariant, that a durable version lists only files which exist. The version's row and the commit's copy both hold the bytes, as a redo log does, and
+nothing is published until all three writes are durable. A new leader and a recovery upload what is missing. A node that reads the catalog without a leader goes by the version before.
+`verify` and `backup` wait two seconds, and then ask for a node to be started.
+
+Logging every small file would bring all small acks to about 120 ms (computed). It was kept to the one sender that loses data by waiting, since a slow PUT then holds up everybody's version,
+and a bucket that refuses `data/` but not `catalog/` keeps the next leader from starting. For the same reason a leader logs a file only within two seconds of a prompt upload.
+
+## The budget
+
+Doubling the budget of flushes would have added files where queries mind them most, on a busy cluster. Instead the wait follows what it saves. While batches hold one request each,
+the cluster's rate counts half. A full batch has five times the budget, so an SDK keeps its rate beside other traffic, up to about 40 files a second (computed).
+
+## Measured
+
+`stratum-lab acks` for 50 s after 20, once each, with all runs side by side on eight cores of a busy machine. The new server was built with less optimisation.
+
+| p50 / p99 ms; dollars a month for requests | aim | 3dbc815f | 90d63a75 | what gained it |
+|---|--:|--:|--:|---|
+| `--lone --ingesters 1` | 170 | 230 / 491; $247 | **183** / 474; $280 | the leader's upload. The client sends 4.9 requests a second in place of 4.0 |
+| `--requests 10` | 220 | 315 / 701; $414 | **239** / 525; $428 | that, on one node of two, and the shorter wait: one more PUT of data a second |
+| `--requests 140` | | 450 / 787; $466 | 456 / 848; $461 | |
+
+**Both aims were missed,** by 13 and 19 ms. Neither load sends an SDK's full batches. A flush takes three PUTs on every path, and one HEAD fewer if its file is carried.
+
+`bench/clients.py python RATE`, for 30 s before and 40 s after:
+
+| logs a second | lost by 3dbc815f | by 90d63a75 |
+|--:|--:|--:|
+| 2,700 | | 0; 0; 0 |
+| 3,000 | 32% | 0; **0.5%; 1.2%** |
+| 3,500 | | 7.6% |
+| 4,000 | 50% | 18% |
+
+The ceiling went from about 2,000 a second to 3,250, so **3,000 is not yet safe**: a few slow acks in a row overflow the queue. What is left is the slowest of three PUTs and three reads.
+
+The simulation plays its stories of faults, accidents, sick nodes and recoveries with carried files, on 200 seeds. Its oracle checks that nobody is told of a file, or reads it, before the bucket has it.
