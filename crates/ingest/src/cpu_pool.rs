@@ -60,22 +60,25 @@ impl CpuPool {
         }
     }
 
-    /// Only for a tenant that has jobs waiting, and at least its share of them.
     pub fn is_behind(&self, tenant: &Tenant) -> bool {
-        if self.wait() <= WAIT_MAX {
-            return false;
-        }
-        let lanes = self.lanes.lock();
-        let jobs_in = |lane: &Arc<_>| Arc::strong_count(lane) - 1;
-        let tenants = lanes.values().filter(|lane| jobs_in(lane) > 0).count();
-        let own = lanes.get(tenant).map_or(0, jobs_in);
-        own > 1 && own >= self.jobs() / tenants.max(1)
+        self.wait_of(tenant) > WAIT_MAX
     }
 
-    /// How long a new job would be queued.
-    pub fn wait(&self) -> Duration {
+    /// How long a new job would be queued. Zero unless its tenant has jobs waiting, and at least its share
+    /// of them.
+    pub fn wait_of(&self, tenant: &Tenant) -> Duration {
         let rounds = self.queued() / self.threads;
-        Duration::from_micros(rounds as u64 * self.job_micros.load(Relaxed))
+        let is_to_blame = || {
+            let lanes = self.lanes.lock();
+            let jobs_in = |lane: &Arc<_>| Arc::strong_count(lane) - 1;
+            let tenants = lanes.values().filter(|lane| jobs_in(lane) > 0).count();
+            let own = lanes.get(tenant).map_or(0, jobs_in);
+            own > 1 && own >= self.jobs() / tenants.max(1)
+        };
+        match rounds > 0 && is_to_blame() {
+            true => Duration::from_micros(rounds as u64 * self.job_micros.load(Relaxed)),
+            false => Duration::ZERO,
+        }
     }
 
     /// Those that run and those that wait.

@@ -251,7 +251,7 @@ impl Ingester {
         let (ingester, tenant) = (self.clone(), envelope.tenant.clone());
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
-            intake.sender = Some(ingester.shedder.begin(&tenant, ingester.strain()));
+            intake.sender = Some(ingester.shedder.begin(&tenant, ingester.strain_on(&tenant)));
             let decoded = decode(&mut intake);
             let sender = intake.sender.take().expect("it was just set");
             let request = decoded.and_then(|()| intake.finish(random));
@@ -264,10 +264,10 @@ impl Ingester {
         Ok(request)
     }
 
-    fn strain(&self) -> Strain {
+    fn strain_on(&self, tenant: &Tenant) -> Strain {
         let flusher = &self.batcher.flusher;
         let pools = self.decoding.iter().chain([&flusher.encoding]);
-        let queue = pools.map(CpuPool::wait).max().unwrap_or_default();
+        let queue = pools.map(|it| it.wait_of(tenant)).max().unwrap_or_default();
         Strain::of(flusher.catalog.compaction_debt(), queue)
     }
 

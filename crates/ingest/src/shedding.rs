@@ -8,7 +8,7 @@
 //!    feel it sooner than live ones, and not at all on a node that gets no live ones.
 //! 2. The strain sets a *fair rate*, from more than this node could take down to [`QUIET_RATE`].
 //! 3. A request is refused if it would take its service over that rate. All late records together
-//!    count as one service.
+//!    count as one service. A tenant that has had under half of an equal share is never refused.
 //!
 //! The debt grows while more is admitted than compactors can take, which lowers the fair rate until it
 //! no longer does. That is max-min fairness, with no estimate of the capacity.
@@ -66,7 +66,8 @@ struct Recent {
 #[derive(Default)]
 struct Period {
     admitted_records: HashMap<Key, u32>,
-    /// By the hash of the tenant.
+    /// These two are by the hash of the tenant.
+    admitted_by_tenant: HashMap<u32, u64>,
     wasted: HashMap<u32, Duration>,
 }
 
@@ -150,6 +151,13 @@ fn hash_of(tenant: &Tenant) -> u32 {
 }
 
 impl Recent {
+    fn has_had_little(&self, tenant: u32) -> bool {
+        let admitted = self.periods.iter().map(|it| &it.admitted_by_tenant);
+        let tenants = admitted.clone().map(HashMap::len).max().unwrap_or(0);
+        let own: u64 = admitted.clone().filter_map(|it| it.get(&tenant)).sum();
+        2 * own * (tenants as u64) < admitted.flat_map(HashMap::values).sum()
+    }
+
     /// Returns how many seconds the periods then cover.
     fn advance(&mut self) -> f64 {
         let age = self.began.elapsed();
@@ -202,7 +210,10 @@ impl Sender {
     pub fn charge(&self) {
         let mut recent = self.shedder.recent.lock();
         recent.advance();
-        let admitted = &mut recent.periods[1].admitted_records;
+        let period = &mut recent.periods[1];
+        let records: u64 = self.runs.iter().map(|it| u64::from(it.1)).sum();
+        *period.admitted_by_tenant.entry(self.tenant).or_default() += records;
+        let admitted = &mut period.admitted_records;
         for (key, records) in &self.runs {
             if admitted.len() < SERVICES_MAX || admitted.contains_key(key) {
                 *admitted.entry(*key).or_default() += records;
@@ -221,7 +232,8 @@ impl Sender {
         let admitted = (recent.periods.iter()).filter_map(|it| it.admitted_records.get(&key));
         let records = admitted.sum::<u32>() as usize + request_bytes / BYTES_PER_RECORD;
         let strain = self.strain.0[usize::from(key == ALL_LATE)];
-        let is_over = records as f64 / seconds > self.shedder.fair_rate(strain);
+        let is_over = records as f64 / seconds > self.shedder.fair_rate(strain)
+            && !recent.has_had_little(self.tenant);
         if is_over {
             let reading = Duration::from_secs_f64(request_bytes as f64 / READ_BYTES_PER_SECOND);
             // By the clock, decompressing can seem to take any time on a starved node.
@@ -284,6 +296,20 @@ mod tests {
         let offers = [("burst", 0, 30_000), ("busy", 0, 4_000), ("quiet", 0, 20)];
         assert_eq!(play(offers, true).await, [20, 100, 100]);
         assert_eq!(play(offers, false).await, [100; 3], "no compactor works");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenants_rare_large_request_is_not_refused_for_anothers_burst() {
+        let shedder = Shedder::new(2);
+        let is_admitted = |tenant: &str, strain| {
+            let mut sender = shedder.begin(&tenant.parse().unwrap(), Strain([strain; 2]));
+            let verdict = sender.begin_run("shop", 0, 4 << 20);
+            sender.count_record();
+            verdict.map(|()| sender.charge()).is_ok()
+        };
+        assert!(is_admitted("noisy", 0.0));
+        let verdicts = ["noisy", "quiet", "quiet"].map(|it| is_admitted(it, 1.0));
+        assert_eq!(verdicts, [false, true, false]);
     }
 
     #[tokio::test(start_paused = true)]
