@@ -1,7 +1,7 @@
 # N: Retries are doubled once `ids/` and `id-copies/` have both been lost
 
-- **State:** partly fixed
-- **Test:** `a_recovery_restores_either_copy_of_the_ids`, `a_recovery_sees_that_ids_were_lost_however_long_the_leader_went_on`, which was seen to fail without its fix; open: `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once`
+- **State:** fixed, but for logs without a time, for which [no fix exists](N-forgotten-ids-double-retries.md#how-it-ended)
+- **Test:** `a_recovery_restores_either_copy_of_the_ids`, `a_recovery_sees_that_ids_were_lost_however_long_the_leader_went_on`, which was seen to fail without its fix; `accidents::resending::so_they_are_as_soon_as_both_copies_of_their_ids_are_gone`, `an_answer_says_which_ids_are_lost_in_both_copies`, `retries_are_known_after_their_ids_are_lost`
 
 ## How it showed
 In seed 61025 of [the checks from outside](../outside-checks.md#runs-on-3207f60), on 3207f60, at a load average of about 100. `id-copies/` was deleted with the catalog, and the store was recovered. Three nodes ran just long enough for two counts and some 60 retries, none of which was doubled.
@@ -23,7 +23,7 @@ That takes half a minute, so the test makes the same losses in memory. It was no
 ## Cost
 Two more listings in a recovery. After the loss of a folder it also reads and writes all the ids, which can be as large as the data, eight segments at a time.
 
-## Still open
+## What that left open
 If both copies of a segment are lost before a leader or a recovery has mended the first, the retries that it knew are stored twice. A recovery rebuilds ids from the lineage of the flushed files that it opens, about the last quarter of an hour's.
 It does not open older flushed files, which compaction has mostly replaced by then. It [now notices](RC1-lost-records-are-acknowledged.md) if segments that the checkpoint names are gone.
 A tester of 08b98cda found that it mostly did not, if the leader had run on: any newer segment that overlapped a lost one passed for its merge, and once that had been merged as if empty, no checkpoint named it.
@@ -42,3 +42,8 @@ A second engineer deleted only the catalog of 18 sound stores of six requests ea
 None of the nine with fine times gave the warning, and the six of those that were sent their requests again stored nothing twice. Of the nine without ids, the three that had been merged gave the warning, which then spoke only of a loss.
 The copying of segments was only read.
 Another engineer killed and recovered sound stores again and again under load, with short lifetimes, and some from earlier releases. No recovery said that ids were lost, and no retry was doubled.
+
+## How it ended
+[Stored rows now answer old retries](../id-window.md). A look-up that meets a lost section says so in its answer, and so does the manifest once a merge has lacked one. The ingester then compares the request with the stored rows of those times, with no recovery.
+A log with a uid and no time of any kind still needs `stratum recover`, since only a read of every row finds it. The test asserts that too.
+The test of the known issue asked the index alone whether it knew a retry. It now asserts only that the recovery tells of the loss, and the test with real nodes takes its place.
