@@ -21,9 +21,9 @@ use futures::future::{join_all, try_join_all};
 
 use super::args::Args;
 use super::caller::KEYS;
-use super::history::{Event, Inventory, Sample, Verification};
+use super::history::{Event, Fault, Inventory, Sample, Verification};
 use super::load::{Load, Target, sleep};
-use super::plan::Scenario;
+use super::plan::{FaultKind, Scenario};
 use crate::cluster::{Cluster, NodeSpec, Store};
 use bucket::Bucket;
 use disk::Disk;
@@ -146,9 +146,16 @@ impl Rig {
     /// Each `step` replaces one node's release, and the one after those raises the store's level.
     pub async fn upgrade(&self, step: usize, load: &Load) -> anyhow::Result<()> {
         if let Some(member) = self.members.get(step) {
+            let start = load.recorder.now();
             member.terminate(&load.recorder, false).await;
             member.set_binary(self.args.server()?);
             member.revive(&load.recorder)?;
+            load.recorder.record(Event::Fault(Fault {
+                kind: FaultKind::RollingRestart,
+                alone: false,
+                during: start..load.recorder.now(),
+                detail: format!("the upgrade of node {step}"),
+            }));
         } else if step == NODES {
             let mut upgrade = tokio::process::Command::from(self.members[0].command("upgrade"));
             let ended = upgrade.output().await?;
