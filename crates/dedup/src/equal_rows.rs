@@ -94,6 +94,9 @@ pub(crate) struct EqualRow {
     stored_block: Option<u32>,
     /// Whether the equal of the row before came just before it in that block, by their times.
     pub follows_neighbour: bool,
+    /// Of the first row of a block: whether that block has just the logs which the stored one has within its
+    /// times, in whatever order.
+    pub fills_its_times: bool,
     /// Whether its lasting ids may be gone too.
     pub may_lack_any_id: bool,
 }
@@ -142,6 +145,7 @@ impl EqualRows {
                 stored,
                 stored_block: own_block.or(any_block),
                 follows_neighbour: false,
+                fills_its_times: false,
                 may_lack_any_id: request.rows[row as usize].time < horizon.lost.before,
             })
         });
@@ -149,13 +153,14 @@ impl EqualRows {
     }
 }
 
-/// The times between two neighbours of a request, whose equals came in one stored `block`.
+/// The times between two neighbours of a request, or those of a whole block, whose equals came in one stored `block`.
 #[derive(Clone, Copy, Debug)]
 pub struct Gap {
-    /// The second of the two.
+    /// The second of the two, or the first of the block.
     pub row: u32,
     pub times: TimeRange,
     block: u32,
+    is_of_block: bool,
 }
 
 /// The times of the rows of some stored blocks, as far as they lie in some [`Gap`]s.
@@ -184,7 +189,8 @@ impl BlockTimes {
         };
         for gap in request.gaps_to_check().into_iter().filter(is_closed) {
             let at = request.equal_rows.partition_point(|it| it.row < gap.row);
-            request.equal_rows[at].follows_neighbour = true;
+            let row = &mut request.equal_rows[at];
+            (row.fills_its_times, row.follows_neighbour) = (gap.is_of_block, !gap.is_of_block);
         }
     }
 }
@@ -195,21 +201,37 @@ impl Identity {
         self.equal_rows = Vec::new();
     }
 
-    /// Those on which it depends whether a piece of a stored block is certain, in order.
+    /// Those on which it depends whether a piece of a stored block is certain, in order. No two
+    /// have the same row.
     pub fn gaps_to_check(&self) -> Vec<Gap> {
-        let pairs = self.equal_rows.iter().tuple_windows();
-        let gaps = pairs.filter_map(|(a, b): (&EqualRow, &EqualRow)| {
-            let [min, max] = [a, b].map(|it| self.rows[it.row as usize].time);
-            let is_gap = a.row + 1 == b.row
-                && (a.stored_block == b.stored_block && !b.is_of_same_block())
-                && (0..=GAP_MAX).contains(&max.saturating_sub(min));
-            Some(Gap {
-                row: b.row,
+        let gap_of = |equal: &[EqualRow], row, is_of_block| {
+            let block = equal[0].stored_block?;
+            let times = equal.iter().map(|it| self.rows[it.row as usize].time);
+            let (min, max) = times.clone().minmax().into_option()?;
+            let is_gap = (is_of_block || times.is_sorted())
+                && max.saturating_sub(min) <= GAP_MAX
+                && (equal.iter())
+                    .all(|it| it.stored_block == Some(block) && !it.is_of_same_block());
+            is_gap.then_some(Gap {
+                row,
                 times: TimeRange { min, max },
-                block: b.stored_block.filter(|_| is_gap)?,
+                block,
+                is_of_block,
             })
-        });
-        gaps.collect()
+        };
+        let mut gaps = Vec::new();
+        let blocks = (self.parts.iter()).filter(|it| matches!(it.shape, Shape::Block { .. }));
+        for rows in blocks.map(|it| &it.rows) {
+            let place = |row| self.equal_rows.partition_point(|it| it.row < row);
+            let equal = &self.equal_rows[place(rows.start)..place(rows.end)];
+            let has_twins = || !equal.iter().map(|it| it.fingerprint).all_unique();
+            if equal.len() == rows.len() && equal.len() > 1 && !has_twins() {
+                gaps.extend(gap_of(equal, rows.start, true));
+            }
+            let neighbours = equal.windows(2).filter(|it| it[0].row + 1 == it[1].row);
+            gaps.extend(neighbours.filter_map(|it| gap_of(it, it[1].row, false)));
+        }
+        gaps
     }
 
     /// The rows that may be stored under ids which a look-up with this `horizon` has missed, in order.

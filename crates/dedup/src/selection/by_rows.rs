@@ -11,7 +11,8 @@
 //!
 //! Rows forget their order in their block, so it leaves out somewhat more: new logs that equal every third
 //! of a stored block look like a piece of that. So a piece is certain only if its rows lie next to each
-//! other in the stored block by their times. The sender is told of any other.
+//! other in the stored block by their times. The sender is told of any other. A row that came under a
+//! key does not tell its block, and keys get reused, so no piece of such is certain.
 //!
 //! One stored row cancels one record of a block.
 
@@ -111,22 +112,24 @@ impl Judge<'_> {
     /// The logs of a block that do not name themselves.
     fn block(&mut self, block: Range<usize>) {
         let request = self.request;
-        let by_content = match request.has_idempotency_key {
-            true => Fate::Retry,
-            false if request.requires_certainty => Fate::Kept,
-            false => Fate::Equal,
+        let mut equal = self.equal[block.clone()].iter().flatten();
+        let may_lack_any_id = equal.any(|it| it.may_lack_any_id);
+        let as_by_its_id = request.fate_of_match(&request.rows[block.clone()]);
+        let of_all = match self.equal[block.start] {
+            // Its other rows may have been in a file that is lost, or have been stamped on arrival.
+            _ if request.has_idempotency_key && may_lack_any_id => Fate::Retry,
+            _ if request.requires_certainty => Fate::Kept,
+            Some(first) if first.fills_its_times => as_by_its_id,
+            _ if self.is_wholly_stored(block.clone(), may_lack_any_id) => Fate::Equal,
+            _ => Fate::Kept,
         };
-        let mut verdicts = vec![Fate::Kept; block.len()];
-        if self.is_retry_as_a_whole(block.clone()) {
-            verdicts.fill(by_content);
-        }
+        let mut verdicts = vec![of_all; block.len()];
         if !request.requires_certainty {
             self.visit_pieces(block.clone(), |piece, is_certain| {
-                let verdict = if is_certain { Fate::Retry } else { by_content };
-                (piece.iter()).for_each(|at| verdicts[at - block.start] = verdict);
+                let verdict = if is_certain { Fate::Retry } else { Fate::Equal };
+                (piece.iter()).for_each(|at| verdicts[at - block.start] = verdict.max(of_all));
             });
         }
-        let as_by_its_id = request.fate_of_match(&request.rows[block.clone()]);
         let logs = (block.zip(verdicts)).filter(|(at, _)| !request.rows[*at].names_itself);
         let verdicts = Vec::from_iter(logs.map(|(at, verdict)| match self.equal[at] {
             Some(equal) if equal.is_of_same_block() => (at, verdict.max(as_by_its_id)),
@@ -157,15 +160,8 @@ impl Judge<'_> {
         self.equal[at].is_some() && !self.request.rows[at].names_itself
     }
 
-    /// Whether every log of the block that has an equal row is taken for a retry.
-    fn is_retry_as_a_whole(&self, mut block: Range<usize>) -> bool {
+    fn is_wholly_stored(&self, mut block: Range<usize>, may_lack_any_id: bool) -> bool {
         let has_key = self.request.has_idempotency_key;
-        let mut equal = self.equal[block.clone()].iter().flatten();
-        let may_lack_any_id = equal.any(|it| it.may_lack_any_id);
-        // Its other rows may have been in a file that is lost, or have been stamped on arrival.
-        if has_key && may_lack_any_id {
-            return true;
-        }
         // Threads that log one line do get the same nanosecond. So a lone log needs a row of its own
         // block, unless its first try may have left none such.
         let may_stand_alone = has_key || may_lack_any_id || !self.request.refused.is_empty();

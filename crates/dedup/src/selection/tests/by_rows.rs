@@ -93,6 +93,7 @@ fn rows_make_a_retry_by_the_same_rule_as_their_ids() {
         model.check(LIVE, "-----");
         model.check(&format!("x@1006 | {LIVE}"), "+-----");
         model.check("c@1003 d@1004 e@1005 f@1006", "---+");
+        model.check("e@1005 d@1004 c@1003 b@1002 a@1001", "-----");
         // Chance could explain these, so the sender is told.
         model.check("a@1001 b@1002 d@1004 e@1005", "----4");
         model.check("c@1003 a@1001 e@1005 | x@1006", "---+3");
@@ -141,6 +142,8 @@ fn a_late_block_that_equals_every_third_stored_log_is_not_dropped_in_silence() {
     let (busy, quiet) = (lines(123_457, tick, 60), lines(123_457, 3 * tick, 20));
     let model = Model::with(&busy);
     model.expired().check(&quiet, &("-".repeat(20) + "20"));
+    let under_a_key = Model::with(&format!("key:{busy}")).expired();
+    under_a_key.check(&format!("key:{quiet}"), &("-".repeat(20) + "20"));
     (model.without_ids()).check(&format!("certain:{quiet}"), &"+".repeat(20));
     (model.without_ids()).check(&format!("certain:{busy}"), &"-".repeat(60));
 }
@@ -235,7 +238,9 @@ proptest! {
             }
             let more = marks.matches('-').count() - expected.matches('-').count();
             let told = marks.trim_start_matches(['+', '-']).parse().unwrap_or(0);
-            let may_be_certain = request.starts_with("key") || by_rows.len() >= 3;
+            // Under a key, a half that has lasted is certain by itself.
+let has_half = request.starts_with("key") && request.contains(['f', 'g']);
+let may_be_certain = by_rows.len() >= 3 || request.contains("span") || has_half;
             prop_assert!(more <= told || may_be_certain, "{marks}, not {expected}");
         }
     }
