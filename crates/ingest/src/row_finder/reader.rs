@@ -12,7 +12,7 @@ use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
 use stratum_format::{Column, Fixed, Footer, FormatError, GroupReader, Severities};
 use stratum_model::{Delivery, Entry, Extent, Nanos, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::wanted::{Key, Wanted, fingerprint};
 use crate::{cpu_pool::CpuPool, retry_check::unreadable};
@@ -166,7 +166,8 @@ impl Reader {
         self.cached(footer.object(), Part::Keys(group), load).await
     }
 
-    /// `load` gives the bytes that the value takes, and the value.
+    /// `load` gives the bytes that the value takes, and the value. The batches of a backlog all want the same
+    /// parts at once, so only the first loads each.
     async fn cached<T: Send + Sync + 'static>(
         &self,
         file: &ObjectName,
@@ -175,14 +176,16 @@ impl Reader {
     ) -> Result<Arc<T>> {
         let key = (file.clone(), part);
         let found = self.cache.get(&key).map(|it| it.value().value.clone());
-        if let Some(value) = found {
-            return Ok(value.downcast().expect("each part has one type"));
-        }
-        let (bytes, value) = Box::pin(load).await?;
-        let loaded = Arc::new(value);
-        let value = loaded.clone();
-        self.cache.insert(key, Cached { value, bytes });
-        Ok(loaded)
+        let keep = |value, bytes| self.cache.insert(key.clone(), Cached { value, bytes });
+        let empty = || keep(Arc::new(OnceCell::<Arc<T>>::new()), 0);
+        let place = found.unwrap_or_else(|| empty().value().value.clone());
+        let fill = || async {
+            let (bytes, value) = Box::pin(load).await?;
+            keep(place.clone(), bytes);
+            Ok(Arc::new(value))
+        };
+        let cell: &OnceCell<Arc<T>> = place.downcast_ref().expect("each part has one type");
+        cell.get_or_try_init(fill).await.cloned()
     }
 
     /// Fetches some `columns` of a row group, and runs `job` on them where it may block.
