@@ -568,6 +568,27 @@ impl Engine {
         self.answer(tenant, terms, work)
     }
 
+    /// Joins spans to their parents.
+    pub fn join_spans<'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        join: traces::SpanJoin,
+        options: QueryOptions,
+    ) -> Answering<'a, traces::JoinedSpans> {
+        let terms = Terms {
+            options,
+            ..Terms::of("dependencies", format!("{join:?}"))
+        };
+        self.answer(tenant, terms, |session: Arc<Session>| async move {
+            let (query, account) = (&session.query, session.query.account.clone());
+            // The scan needs room too.
+            let bytes_max = query.resources.memory.bytes_max() / 4 * 3;
+            account
+                .run(async move { traces::join(&session, &join, bytes_max).await })
+                .await
+        })
+    }
+
     /// Those that have spans.
     pub fn services<'a>(&'a self, tenant: &'a Tenant) -> Answering<'a, Vec<String>> {
         let work = move |session: Arc<Session>| async move { traces::services(&session).await };

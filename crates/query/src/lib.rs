@@ -28,5 +28,6 @@ pub use stratum_scan::{
 };
 pub use stratum_tier::Config as TierConfig;
 pub use traces::{
-    SpanCounts, Trace, TraceSearch, TraceSummary, service_of, shorten_largest, shown_service,
+    Calls, CallsByServices, JoinedSpans, SpanCounts, SpanJoin, Trace, TraceSearch, TraceSummary,
+    service_of, shorten_largest, shown_service,
 };

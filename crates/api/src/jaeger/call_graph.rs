@@ -16,10 +16,12 @@ use arrow::{
 use futures::future::try_join_all;
 use stratum_model::{Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_plan::{Fixed, Literal, Measure, Output, Predicate, ScanRequest};
-use stratum_query::{Answer, Engine, QueryError, QueryOptions, TIMEOUT_DEFAULT, shown_service};
+use stratum_query::{
+    Answer, CallsByServices, Engine, QueryError, QueryOptions, TIMEOUT_DEFAULT, shown_service,
+};
 use tokio::time::Instant;
 
-use super::calls::{CallsByServices, Sample};
+use super::calls::Sample;
 use crate::{
     failure::Failure,
     trace_sample::{Counter, Windows},

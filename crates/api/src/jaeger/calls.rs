@@ -6,15 +6,16 @@
 //! 3. Look up the parents of a few orphans of each service by their traces, which the index finds
 //!    anywhere in the range. A service's orphans are divided among its callers as those few are.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-
-use arrow::{
-    array::{Array, AsArray},
-    datatypes::{Float64Type, Int64Type},
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashMap},
 };
+
+use arrow::array::AsArray;
+use itertools::Itertools;
 use stratum_model::{Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_plan::{Fixed, Literal, Output, Predicate, Scalar, ScanRequest};
-use stratum_query::{Answer, Engine, QueryError, QueryOptions, SqlRequest, Table};
+use stratum_query::{Answer, Engine, JoinedSpans, QueryError, QueryOptions, SpanJoin, Table};
 use stratum_search::in_traces;
 use tokio::time::Instant;
 
@@ -22,25 +23,6 @@ use crate::trace_sample;
 
 /// As many traces as the index is asked about at once.
 const ORPHANS_LOOKED_UP: usize = 1000;
-
-/// Of the child's spans, in the sample.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Calls {
-    pub count: f64,
-    pub errors: f64,
-    pub mean_nanos: f64,
-}
-
-/// By the parent's service and the child's.
-pub type CallsByServices = BTreeMap<(String, String), Calls>;
-
-/// What a sample holds.
-#[derive(Default)]
-pub struct Joined {
-    pub calls: CallsByServices,
-    /// Of each service, with or without a parent.
-    pub spans: BTreeMap<String, f64>,
-}
 
 /// Which spans are joined.
 pub struct Sample<'a> {
@@ -58,70 +40,40 @@ pub struct Sample<'a> {
 }
 
 impl Sample<'_> {
-    pub async fn calls(&self) -> Result<Answer<Joined>, QueryError> {
-        let counts = format!(
-            "SELECT caller, service, count(*), count(CASE WHEN status = 'ERROR' THEN 1 END),
-                    avg(duration_ns), parent_span_id IS NOT NULL
-             FROM ({}) joined GROUP BY 1, 2, 6",
-            self.join()
-        );
-        let table = self.sql(counts).await?;
-        let (mut joined, mut orphans) = (Joined::default(), HashMap::new());
-        for batch in &table.value.batches {
-            let [parents, children] = [0, 1].map(|it| batch.column(it).as_string_view());
-            let [counts, errors] = [2, 3].map(|it| batch.column(it).as_primitive::<Int64Type>());
-            for row in 0..batch.num_rows() {
-                let (child, own) = (
-                    children.value(row).to_owned(),
-                    Calls {
-                        count: counts.value(row) as f64,
-                        errors: errors.value(row) as f64,
-                        mean_nanos: batch.column(4).as_primitive::<Float64Type>().value(row),
-                    },
-                );
-                *joined.spans.entry(child.clone()).or_default() += own.count;
-                if parents.is_valid(row) {
-                    let calls = joined.calls.entry((parents.value(row).to_owned(), child));
-                    calls.or_default().add(own, 1.0);
-                } else if batch.column(5).as_boolean().value(row) {
-                    orphans.insert(child, own);
-                }
-            }
-        }
-        let mut answer = Answer {
-            value: joined,
-            snapshot: table.snapshot,
-            partial: table.partial,
-            progress: table.progress,
-            stale: table.stale,
-            stats: table.stats,
+    pub async fn calls(&self) -> Result<Answer<JoinedSpans>, QueryError> {
+        let predicate = Predicate::all([
+            self.windows.map_or(Predicate::TRUE, trace_sample::within),
+            trace_sample::share_of_traces(Signal::Spans, self.share_of_traces),
+            self.among.clone(),
+        ]);
+        let join = SpanJoin {
+            times: self.times,
+            predicate,
+            lists_lost_parents: self.windows.is_some() || *self.among != Predicate::TRUE,
         };
-        let has_all_parents = self.windows.is_none() && *self.among == Predicate::TRUE;
-        if !has_all_parents && !orphans.is_empty() {
-            self.adopt(&orphans, &mut answer).await?;
+        let mut answer = self
+            .engine
+            .join_spans(self.tenant, join, self.options())
+            .await?;
+        if !answer.value.lost_parents.is_empty() {
+            self.adopt(&mut answer).await?;
         }
         Ok(answer)
     }
 
-    /// Adds the calls of the `orphans` of each service.
-    async fn adopt(
-        &self,
-        orphans: &HashMap<String, Calls>,
-        answer: &mut Answer<Joined>,
-    ) -> Result<(), QueryError> {
+    /// Adds the calls of the orphans of each service.
+    async fn adopt(&self, answer: &mut Answer<JoinedSpans>) -> Result<(), QueryError> {
         // Every service gets a turn before any gets another.
-        let few = format!(
-            "SELECT service, trace_id, parent_span_id FROM (
-               SELECT service, trace_id, parent_span_id,
-                      count(*) OVER (PARTITION BY service) AS orphans,
-                      row_number() OVER (PARTITION BY service
-                                         ORDER BY md5(parent_span_id || trace_id)) AS turn
-               FROM ({}) joined WHERE caller IS NULL AND parent_span_id IS NOT NULL)
-             ORDER BY turn, orphans DESC, service LIMIT {ORPHANS_LOOKED_UP}",
-            self.join()
-        );
-        let listed = self.sql(few).await?;
-        let few = Vec::from_iter(triples(&listed.value));
+        let turns = answer.value.lost_parents.iter().flat_map(|(service, all)| {
+            (all.iter().enumerate())
+                .map(move |(turn, parent)| (turn, Reverse(all.len()), service, parent))
+        });
+        let few = turns.k_smallest(ORPHANS_LOOKED_UP);
+        let few = few.map(|(.., service, (trace, span))| {
+            [service.clone(), trace.to_string(), span.to_string()]
+        });
+        let listed = Vec::from_iter(few);
+        let few = Vec::from_iter(listed.iter().map(|it| it.each_ref().map(String::as_str)));
         let spans = BTreeSet::from_iter(few.iter().map(|it| it[2]));
         let wanted = Predicate::all([
             in_traces(few.iter().map(|it| it[1])),
@@ -138,12 +90,10 @@ impl Sample<'_> {
             wanted,
             Output::Rows(columns.into()),
         );
-        let options = QueryOptions {
-            snapshot: Some(self.snapshot),
-            timeout: self.deadline.saturating_duration_since(Instant::now()),
-            ..QueryOptions::default()
-        };
-        let found = self.engine.scan(self.tenant, request, options).await?;
+        let found = self
+            .engine
+            .scan(self.tenant, request, self.options())
+            .await?;
         let kinds = found.value.batches.iter();
         let kinds = kinds.flat_map(|it| it.column(3).as_string_view());
         let mut parents = HashMap::new();
@@ -164,61 +114,21 @@ impl Sample<'_> {
                     .entry((parent.to_owned(), child.to_owned()));
                 calls
                     .or_default()
-                    .add(orphans[child], 1.0 / looked_up[child]);
+                    .add(answer.value.orphans[child], 1.0 / looked_up[child]);
             }
         }
-        for more in [&listed, &found] {
-            answer.stats.requests += more.stats.requests;
-            answer.stats.bytes_read += more.stats.bytes_read;
-            answer.stale |= more.stale;
-        }
+        answer.stats.requests += found.stats.requests;
+        answer.stats.bytes_read += found.stats.bytes_read;
+        answer.stale |= found.stale;
         Ok(())
     }
 
-    /// Each span once, with the service of its parent as `caller` if that is in the sample.
-    ///
-    /// Zipkin's libraries give a call's client span and its server span one id. The client is then the
-    /// server's parent, and the server is the parent of the spans that name the id.
-    fn join(&self) -> String {
-        let wanted = Predicate::all([
-            trace_sample::within(self.windows.unwrap_or(std::slice::from_ref(&self.times))),
-            trace_sample::share_of_traces(Signal::Spans, self.share_of_traces),
-            self.among.clone(),
-        ]);
-        format!(
-            "SELECT coalesce(CASE WHEN child.kind = 'SERVER' THEN twin.client END, parent.owner) AS caller,
-                    child.service, child.trace_id, child.parent_span_id, child.status, child.duration_ns
-             FROM (SELECT trace_id, span_id, min(service) AS client
-                   FROM spans WHERE {wanted} AND kind = 'CLIENT' GROUP BY 1, 2) twin
-             RIGHT JOIN (
-               (SELECT trace_id, span_id,
-                       coalesce(min(CASE WHEN kind = 'SERVER' THEN service END), min(service)) AS owner
-                FROM spans WHERE {wanted} GROUP BY 1, 2) parent
-               RIGHT JOIN (SELECT trace_id, span_id, parent_span_id, service, kind, status, duration_ns
-                           FROM spans WHERE {wanted}) child
-                 ON child.trace_id = parent.trace_id AND child.parent_span_id = parent.span_id
-             ) ON child.trace_id = twin.trace_id AND child.span_id = twin.span_id"
-        )
-    }
-
-    async fn sql(&self, sql: String) -> Result<Answer<Table>, QueryError> {
-        let request = SqlRequest {
-            sql,
-            timeout: self.deadline.saturating_duration_since(Instant::now()),
-            allow_partial: false,
+    fn options(&self) -> QueryOptions {
+        QueryOptions {
             snapshot: Some(self.snapshot),
-        };
-        self.engine.sql(self.tenant, request).await
-    }
-}
-
-impl Calls {
-    /// Adds `other`, times `share`.
-    pub fn add(&mut self, other: Self, share: f64) {
-        let more = other.count * share;
-        self.count += more;
-        self.errors += other.errors * share;
-        self.mean_nanos += (other.mean_nanos - self.mean_nanos) * more / self.count;
+            timeout: self.deadline.saturating_duration_since(Instant::now()),
+            ..QueryOptions::default()
+        }
     }
 }
 
@@ -277,7 +187,7 @@ mod tests {
                 share_of_traces: 1.0,
             };
             let calls = sample.calls().await?.value.calls.into_iter();
-            let line = |((parent, child), calls): (_, Calls)| {
+            let line = |((parent, child), calls): (_, stratum_query::Calls)| {
                 format!("{parent} {child} {:.0}", calls.count)
             };
             Ok(Vec::from_iter(calls.map(line)))

@@ -9,10 +9,10 @@ use http::{HeaderValue, StatusCode};
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::TimeRange;
+use stratum_query::CallsByServices;
 
 use super::{
     call_graph::{CallGraph, SAMPLE_ADVICE},
-    calls::CallsByServices,
     parameters::Parameters,
     reply::{Envelope, JaegerResult, respond},
 };

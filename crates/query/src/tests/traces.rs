@@ -1,12 +1,14 @@
 use std::cmp::Reverse;
 
-use stratum_model::{Signal, SpanStatus, Tenant, TimeRange, attribute};
+use itertools::Itertools;
+use rand::Rng;
+use stratum_model::{HOUR, Signal, SpanId, SpanKind, SpanStatus, Tenant, TimeRange, attribute};
 
 use super::{
-    fixture::Fixture,
-    records::{Record, SERVICES, trace_id},
+    fixture::{Fixture, config},
+    records::{Record, SERVICES, record, trace_id},
 };
-use crate::TraceSearch;
+use crate::{Config, QueryOptions, SpanJoin, TraceSearch};
 
 #[tokio::test]
 async fn a_search_returns_the_newest_matching_traces_whole() {
@@ -86,4 +88,61 @@ async fn a_search_returns_the_newest_matching_traces_whole() {
             .len(),
         3 * 6
     );
+}
+
+#[tokio::test]
+async fn calls_are_counted_as_a_join_counts_them_however_few_spans_fit_in_memory() {
+    let mut fixture = Fixture::new(2).await;
+    let (times, random) = (TimeRange::window(fixture.start, HOUR), &mut fixture.random);
+    // Ids recur within a trace, and some parents are missing.
+    let spans = (0..30_000).map(|_| {
+        let mut record = record(random, Signal::Spans, times, 3000);
+        if let Record::Span(_, span) = &mut record {
+            span.span_id = SpanId([random.random_range(1..9); 8]);
+            span.parent_span_id = SpanId::from_bytes(&[random.random_range(0..9); 8]);
+            span.kind =
+                [SpanKind::Client, SpanKind::Server, SpanKind::Internal][random.random_range(0..3)];
+        }
+        record
+    });
+    let spans = spans.collect();
+    fixture.commit(Signal::Spans, spans).await;
+    let sql = "
+        WITH ids AS (
+          SELECT trace_id, span_id, min(CASE WHEN kind = 'CLIENT' THEN service END) AS client,
+                 coalesce(min(CASE WHEN kind = 'SERVER' THEN service END), min(service)) AS owner
+          FROM spans GROUP BY 1, 2),
+        calls AS (
+          SELECT coalesce(CASE WHEN kind = 'SERVER' THEN twin.client END, parent.owner) AS caller, service, status
+          FROM spans JOIN ids twin ON spans.trace_id = twin.trace_id AND spans.span_id = twin.span_id
+          LEFT JOIN ids parent ON spans.trace_id = parent.trace_id AND parent_span_id = parent.span_id)
+        SELECT concat_ws(' ', caller, service, count(*), count(CASE WHEN status = 'ERROR' THEN 1 END))
+        FROM calls WHERE caller IS NOT NULL GROUP BY caller, service";
+    let expected = fixture.lines(sql).await;
+    assert!(expected.len() > 10);
+    // The smaller holds a fifth of the spans.
+    for memory_bytes in [1 << 30, 1 << 20] {
+        fixture.fan_out_with(
+            [],
+            Config {
+                memory_bytes,
+                ..config()
+            },
+        );
+        let (tenant, predicate) = (Tenant::default(), stratum_plan::Predicate::TRUE);
+        let join = SpanJoin {
+            times,
+            predicate,
+            lists_lost_parents: false,
+        };
+        let joined = fixture
+            .engine
+            .join_spans(&tenant, join, QueryOptions::default())
+            .await;
+        let found = joined.unwrap().value.calls.into_iter();
+        let found = found.map(|((caller, service), it)| {
+            format!("{caller} {service} {} {}", it.count, it.errors)
+        });
+        itertools::assert_equal(found.sorted(), expected.iter().cloned().sorted());
+    }
 }
