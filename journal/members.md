@@ -51,7 +51,7 @@ No summary or index changed, and an entry without the set reads as "any key". An
 
 So field searches over old files are dearer until those expire, and more so with more services. That is the price of "absent means maybe". A merge does not heal them, since it copies row groups unread.
 
-**Left open.** A job could fill the set in for old files, by reading their attributes once. The walk over entries is linear, and was not timed on a month of them: the file index could keep a union for each day.
+**Left open.** A job could fill the set in for old files, by reading their attributes once. The walk over entries has since given way to [a union for each partition](planning.md).
 The set is for a whole file, so one service's list makes that key dearer for all services. The time that a flush spends on finding nested values was not measured.
 
 ## After `parse json`

@@ -6,7 +6,7 @@
 ## Counts say where
 
 Summaries already count any everyday predicate by service and period, so a scan asks them, as an ordinary request for
-groups, and then reads only the services and periods that have a count, or that summaries could not judge (`scan/src/locate.rs`). Nothing
+groups, and then reads only the services and periods that have a count, or that summaries could not judge (`scan/src/waves/locate.rs`). Nothing
 new is stored. Counts only narrow the scan, which still tests every row.
 
 | when to ask | |
@@ -43,7 +43,36 @@ A whole row costs its row group: 300 to 700 kB, and a request or two. Each morse
 
 A page of bodies is 8,192 rows, about 2 MB. For a few rows it is decompressed only as far as the last of them (`format/src/data/few_texts.rs`).
 
+## At the true rate
+
+With a fifth of 3,000 services at their true rates, I logged every step of 664 queries. What was built for four dense services failed in five ways.
+
+| what the log showed | the change |
+|---|---|
+| Row groups overlap in time. The newest millisecond lies in hundreds, so waves of 8, 48 and 288 each raised the bar and ruled out nothing | A wave takes every row group that reaches its *horizon*: the time by which enough rows are expected, from counts, from the rate of what has been found, or from the rows themselves (`waves/horizon.rs`) |
+| With no service named, the first wave and its bloom filters found 0 to 9 rows, in two or three rounds | Such a search counts first. It counts the nearest 20 seconds finely, beside the day by the hour. Bloom filters are not read for what counts have placed |
+| Opening, counting, refining and reading each waited for the last | Files are opened while counts or a wave are awaited. Counting is dropped once the footers show that little is left |
+| The slowest spans with status 200 took 8.3 s and 5,890 GETs, for every service's segment of every hour | Two cheap counts bound each segment, and segments are counted best first (`waves/locate/slowest.rs`) |
+| `request.id:x` scanned every flushed file. It means `attributes[k] = x OR resource[k] = x`, and bloom filters have no resources, so they could never rule the `OR` out | The filter and the footer judge together. The footer knows that no resource has that key |
+
+Whole rows are now read on all the nodes, as the search for them was.
+
+One run each, with four people and two nodes of three cores, on a shared machine, before the window existed. The second run also had earlier hedges, and read the lease beside the query, so only the bytes are this change's alone. The changes were not timed apart.
+
+| p50 ms, slowest ms; MB | before | after |
+|---|--:|--:|
+| `term-newest` | 763, 2,951; 57 | 452, 2,154; 38 |
+| `term-slowest` (8 queries) | 353, 8,353; 39 | 286, 1,142; 10 |
+| `filter-newest` | 635, 1,487; 16 | 310, 1,322; 11 |
+| `filter-slowest` | 375, 737; 9 | 279, 920; 7 |
+| `id-search` | 859, 1,499; 30 | 309, 461; 3 |
+| `trace-search` | 1,140, 1,724; 55 | 960, 2,177; 43 |
+
+**A search for traces makes 1,400 GETs, and I found no exact way to make fewer.** Its 20 traces are returned whole, so each is looked up in each of 35 indexes, for a footer and a block. Looking only near the spans that were found would
+make that about 200, and would silently drop a span of another day. Holding the footers would take gigabytes. Each of those 700 blocks also queued for a CPU permit, for microseconds of work, and now takes none.
+I blamed that for searches of 19 s on a saturated node, but they took as long afterwards.
+
 ## What is left
 
 The rows of a service lie in order of time, so a host's 1,000 newest lines with a rare word may lie in as many row groups. Nothing here can make that
-less than a few hundred megabytes. It would take smaller units of fetching, or a service's rows sorted by stream within a few minutes.
+less than a few hundred megabytes. [What such a row costs](whole-rows.md) has since been cut. More would take smaller units of fetching, or a service's rows sorted by stream within a few minutes.

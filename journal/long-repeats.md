@@ -1,0 +1,20 @@
+# Regular expressions with long repeats
+
+**The problem.** `[\w.+-]{1,64}@[\w-]{1,63}(\.[\w-]{1,63}){1,8}` is how people find e-mail addresses. It was refused. `\w` is Unicode's, 770 ranges of characters and 11 kB of automaton, and the pattern has it 631 times, against a limit of 1 MiB.
+In SQL, whose limit is 10 MiB, such a pattern crawled: its size made every line count as a long text, for which a lazy DFA is built afresh.
+
+| option | |
+|---|---|
+| Raise the limit | 7 MB and 35 ms for each compilation (computed), on every node, and the DFA's cache thrashes |
+| Make `\w` ASCII | Changes answers: `zoë` |
+| An ASCII automaton for ASCII lines, and the large one for others | The large one must still be built, for one `é` |
+| Count in a backtracker | A second engine, with a worst case of its own |
+| **Shrink the alphabet** | Chosen. Only this was built |
+
+A pattern tells few kinds of character apart. Beyond ASCII, that one knows those of words and the others. So each kind gets one stand-in, classes keep only ASCII and the stand-ins, and a line that is not ASCII is respelled before it is searched
+(`extract/src/alphabet.rs`). A class then has about seven ranges.
+
+- **A stand-in is a character, not a byte.** My first design mapped each kind to a byte above 127. Then `\b` no longer knows a letter, and a group's place in the line is lost. A real character of the same kind and the same length in UTF-8 keeps both, and the library is used as it is.
+- **It is used only where it pays**, from 4,000 ranges, which is six `\w`. A pattern that tells over 32 kinds apart is compiled as before.
+
+A property test holds shrunken patterns to the same groups, at the same bytes, as whole ones. Patterns that SQL cannot push into a scan are still compiled by DataFusion, in a worker.
