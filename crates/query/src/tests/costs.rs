@@ -75,6 +75,19 @@ async fn only_the_columns_and_row_groups_needed_are_read() {
     );
 }
 
+#[tokio::test]
+async fn an_id_in_a_field_of_either_map_is_ruled_out_of_flushed_files_unread() {
+    let (fixture, id) = (an_hour_of_logs().await, id_text(2_000_000));
+    let field = format!("attributes['ref'] = '{id}' OR resource['ref'] = '{id}'");
+    for order in ["", "ORDER BY time DESC LIMIT 300"] {
+        let answer = fixture
+            .sql(&format!("SELECT * FROM logs WHERE {field} {order}"))
+            .await;
+        let stats = answer.unwrap().stats;
+        assert!(stats.files_read <= 2, "{stats:?}");
+    }
+}
+
 /// Forty files of ten minutes each, under one index and one rollup.
 async fn covered_logs() -> Fixture {
     let mut fixture = Fixture::new(3).await;

@@ -141,6 +141,28 @@ async fn located_rows_are_those_of_a_full_scan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_slowest_with_a_common_value_are_found_among_many_hours_of_many_services() {
+    let fixture = fixture(4, 330, 60, HOUR).await;
+    let plain = fixture.plain();
+    let filters = [
+        "attributes['code'] = '500'",
+        "attributes['code'] != '500' AND status = 'ERROR'",
+        "attributes['code'] = '500' AND kind = 'SERVER' AND duration_ns < 1000000000",
+    ];
+    for (filter, limit) in iproduct!(filters, [5, 200]) {
+        let sql = format!(
+            "SELECT span_id FROM spans WHERE {filter} ORDER BY duration_ns DESC, span_id LIMIT {limit}"
+        );
+        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+        assert_eq!(
+            (fixture.lines(&sql).await, expected.is_empty()),
+            (expected, false),
+            "{sql}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn whole_rows_are_read_only_of_row_groups_that_have_one_of_the_first() {
     let mut fixture = Fixture::new(3).await;
     // Every file has the same times and about the same durations, so footers rule out none.
