@@ -41,7 +41,7 @@ Three writers and three query nodes of one core each, on a busy machine. One run
 | quiet tries refused; their worst ack p99, ms | none; 3,000 | 927 of 5,126; 15,148 | 0 of 4,107; 2,815 |
 | live data while the backlog loads | all | 100% | 100% |
 | acknowledged in the storm, of the survivors' capacity | 80% | 122% | 91% |
-| rows without a summary when the load ended, by the survivors' counters | | 11.6M | 2.8M |
+| rows without a summary when the load ended, by the survivors' counters | | 11.6M | 4.0M |
 | wrong answers | none | 0 of 103 | 0 of 160 |
 
 Neither had settled 45 s after the end. The new one had no queue of first merges or summaries left by then. Live summaries were put before live first merges after this run.
@@ -53,6 +53,8 @@ Neither had settled 45 s after the end. The new one had no queue of first merges
 - **Raising the priority of live jobs only once others queued came too late.** A thread cannot get its priority back, and the two that had begun low merged 0.2M rows in 25 s.
 - That run was not repeated, and had a third cause which remains. Senders that retry every two seconds with thousands of requests in flight made 400 refusals a second for each core, and refusing costs something too.
   `Retry-After` is promised to be 2, so they cannot be told to wait longer.
+- **The policy's simulation then failed,** with 25 files for a query where 4 were allowed. The first guess, that its sample was too small, was wrong. It joined its made-up rows only in files of three merges or more, and
+  the new order of jobs left two large files with two, which then had a tenth of the sample. It now counts all files alike. There are as many files as before, 334 against 335.
 
 ## Still wrong
 

@@ -63,3 +63,4 @@ the cluster's rate counts half. A full batch has five times the budget, so an SD
 The ceiling went from about 2,000 a second to 3,250, so **3,000 is not yet safe**: a few slow acks in a row overflow the queue. What is left is the slowest of three PUTs and three reads.
 
 The simulation plays its stories of faults, accidents, sick nodes and recoveries with carried files, on 200 seeds. Its oracle checks that nobody is told of a file, or reads it, before the bucket has it.
+A real node was also killed while the bucket refused a logged file. After a restart, and in another run after `stratum recover`, its records were there once, also when they had been sent again.
