@@ -107,6 +107,7 @@ impl RemoteTasks {
                 compiled: OnceCell::new(),
             });
         remote_scan.account.expect_in_all(task.query_cpu);
+        remote_scan.account.inherit_age(task.query_age);
         // No other node can do the window's work cheaply, so that is never refused.
         let memory = (task.window_files.is_empty()).then(|| self.admit(&remote_scan, &task));
         if let Some(None) = memory {
@@ -117,6 +118,7 @@ impl RemoteTasks {
             request,
             query_bytes,
             query_cpu: _,
+            query_age: _,
             runtime_filter: _,
             time_left: _,
             splits,

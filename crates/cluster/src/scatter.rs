@@ -345,6 +345,7 @@ impl Shared {
             request: request.clone(),
             query_bytes: query.reads.appetite(),
             query_cpu: query.account.size(),
+            query_age: query.account.age(),
             runtime_filter,
             time_left: query.deadline - Instant::now(),
             splits,

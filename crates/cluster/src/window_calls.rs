@@ -111,6 +111,7 @@ impl Calls {
             request: self.request.clone(),
             query_bytes: 0,
             query_cpu: query.account.size(),
+            query_age: query.account.age(),
             runtime_filter: None,
             time_left: query.deadline - Instant::now(),
             splits: Vec::new(),

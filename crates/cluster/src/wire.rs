@@ -26,13 +26,15 @@ pub struct Task {
     /// What the whole query is known to need. The more that is, the lower its priority.
     pub query_bytes: u64,
     pub query_cpu: Duration,
+    /// The more that is, the higher its priority.
+    pub query_age: Duration,
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
     pub splits: Vec<Split>,
     /// In place of splits: files that the peer is to answer for from its window.
     pub window_files: Vec<WindowFile>,
 }
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 8 window_files });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 8 window_files });
 
 /// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task
 /// with no splits, and from then on by their name.

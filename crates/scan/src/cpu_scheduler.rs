@@ -41,8 +41,11 @@ use crate::{
 /// Queries below this size have rank 0.
 const FIRST_RANK: Duration = Duration::from_millis(32);
 /// Added to every query's age, so this is when it first gains a rank. One that needs a second of CPU
-/// passes the smallest newcomers after 3 s, and a scan of 30 s never does. See journal/query-waits.md.
+/// passes the smallest newcomers after 0.7 s, and a scan of 30 s after 25. See journal/query-waits.md.
 const AGE_AT_START: Duration = Duration::from_millis(100);
+/// Ranks up to this one, or 128 ms, go by age alone. In a burst of panels, the dearer everyday queries
+/// would otherwise wait for all the cheaper ones.
+const EVERYDAY_RANK_MAX: u32 = 2;
 /// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
 /// asked has something to go on, and often moves on before the end. The others show nothing until then.
 const WATCHED_FACTOR: u32 = 4;
@@ -67,6 +70,8 @@ pub struct Account {
     scheduler: Arc<CpuScheduler>,
     pub(crate) arrival: u64,
     began: Instant,
+    /// How old it was then.
+    earlier_nanos: AtomicU64,
     /// That of its request.
     meter: Meter,
     used_nanos: AtomicU64,
@@ -127,6 +132,7 @@ impl CpuScheduler {
             scheduler: self.clone(),
             arrival: self.arrivals.fetch_add(1, Relaxed),
             began: Instant::now(),
+            earlier_nanos: AtomicU64::new(0),
             meter: self.meter(),
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
@@ -187,7 +193,24 @@ impl Account {
 
     /// The more, the sooner its tasks run: its age, halved for each rank.
     pub(crate) fn urgency(&self, now: Instant) -> u64 {
-        (now - self.began + AGE_AT_START).as_nanos() as u64 >> self.rank()
+        let halvings = self.rank().saturating_sub(EVERYDAY_RANK_MAX);
+        (self.age_at(now) + AGE_AT_START).as_nanos() as u64 >> halvings
+    }
+
+    /// How long ago it began.
+    pub fn age(&self) -> Duration {
+        self.age_at(Instant::now())
+    }
+
+    fn age_at(&self, now: Instant) -> Duration {
+        now - self.began + Duration::from_nanos(self.earlier_nanos.load(Relaxed))
+    }
+
+    /// For a peer's query, which has this [`Self::age`] there. It need not wait for its turn twice.
+    pub fn inherit_age(&self, age: Duration) {
+        let earlier = age.saturating_sub(self.began.elapsed());
+        self.earlier_nanos
+            .fetch_max(earlier.as_nanos() as u64, Relaxed);
     }
 
     /// How long it has had a task ready and none running.

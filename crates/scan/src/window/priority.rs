@@ -38,6 +38,6 @@ impl Priority {
     /// Its builds rank with the queries that need this much CPU time. A merge brings seconds of building
     /// at once, which must not hold up the small queries that do not need it.
     pub fn ranks_as(self) -> Duration {
-        Duration::from_millis([0, 40, 150][self as usize])
+        Duration::from_millis([0, 160, 600][self as usize])
     }
 }
