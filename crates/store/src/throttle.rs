@@ -69,9 +69,9 @@ pub(crate) fn fourfolds(bytes: u64) -> Option<u32> {
 }
 
 /// Room cannot be taken back, so a query that reads little may go beyond the window that the largest
-/// keep full. It soon ends.
+/// keep full. It soon ends, and the sooner if a page of rows, of up to 100 MB, takes one round.
 fn windows_for(fourfolds: u32) -> f64 {
-    f64::from(4 - fourfolds.min(3))
+    [8.0, 6.0, 2.0, 1.0][fourfolds.min(3) as usize]
 }
 
 impl Throttle {
@@ -199,7 +199,7 @@ mod tests {
     async fn a_small_query_never_waits_and_the_lesser_reader_goes_first() {
         let throttle = Arc::new(Throttle::default());
         let [holder, huge, abandoned, large, small] = [(); 5].map(|()| Reads::default());
-        let enter = |reads| throttle.enter(Rank::of(reads, 100 << 20).unwrap());
+        let enter = |reads| throttle.enter(Rank::of(reads, 200 << 20).unwrap());
         let held = enter(&holder).await;
         huge.expect_more(1 << 30);
         let mut waits = [&huge, &abandoned, &large].map(|reads| enter(reads).boxed());
