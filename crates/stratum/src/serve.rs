@@ -42,6 +42,8 @@ const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
 /// more.
 const PEER_TIMEOUT: Duration = Duration::from_millis(750);
+/// The tier leaves the cache of ranges at least this much disk, since that could not use less.
+const CACHE_DISK_BYTES_MIN: u64 = 64 << 20;
 const TIER_BYTES_MIN: u64 = 16 << 20;
 /// Of `--memory`. Each takes a kilobyte or two on its home, and a fifth of that on every other node.
 const BYTES_PER_TIER_OBJECT: u64 = 256 << 10;
@@ -359,7 +361,8 @@ impl Server {
 
     /// Of the cache's disk, two thirds hold new objects whole. A folder is as near as a copy would be.
     fn tier_config(&self, store: &Store, shares: Shares) -> Option<TierConfig> {
-        let bytes = self.flags.cache_size.as_u64().saturating_sub(shares.cache) / 3 * 2;
+        let disk = self.flags.cache_size.as_u64().saturating_sub(shares.cache);
+        let bytes = disk.saturating_sub(CACHE_DISK_BYTES_MIN.max(disk / 3));
         let Background {
             transfers,
             large_queries,

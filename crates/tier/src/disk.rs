@@ -4,10 +4,11 @@
 //! is synced, and nothing is found again after a restart. Most copies are read from the page cache, and
 //! many are replaced before the kernel has written them.
 
-use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use nix::sys::statvfs::statvfs;
 use stratum_model::{Entry, Extent};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::{
@@ -31,6 +32,9 @@ const FILL_TIME_USUAL: Duration = Duration::from_millis(150);
 const WARMING_BYTES_MAX: u32 = 8 << 20;
 /// So that the buffers bound the number of small GETs too.
 const PART_CHARGE_MIN: u32 = 256 << 10;
+/// Nobody has asked for a copy, so none is made on a disk that would then have less free than this, or
+/// than the tier's size.
+const SPARED_BYTES_MAX: u64 = 2 << 30;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// Of `Config::buffer_bytes`, for each thread that reads the disk. It keeps some of the allocator's pages.
 const BYTES_PER_READER: u32 = 2 << 20;
@@ -144,7 +148,8 @@ impl Disk {
             room.await.expect("it is never closed"),
             self.config.dir.clone(),
         );
-        let file = on_own_thread(move || tempfile::tempfile_in(dir)).await?;
+        let (bytes, spared) = (entry.bytes, self.config.bytes.min(SPARED_BYTES_MAX));
+        let file = on_own_thread(move || create_in(&dir, bytes + spared)).await?;
         let copy = Arc::new(LocalFile::new(file, room));
 
         let part_bytes = (entry.bytes.div_ceil(PARTS)).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
@@ -197,6 +202,14 @@ impl Disk {
         let read = self.config.transfers.spawn_blocking(|| (read(), turn).0);
         read.await.ok()
     }
+}
+
+fn create_in(dir: &Path, free_bytes_min: u64) -> io::Result<File> {
+    let disk = statvfs(dir)?;
+    if disk.blocks_available() as f64 * (disk.fragment_size() as f64) < free_bytes_min as f64 {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    tempfile::tempfile_in(dir)
 }
 
 async fn on_own_thread<T: Send + 'static>(

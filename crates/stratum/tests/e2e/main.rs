@@ -52,5 +52,6 @@ mod sql;
 mod stores;
 mod suspects;
 mod throttling;
+mod tier;
 mod tokens;
 mod trainticket;
