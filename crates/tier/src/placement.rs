@@ -62,8 +62,7 @@ impl Placement<'_> {
     /// summary, any one, so a few of its parts would gain next to nothing.
     pub fn wants(&self, entry: &Entry) -> bool {
         let parts_per_home = entry.part.peers().div_ceil(self.homes.count() as u64);
-        entry.object.kind != Kind::Data
-            && self.newest(entry) >= self.oldest(entry.object.kind)
+        self.newest(entry) >= self.oldest(entry.object.kind)
             && self.room.charge(entry).saturating_mul(parts_per_home) <= self.room.bytes / 4
     }
 
