@@ -77,6 +77,7 @@ pub struct Account {
     used_nanos: AtomicU64,
     expected_nanos: AtomicU64,
     is_watched: AtomicBool,
+    is_background: AtomicBool,
     turns: Mutex<Turns>,
     /// One for each core. They bound the morsels that are half decoded.
     permits: Arc<Semaphore>,
@@ -137,6 +138,7 @@ impl CpuScheduler {
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
             is_watched: false.into(),
+            is_background: false.into(),
             turns: Mutex::new(Turns {
                 running: 0,
                 last_ended: Instant::now(),
@@ -203,7 +205,16 @@ impl Account {
     }
 
     fn age_at(&self, now: Instant) -> Duration {
-        now - self.began + Duration::from_nanos(self.earlier_nanos.load(Relaxed))
+        match self.is_background.load(Relaxed) {
+            true => AGE_AT_START,
+            false => now - self.began + Duration::from_nanos(self.earlier_nanos.load(Relaxed)),
+        }
+    }
+
+    /// For work that keeps coming whether or not it is done. It has gained one rank and gains no more,
+    /// or every query would wait for as long as the node was behind with it.
+    pub fn stop_ageing(&self) {
+        self.is_background.store(true, Relaxed);
     }
 
     /// For a peer's query, which has this [`Self::age`] there. It need not wait for its turn twice.
@@ -323,7 +334,7 @@ mod tests {
     use super::*;
 
     /// Queries are a name, a size and an age in milliseconds, the oldest first. Each has two tasks of two
-    /// steps, and all are ready together.
+    /// steps, and all are ready together. `_` is background work.
     async fn check(queries: &[(char, u64, u64)], expected: &str) {
         let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
         let (end, mut accounts) = (Instant::now() + Duration::from_mins(1), Vec::new());
@@ -331,6 +342,9 @@ mod tests {
             advance(end - Duration::from_millis(age) - Instant::now()).await;
             let account = scheduler.open_account();
             account.expect_more(Duration::from_millis(size));
+            if name == '_' {
+                account.stop_ageing();
+            }
             accounts.extend([(name, account.clone()), (name, account)]);
         }
         advance(end - Instant::now()).await;
@@ -352,6 +366,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_smaller_query_goes_first_unless_the_larger_is_older_for_its_size() {
         check(&[('a', 1000, 10), ('b', 1000, 0)], "aaaabbbb").await;
+        check(&[('_', 1000, 30_000), ('q', 1000, 50)], "____qqqq").await;
+        check(&[('_', 1000, 30_000), ('q', 1000, 150)], "qqqq____").await;
         check(&[('L', 32_000, 0), ('s', 1000, 0)], "ssssLLLL").await;
         check(&[('L', 32_000, 2000), ('s', 1000, 0)], "ssssLLLL").await;
         check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;

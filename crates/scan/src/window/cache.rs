@@ -239,6 +239,7 @@ impl Resident {
         wanted.resources.window.runtime.spawn(async move {
             let account = resources.scheduler.open_account();
             account.expect_more(priority.ranks_as());
+            account.stop_ageing();
             let payer = account.clone();
             let build = async move {
                 let wanted = Wanted {
