@@ -68,6 +68,17 @@ impl RemoteTasks {
         let remote_tasks = Arc::new(self);
         let answer = async move |request: Bytes| {
             let task: Task = stratum_wire::decode(&request).or(Err(StatusCode::BAD_REQUEST))?;
+            // It asks only whether this node is alive, so it must not queue for a core.
+            if task.splits.is_empty()
+                && task.window_files.is_empty()
+                && task.runtime_filter.is_none()
+            {
+                return Ok(stratum_wire::encode(&TaskReply {
+                    requests: 0,
+                    bytes_read: 0,
+                    outcome: Ok(Done::default()),
+                }));
+            }
             let deadline = Instant::now()
                 .checked_add(task.time_left)
                 .ok_or(StatusCode::BAD_REQUEST)?;
