@@ -28,7 +28,7 @@ use crate::month::END;
 use crate::{clock, visitor};
 
 /// Half as many cores again as ingesting, merging and summarizing take.
-const RECORDS_PER_WRITER_CORE: f64 = 30_000.0;
+const RECORDS_PER_WRITER_CORE: f64 = 22_000.0;
 const WRITER_CORES_MAX: f64 = 8.0;
 /// Of the writers, the leader, the generator and the bucket together.
 const CPU_SECONDS_PER_RECORD: f64 = 30e-6;
