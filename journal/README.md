@@ -14,6 +14,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [catalog.md](catalog.md) | a leased leader on SlateDB, and what it was chosen over |
 | [sick-nodes.md](sick-nodes.md) | takeovers in two seconds, health judged against peers, and a full bucket |
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
+| [id-window.md](id-window.md), [id-window-attack.md](id-window-attack.md) | stored rows answer old retries, so that most ids expire; what an independent test of that found |
 | [last-commit.md](last-commit.md), [backup.md](backup.md) | telling a rolled-back commit from a crash; backing up a running store |
 | [feature-level.md](feature-level.md) | shutting out a release that cannot be changed, and where rolling upgrades begin |
 | [file-layout.md](file-layout.md) | what is in a data file |
@@ -28,6 +29,10 @@ One file for each decision that would be costly to undo: the problem, the option
 | [sql-answers.md](sql-answers.md) | where DataFusion answers wrongly, and how DuckDB showed it |
 | [sql-lists.md](sql-lists.md) | closed lists of functions, casts and rules for SQL |
 | [dividing-sums.md](dividing-sums.md) | how a sum divides as a decimal without changing its type |
+| [window.md](window.md) | the newest files, indexed in their homes' memory |
+| [local-tier.md](local-tier.md), [query-waits.md](query-waits.md) | copying each new object to one query node; the queue for a core, the lease, hedging and outages |
+| [cheap-counts.md](cheap-counts.md) | what counts and percentiles cost, caches keyed by what is read, and the old edge of exact bounds |
+| [planning.md](planning.md), [whole-rows.md](whole-rows.md), [long-repeats.md](long-repeats.md) | partitions of the catalog; what one scattered row costs; patterns with long repeats |
 | [rows-by-counts.md](rows-by-counts.md) | finding the newest and the slowest rows through summaries |
 | [shuffles.md](shuffles.md) | Large joins and groups on all nodes, and spilling on one |
 | [own-traces.md](own-traces.md) | How Stratum traces itself |
@@ -68,6 +73,8 @@ One file for each decision that would be costly to undo: the problem, the option
 | [starved.md](starved.md) | why a node that is short of processor time is late, and neither unavailable nor partial |
 | [outside-references.md](outside-references.md) | holding summaries to DuckDB, and measuring them on real logs |
 | [build-time.md](build-time.md) | what each step took off a rebuild |
+| [saved-documents.md](saved-documents.md), [alerts.md](alerts.md) | where dashboards and rules are kept; alerts that miss nothing without a lease |
+| [other-stores.md](other-stores.md), [packages.md](packages.md) | GCS, Azure, R2 and Ceph behind one client; how each package is tested |
 | [true-rate.md](true-rate.md), [benchmark-runs.md](benchmark-runs.md) | the benchmark at 1.9M records a second, and where the time goes; earlier runs of the smaller ones |
 | [benchmark.md](benchmark.md), [lifelike-benchmarks.md](lifelike-benchmarks.md), [synthesised-past.md](synthesised-past.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
 
