@@ -155,7 +155,12 @@ impl<'t> Fields<'t> {
     }
 
     fn token(&mut self, text: &'t str) -> Option<Field<'t>> {
-        let ends = |it| " \t|:,;[]()\"".contains(it) || (it == '-' && self.is_dashed);
+        let ends = |it| {
+            matches!(
+                it,
+                ' ' | '\t' | '|' | ':' | ',' | ';' | '[' | ']' | '(' | ')' | '"'
+            ) || (it == '-' && self.is_dashed)
+        };
         let (token, rest) = text.split_at(text.find(ends).unwrap_or(text.len()));
         let is_column = ["\t", "|", " |", " - ", "  ", "[", "]", "(", ";", "-"];
         let end = match rest.strip_prefix(':') {
@@ -208,16 +213,18 @@ pub fn is_time_key(key: &str) -> bool {
 }
 
 fn after_key(text: &str) -> &str {
-    text.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "_.-@".contains(it))
+    text.trim_start_matches(|it: char| {
+        it.is_ascii_alphanumeric() || matches!(it, '_' | '.' | '-' | '@')
+    })
 }
 
 /// Without a terminal's control sequences, such as those that set a colour.
 pub fn without_colours(line: &str) -> Cow<'_, str> {
-    let mut parts = line.split("\x1b[");
-    let first = parts.next().unwrap_or_default();
-    if first.len() == line.len() {
+    if !line.contains('\x1b') || !line.contains("\x1b[") {
         return line.into();
     }
+    let mut parts = line.split("\x1b[");
+    let first = parts.next().unwrap_or_default();
     let texts = parts.map(|part| {
         let rest = part.trim_start_matches(|it| (' '..='?').contains(&it));
         rest.strip_prefix(|it| ('@'..='~').contains(&it))

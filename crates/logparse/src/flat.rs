@@ -12,6 +12,9 @@ const DEPTH_MAX: usize = 4;
 /// bring a line's repetitions beyond this.
 const REPEATED_BYTES_MAX: usize = LINE_BYTES_MAX;
 
+/// So few are quicker to compare with each other than to hash.
+const COMPARED_KEYS_MAX: usize = 48;
+
 /// Every entry of journald's has these. It writes a field with a control character, such as a
 /// colour's, as the list of its bytes.
 const JOURNALD_KEYS: [&str; 2] = ["__CURSOR", "__REALTIME_TIMESTAMP"];
@@ -20,7 +23,9 @@ const JOURNALD_KEYS: [&str; 2] = ["__CURSOR", "__REALTIME_TIMESTAMP"];
 pub fn scalar(json: &str) -> Value {
     let parsed = (!json.starts_with(['[', '{'])).then(|| serde_json::from_str(json).ok());
     match parsed.flatten() {
-        Some(Value::Number(number)) if number.to_string() != json => json.into(),
+        Some(Value::Number(number)) if !number.is_u64() && number.to_string() != json => {
+            json.into()
+        }
         // A node shows `2.0` as `2`, and has its own way with exponents.
         Some(Value::Number(_)) if json.ends_with(".0") || json.contains('e') => json.into(),
         Some(value) => value,
@@ -32,7 +37,29 @@ pub fn scalar(json: &str) -> Value {
 }
 
 /// In the order of the line, with nested keys joined by dots.
-pub struct Flat(pub Vec<(String, Value)>);
+pub struct Flat(pub Vec<(String, Value)>, KeyFilter);
+
+/// A Bloom filter of one word. Some 150 names are sought in each line, and nearly all are absent.
+#[derive(Default)]
+struct KeyFilter(u128);
+
+impl KeyFilter {
+    fn bit(key: &str) -> u128 {
+        let ends = match key.as_bytes() {
+            [first, .., last] => usize::from(*first) * 5 + usize::from(*last) * 17,
+            _ => 0,
+        };
+        1 << ((ends + key.len() * 29) % 128)
+    }
+
+    fn insert(&mut self, key: &str) {
+        self.0 |= Self::bit(key);
+    }
+
+    fn may_have(&self, key: &str) -> bool {
+        self.0 & Self::bit(key) != 0
+    }
+}
 
 impl Flat {
     /// `None` unless the line is an object, or would be but for what `repair` mends.
@@ -46,13 +73,17 @@ impl Flat {
     }
 
     fn of_json(line: &str) -> Option<Self> {
-        let (mut flat, mut repeatable_bytes) = (Self(Vec::new()), REPEATED_BYTES_MAX);
+        let (mut flat, mut repeatable_bytes) = (
+            Self(Vec::with_capacity(16), KeyFilter::default()),
+            REPEATED_BYTES_MAX,
+        );
         flat.flatten(
             "",
             serde_json::from_str(line).ok()?,
             1,
             &mut repeatable_bytes,
         );
+        flat.0.iter().for_each(|(key, _)| flat.1.insert(key));
         Some(flat)
     }
 
@@ -77,6 +108,7 @@ impl Flat {
 
     /// The first member of that name, and its place.
     pub fn get(&self, name: &str) -> Option<(usize, &Value)> {
+        self.1.may_have(name).then_some(())?;
         let place = self.0.iter().position(|(key, _)| key == name)?;
         Some((place, &self.0[place].1))
     }
@@ -90,7 +122,12 @@ impl Flat {
     ) {
         let is_journalds = (object.0.iter()).any(|(key, _)| JOURNALD_KEYS.contains(&&**key));
         for (key, value) in object.0 {
-            let (key, json) = (format!("{prefix}{key}"), value.get());
+            let key = if prefix.is_empty() {
+                key
+            } else {
+                [prefix, &key].concat()
+            };
+            let json = value.get();
             if depth < DEPTH_MAX
                 && json.starts_with('{')
                 && let Ok(inner) = serde_json::from_str::<Members>(json)
@@ -109,23 +146,27 @@ impl Flat {
             }
         }
     }
+}
 
-    /// The second `user.id` becomes `user.id_2`, since the server keeps one value for a key.
-    pub fn with_distinct_keys(mut self) -> Vec<(String, Value)> {
-        let mut taken: HashSet<_> = self.0.iter().map(|(key, _)| key.clone()).collect();
-        if taken.len() < self.0.len() {
-            let mut counts = HashMap::new();
-            for (key, _) in &mut self.0 {
-                let count = counts.entry(key.clone()).or_insert(0);
-                *count += 1;
-                if *count > 1 {
-                    while !taken.insert(format!("{key}_{count}")) {
-                        *count += 1;
-                    }
-                    *key = format!("{key}_{count}");
+/// The second `user.id` becomes `user.id_2`, since the server keeps one value for a key.
+pub fn with_distinct_keys(mut members: Vec<(String, Value)>) -> Vec<(String, Value)> {
+    let is_repeated = |at: usize| members[..at].iter().any(|it| it.0 == members[at].0);
+    if members.len() <= COMPARED_KEYS_MAX && !(0..members.len()).any(is_repeated) {
+        return members;
+    }
+    let mut taken: HashSet<_> = members.iter().map(|(key, _)| key.clone()).collect();
+    if taken.len() < members.len() {
+        let mut counts = HashMap::new();
+        for (key, _) in &mut members {
+            let count = counts.entry(key.clone()).or_insert(0);
+            *count += 1;
+            if *count > 1 {
+                while !taken.insert(format!("{key}_{count}")) {
+                    *count += 1;
                 }
+                *key = format!("{key}_{count}");
             }
         }
-        self.0
     }
+    members
 }

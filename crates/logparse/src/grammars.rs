@@ -53,7 +53,13 @@ static POSTGRES_CSV: LazyLock<Regex> = LazyLock::new(|| {
 /// A dash stands for a field that is empty.
 pub fn fields(line: &str) -> impl Iterator<Item = (&'static str, &str)> {
     let access = || line.contains("] \"").then(|| ACCESS.captures(line))?;
-    let syslog = || SYSLOG.iter().find_map(|it| it.captures(line));
+    let may_be_syslog = line.starts_with(|it: char| it == '<' || it.is_ascii_uppercase());
+    let syslog = || {
+        SYSLOG
+            .iter()
+            .filter(|_| may_be_syslog)
+            .find_map(|it| it.captures(line))
+    };
     let found =
         (access().map(|it| (&ACCESS_KEYS[..], it))).or_else(|| Some((&SYSLOG_KEYS[..], syslog()?)));
     let fields = found.into_iter().flat_map(|(keys, groups)| {

@@ -6,14 +6,14 @@
 //!
 //! Invariant: a member leaves the attributes only if the row says exactly what it did.
 
-use std::{cmp::Reverse, collections::HashSet};
+use std::{borrow::Cow, cmp::Reverse, collections::HashSet};
 
 use serde_json::Value;
 use stratum_model::{Level, Nanos, SECOND, SpanId, TraceId};
 
 use super::{
     fields::without_colours,
-    flat::Flat,
+    flat::{Flat, with_distinct_keys},
     header,
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
     level,
@@ -76,9 +76,12 @@ const LOGGERS: [Logger; 27] = [
 ];
 
 // The usual names, with those first that a program is least likely to use for something else.
-const TIMES: &str = "@timestamp @t asctime timeMillis instant.epochSecond __REALTIME_TIMESTAMP \
-    t.$date time timestamp ts Timestamp datetime timestamp.seconds time_iso8601 time_local \
-    requestReceivedTimestamp Time date t";
+#[rustfmt::skip]
+const TIMES: &[&str] = &[
+    "@timestamp", "@t", "asctime", "timeMillis", "instant.epochSecond", "__REALTIME_TIMESTAMP",
+    "t.$date", "time", "timestamp", "ts", "Timestamp", "datetime", "timestamp.seconds",
+    "time_iso8601", "time_local", "requestReceivedTimestamp", "Time", "date", "t",
+];
 /// Some loggers write the nanoseconds of a time in a member of their own.
 const NANOSECONDS: [(&str, &str); 2] = [
     ("instant.epochSecond", "instant.nanoOfSecond"),
@@ -86,13 +89,22 @@ const NANOSECONDS: [(&str, &str); 2] = [
 ];
 /// A longer value may mention a time, but is none.
 const TIME_BYTES_MAX: usize = 48;
-const LEVELS: &str = "level severity log.level levelname level_name lvl severity_text @l @level \
-    Level LogLevel log_level loglevel";
-const MESSAGES: &str = "message msg body log event @m @message RenderedMessage Message";
-const HOSTS: &str = "host.name hostname host";
-const SERVICES: &str = "service.name service service_name resource.attributes.service.name";
-pub const TRACES: &str = "trace_id traceId traceID trace.id";
-pub const SPANS: &str = "span_id spanId spanID span.id";
+#[rustfmt::skip]
+const LEVELS: &[&str] = &[
+    "level", "severity", "log.level", "levelname", "level_name", "lvl", "severity_text", "@l",
+    "@level", "Level", "LogLevel", "log_level", "loglevel",
+];
+#[rustfmt::skip]
+const MESSAGES: &[&str] = &[
+    "message", "msg", "body", "log", "event", "@m", "@message", "RenderedMessage", "Message",
+];
+const HOSTS: &[&str] = &["host.name", "hostname", "host"];
+#[rustfmt::skip]
+const SERVICES: &[&str] = &[
+    "service.name", "service", "service_name", "resource.attributes.service.name",
+];
+pub const TRACES: &[&str] = &["trace_id", "traceId", "traceID", "trace.id"];
+pub const SPANS: &[&str] = &["span_id", "spanId", "spanID", "span.id"];
 
 /// What a line has beside its time and its level.
 #[derive(Debug, Default, PartialEq)]
@@ -181,9 +193,9 @@ impl Objects {
 
     fn read_members(&mut self, flat: Flat, calendar: Calendar) -> (Offer, Content) {
         let logger = self.logger_of(&flat, calendar);
-        let names = |role, usual: &'static str| {
+        let names = |role, usual: &'static [&str]| {
             let own = logger.iter().filter(move |it| it.1 == role).map(|it| it.0);
-            own.chain(usual.split(' '))
+            own.chain(usual.iter().copied())
         };
         let time = find(&flat, names(Time, TIMES), |name, value| {
             Some((name, with_nanoseconds(stamp(value, calendar)?, name, &flat)))
@@ -193,7 +205,7 @@ impl Objects {
             let (place, level) = find(&flat, names(LEVEL, LEVELS), level_in_words)?;
             Some((place, (level, Needs::Nothing)))
         };
-        let in_digits = find(&flat, names(LEVEL, "level"), |name, value| {
+        let in_digits = find(&flat, names(LEVEL, &["level"]), |name, value| {
             level_in_digits(name, value, &flat, time.map(|it| it.0))
         });
         let is_of_node = !["pid", "hostname", "time", "msg"]
@@ -207,11 +219,11 @@ impl Objects {
         let name = |name, value: &Value| text(name, value).filter(|it| !it.is_empty());
         let message = find(&flat, names(Message, MESSAGES), text);
         let host = find(&flat, names(Host, HOSTS), name);
-        let service = find(&flat, SERVICES.split(' '), name);
-        let trace = find(&flat, TRACES.split(' '), |_, id| {
+        let service = find(&flat, SERVICES.iter().copied(), name);
+        let trace = find(&flat, TRACES.iter().copied(), |_, id| {
             TraceId::from_hex(id.as_str()?)
         });
-        let span = find(&flat, SPANS.split(' '), |_, id| {
+        let span = find(&flat, SPANS.iter().copied(), |_, id| {
             SpanId::from_hex(id.as_str()?)
         });
 
@@ -259,7 +271,7 @@ impl Objects {
             trace_id: trace.map(|it| it.1),
             span_id: span.map(|it| it.1),
             level_text: level_text.map(|it| it.1),
-            attributes: Flat(others.map(|it| it.1).collect()).with_distinct_keys(),
+            attributes: with_distinct_keys(others.map(|it| it.1).collect()),
             exact_time,
             wraps_a_line,
         };
@@ -268,15 +280,21 @@ impl Objects {
 
     /// The one that explains the most members, or none if that is fewer than two.
     fn logger_of(&mut self, flat: &Flat, calendar: Calendar) -> Logger {
+        // Many loggers share a name, and its value is read once.
+        let mut verdicts: Vec<((usize, Role), bool)> = Vec::new();
         let scores = LOGGERS.map(|logger| {
             let found = logger.iter().filter_map(|&(name, role)| {
                 let (place, value) = flat.get(name)?;
+                if let Some((_, fits)) = verdicts.iter().find(|it| it.0 == (place, role)) {
+                    return fits.then_some(place);
+                }
                 let fits = match role {
                     Time => stamp(value, calendar).is_some(),
                     Role::Level => level_in_words(name, value).is_some() || value.is_u64(),
                     Message | Host => value.is_string(),
                     Sign => true,
                 };
+                verdicts.push(((place, role), fits));
                 fits.then_some(place)
             });
             let (count, is_in_order, _) =
@@ -319,7 +337,7 @@ fn find<T>(
 fn stamp(value: &Value, calendar: Calendar) -> Option<Stamp> {
     let text = value
         .as_str()
-        .map_or_else(|| value.to_string(), str::to_owned);
+        .map_or_else(|| value.to_string().into(), Cow::Borrowed);
     // Older versions of zap write `1.7987760002e+09`.
     let plain = text
         .parse::<f64>()
@@ -358,7 +376,7 @@ fn seems_timed(flat: &Flat, calendar: Calendar) -> bool {
                 .iter()
                 .any(|it| name.contains(it))
         };
-        (name != "t" && TIMES.split(' ').any(|it| it == name))
+        (name != "t" && TIMES.contains(&name.as_str()))
             || text.is_some_and(header::looks_timed)
             || (speaks_of_time() && stamp(value, calendar).is_some())
     })

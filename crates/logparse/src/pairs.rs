@@ -37,9 +37,9 @@ pub fn read(line: &str, calendar: Calendar) -> Content {
         if !is_a_field || has_a_column || IDENTITY_KEYS.contains(&key) {
             continue;
         }
-        if value.len() == 32 && TRACES.split(' ').any(|it| it == key) {
+        if value.len() == 32 && TRACES.contains(&key) {
             content.trace_id = content.trace_id.or(TraceId::from_hex(&value));
-        } else if value.len() == 16 && SPANS.split(' ').any(|it| it == key) {
+        } else if value.len() == 16 && SPANS.contains(&key) {
             content.span_id = content.span_id.or(SpanId::from_hex(&value));
         } else if content.attributes.iter().all(|it| it.0 != key) {
             content

@@ -159,7 +159,17 @@ impl Calendar {
     }
 
     fn first_of(self, forms: &[&'static str], text: &str) -> Option<Stamp> {
-        forms.iter().find_map(|form| {
+        let count = digits(text).len();
+        let next = text.as_bytes().get(count);
+        // Most numbers are no dates, and their length or what follows them shows that.
+        let may_fit = |form: &&&str| match form.as_bytes() {
+            [b'b', ..] => count == 0,
+            [b't'] => next == Some(&b':'),
+            [_, b' ', ..] => matches!(next, Some(b' ' | b'\t')),
+            [_, sign, ..] if sign.is_ascii_punctuation() => next == Some(sign),
+            _ => count >= 4,
+        };
+        forms.iter().filter(may_fit).find_map(|form| {
             let mut parts = Parts {
                 rest: text,
                 ..Parts::default()
@@ -291,7 +301,11 @@ impl Parts<'_> {
         let count = start.take_while(u8::is_ascii_digit).count();
         let (number, rest) = (count >= digits_min).then(|| self.rest.split_at(count))?;
         self.rest = rest;
-        number.parse().ok()
+        Some(
+            number
+                .bytes()
+                .fold(0, |sum, it| sum * 10 + u32::from(it - b'0')),
+        )
     }
 
     fn read_fraction(&mut self) {
@@ -335,10 +349,15 @@ fn ends_a_word(rest: &str) -> bool {
 }
 
 fn month(text: &str) -> Option<(u32, &str)> {
-    let short = text.get(..3)?;
+    let short = text.as_bytes().first_chunk::<3>()?;
+    let short = [
+        short[0].to_ascii_uppercase(),
+        short[1].to_ascii_lowercase(),
+        short[2].to_ascii_lowercase(),
+    ];
     let index = MONTHS
         .iter()
-        .position(|it| it[..3].eq_ignore_ascii_case(short))?;
+        .position(|it| it.as_bytes().first_chunk() == Some(&short))?;
     Some((
         index as u32 + 1,
         text.strip_prefix(MONTHS[index]).unwrap_or(&text[3..]),

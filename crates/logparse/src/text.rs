@@ -11,7 +11,10 @@ pub fn is_control(byte: &u8) -> bool {
 
 /// A byte that is no UTF-8 becomes `\xNN` in a line that quotes binary data, and U+FFFD in any other.
 pub fn of_bytes(line: &[u8]) -> String {
-    if str::from_utf8(line).is_err() && line.iter().any(is_control) {
+    if let Ok(text) = str::from_utf8(line) {
+        return text.to_owned();
+    }
+    if line.iter().any(is_control) {
         let mut text = String::new();
         for chunk in line.utf8_chunks() {
             text += chunk.valid();
