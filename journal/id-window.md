@@ -56,6 +56,7 @@ One guess was wrong. I took the second simulated failure for two events with equ
 | The same with `--upgrade-from` 9246220c, seed 6702: 24 faults, 4 of them recoveries; 2.3M records. A wrapper gave the store a window of zero after its upgrade, and the nodes' counters showed rows being compared | Nothing was lost, doubled or wrongly counted. But the run **fails**, on two 410s for a tail's cursor of the other release, as [documented](../docs/upgrading.md). A first run also broke `HonestCause`, since the checker did not record the upgrade's restarts as faults |
 | Another run of that scenario under a window of zero, with other faults | It broke `Rejections` three times. A late retry had joined an expired batch to a fresh one, and the judge held the whole count against the fresh one. The replies were right. The judge is not mended |
 | 35 outside scripts on retries and recoveries, under the usual window and under zero | 34 and 33 held, and none broke. E2 did not reach its rate under zero, on the busy machine. L7's set-up fails under both, and holds on 3dbc815f: probably its ingester now sends its small file inside the commit, and leaves no upload |
+| The 155 end-to-end tests of `retries::`, `identities::`, `durability::` and `accidents::`, under zero | passed |
 | The sweeps `restores.py` (6 copies) and `chaos.py`, seed 67, under zero | held |
 
 Even under a window of zero, ids last for the commit window, which is 10 s at least. So a short test or script never reaches the rows, and proves little. The simulation, the checker and the tests that wait for the expiry do.
