@@ -59,6 +59,28 @@ Each line below adds one change to the line above. Searches are of flushed files
 
 The third line did not touch the search for one word, nor the fourth the build: those differences are the noise. Building is still five times its roofline, and 38% of it is cutting tokens.
 
+## What it gained, and what it cost
+
+**It makes each query cheaper, but no run has yet shown it to shorten waits.** These are single runs of one binary at a fifth of the services, on two nodes of three cores, with exact bounds, asking for counts
+and the newest rows. The machine's load was 110 to 190, and the nodes got under three of their six cores. `--window-above` turned it off.
+
+| four people | on | off |
+|---|--:|--:|
+| mean CPU-ms of a query on the node that was asked, without the builds | 94 | 210 |
+| mean row groups read; MB of them | 68; 7.5 | 306; 33 |
+| a word in any service, medians: CPU-ms; row groups | 184; 16 | 800; 1,129 |
+| the last minute: GETs; p50 and p99 ms | 0; 249, 4,378 | 19; 146, 2,471 |
+| queries answered; cores used, with the builds | 155; 2.1 | 223; 1.9 |
+
+| 100 people, which overloads both | on | off |
+|---|--:|--:|
+| one term, p50 ms | 17,098 | 1,920 |
+| one service, p50 ms | 16,130 | 1,141 |
+
+Building takes about one core for 300,000 records a second, however few ask. At three queries a second that is more than it saves. And where the cores did not suffice, **every query waited behind the backlog of builds**,
+while without the window small queries went first. A run at full size (deca0dfe, with the first index of words) never recovered from its cold start either, presumably for that reason.
+So a merged file's build is now waited for during its first second only. That change has not been timed. Nor have a single node, `dense`, `busiest`, or the loss of nodes.
+
 ## Faults
 
 A lost home's files go to their next homes, which every node picks alike, so each block is rebuilt once. A slow home is waited for as long as it answers an empty task, since asking another would double the building.

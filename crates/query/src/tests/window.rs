@@ -222,7 +222,9 @@ async fn a_recent_edge_of_summarized_files_comes_from_the_window() {
     let edge = fixture.time(times.min + 13 * SECOND + 5 - fixture.start);
     let sql = COUNT.replace("WHERE", &format!("WHERE time >= {edge} AND"));
     assert!(compare(&fixture, &fixture.plain(), &sql).await);
-    assert_eq!(cost(&fixture, &sql).await.0, 1);
+    // A query does not wait long for such a file's blocks.
+    let built = async { while cost(&fixture, &sql).await.0 != 1 {} };
+    (tokio::time::timeout(Duration::from_mins(5), built).await).expect("it is never in the window");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -16,7 +16,7 @@ use stratum_window::{Block, Dictionaries, Part, PartBuilder, Usage};
 use tokio::{
     runtime::Handle,
     sync::{OnceCell, Semaphore, watch},
-    time::Instant,
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::{Priority, follow::Demand};
@@ -29,6 +29,11 @@ use crate::{
 const IDLE: Duration = Duration::from_secs(2);
 /// A block that could not be built is left to scans for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A merged file's build that has gone on for this long is waited for no more, and the file is scanned.
+/// Otherwise a node that is behind with its builds would hold up every query, however small.
+const WAITED_FOR_MAX: Duration = Duration::from_secs(1);
+/// After this long such a build is given up, which bounds the backlog.
+const BUILD_TIME_MAX: Duration = Duration::from_secs(15);
 /// What building a part holds for a moment. For words that is beside the text of one row group.
 const WORKING_BYTES_PER_ROW: usize = 48;
 const WORKING_BYTES_PER_BODY: usize = 256;
@@ -76,6 +81,8 @@ pub(super) struct Slot {
 struct State {
     block: Arc<Block>,
     is_building: bool,
+    /// When the last build began.
+    began: Instant,
     failed_at: Option<Instant>,
 }
 
@@ -215,14 +222,23 @@ impl Resident {
         let mut changes = slot.state.subscribe();
         loop {
             let is_settled = |it: &State| !it.is_building || it.with(wanted.parts).is_some();
-            match &*changes.wait_for(is_settled).await.ok()? {
+            let give_up = changes.borrow().began + WAITED_FOR_MAX;
+            let settled = changes.wait_for(is_settled);
+            let settled = async {
+                match wanted.priority {
+                    // Every query would scan these, which costs far more than waiting.
+                    Priority::Late => settled.await.ok(),
+                    _ => timeout_at(give_up, settled).await.ok()?.ok(),
+                }
+            };
+            match &*settled.await? {
                 state if let Some(block) = state.with(wanted.parts) => return Some(block),
                 state if state.failed_at.is_some_and(|it| it.elapsed() < RETRY_AFTER) => {
                     return None;
                 }
                 _ => {}
             }
-            if (slot.state).send_if_modified(|it| !std::mem::replace(&mut it.is_building, true)) {
+            if slot.state.send_if_modified(State::begin_building) {
                 self.start_building(slot, wanted);
             }
         }
@@ -248,7 +264,13 @@ impl Resident {
                     priority,
                     reads: &reads,
                 };
-                file.build(building, &wanted, &payer).await
+                let build = file.build(building, &wanted, &payer);
+                match priority {
+                    Priority::Late => build.await,
+                    _ => {
+                        (timeout(BUILD_TIME_MAX, build).await).unwrap_or(Err(QueryError::Deadline))
+                    }
+                }
             };
             let outcome = match account.run(build).await {
                 Ok(()) => "built",
@@ -313,6 +335,7 @@ impl Slot {
             state: watch::Sender::new(State {
                 block: block.into(),
                 is_building: false,
+                began: Instant::now(),
                 failed_at: None,
             }),
         })
@@ -320,6 +343,15 @@ impl Slot {
 }
 
 impl State {
+    /// False if another build is under way.
+    fn begin_building(&mut self) -> bool {
+        if self.is_building {
+            return false;
+        }
+        (self.is_building, self.began) = (true, Instant::now());
+        true
+    }
+
     /// Its block, if that has all of `parts`.
     fn with(&self, parts: &[Part]) -> Option<Arc<Block>> {
         (parts.iter().all(|part| self.block.has(part))).then(|| self.block.clone())
