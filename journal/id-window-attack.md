@@ -50,6 +50,8 @@ Every 7 to 30 seconds, a census on any node held each record's count between wha
 | 836700b2 | 390 | the retention cut and raised; the bucket's clock a day ahead and back; two data files lost, and `recover --keep-all` | 10,923 | 3,766 | held |
 | 836700b2 | 347 | a cloud's delays; five pauses of 50 s, which outlast the ids; five kills | 3,024 | 1,790 | held |
 | deca0dfe | 254 | a folder, a window of 45 s, 22 faults, a restore | 7,163 | 2,813 | held |
+| 3c4b4c87 | 292 | 16 faults, `recover`, a restore, ids deleted | 9,786 | 4,531 | no loss or double; **failed** on the replies for 74 units with keys |
+| 8be39fa5 | 226 | 13 faults, `recover` | 7,624 | 2,997 | the same, for 48 |
 | deca0dfe | 129 | ids deleted, with nothing exempt | 4,095 | 303 | 56 units doubled, as documented |
 
 A fault is a kill, a pause or a SIGTERM, half of them aimed at the leader; a kill of all nodes; or a bucket that loses replies. Once ids were deleted, the runs did not resend what [is documented to double then](../docs/late-retries.md#if-ids-are-lost).
@@ -76,13 +78,17 @@ Nodes were killed, with and without their caches, paused, drained, and cut off f
 | 836700b2 | 50 | 76,648 | 3 | 934 | 2 | 0 |
 | 836700b2 | 300 | 462,676 | 17 | 7,821 | 8 | 0 |
 | deca0dfe | 420 | 580,532 | 22 | 6,997 | 10 | 0 |
+| 3c4b4c87 | 300 | 554,988 | 22 | 12,553 | 3 | 0 |
+| 8be39fa5 | 240 | 461,788 | 18 | 11,203 | 8 | 0 |
 
-In each long run, the nodes' logs show over 10,000 queries with files in the window, and about 600 with cached sums of summaries. Cached tiles of rollups were hit under ten times, so they are hardly tested.
+In each long run, the nodes' logs show over 10,000 queries with files in the window, and 600 to 1,000 with cached sums of summaries. Cached tiles of rollups were hit 34 times at most, so they are hardly tested.
 
 ## The recorder
 
 The outside recorder ran once on deca0dfe, with the new seed 18071 and the default window: 9.9M records, 7,851 queries, 53 faults and 18 changes of leader. **It failed,** on the promise that the bucket ends up with only what the catalog knows: that is the fifth finding.
 It found no loss and no wrong answer. Its only doubles were the documented ones, of single logs without an identity. The promise on a bucket that refuses only writes was not exercised.
+
+It ran once more on 3c4b4c87, with the new seed 18422: 17.7M records, 15,469 queries, 53 faults and 22 changes of leader. Nothing broke but those documented doubles. It called the run vacuous, since no query was passed on by a node that had lost the bucket. Nothing had been done about the fifth finding, which this seed did not show.
 
 ## Not tried
 
