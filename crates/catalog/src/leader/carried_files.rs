@@ -17,7 +17,7 @@
 //! from the copy. Whoever only reads the metadata DB asks [`LoggedFiles::are_uploaded`].
 //!
 //! A logged file is written three times, and holds up its whole version if it is slow. So that is kept
-//! for urgent files, and for a bucket that has just taken one promptly. journal/acks.md has the figures.
+//! for urgent files, and for a bucket that has just taken one promptly. journal/quick-acks.md has the figures.
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,7 +31,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{context::Context, rows};
+use super::{context::Context, leadership::Leadership, rows};
 use crate::{
     env::{Bucket, MetadataDb, within},
     error::{CatalogError, Result},
@@ -51,6 +51,7 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(10);
 /// Decides when each carried file is uploaded.
 pub struct CarriedFiles {
     context: Context,
+    leadership: Arc<Leadership>,
     /// In bytes.
     log_room: Arc<Semaphore>,
     uploads: Semaphore,
@@ -72,9 +73,10 @@ struct LoggedFile {
 message!(LoggedFile { 1 object, 2 content });
 
 impl CarriedFiles {
-    pub fn new(context: Context) -> Self {
+    pub fn new(context: Context, leadership: Arc<Leadership>) -> Self {
         Self {
             context,
+            leadership,
             log_room: Arc::new(Semaphore::new(LOGGED_BYTES_MAX)),
             uploads: Semaphore::new(UPLOADS_AT_ONCE_MAX),
             last_upload: Mutex::default(),
@@ -92,6 +94,8 @@ impl CarriedFiles {
 
     /// For a file that is not logged. After an error its ingester uploads it.
     pub async fn upload_first(&self, object: &ObjectName, file: &CarriedFile) -> Result<()> {
+        // It may have been suspended since it took the commit, and the store recovered meanwhile.
+        self.leadership.until_valid().await?;
         let state = self.context.replica.get();
         // It will be refused, and after a recovery no catalog could tell whose upload it is.
         if state.is_some_and(|it| object.began < it.head().timeline.commit_floor) {

@@ -107,7 +107,7 @@ pub async fn lead(
         leadership.until_valid().await?;
         let redo = logged.redo(&*context.bucket);
         within(OPEN_TIMEOUT, "uploading the last commit's files", redo).await?;
-        let carried_files = Arc::new(CarriedFiles::new(context.clone()));
+        let carried_files = Arc::new(CarriedFiles::new(context.clone(), leadership.clone()));
         let watermark = Arc::new(Watermark::new(context.clone(), epochs));
         last_watermark = Some(watermark.clone());
 
