@@ -216,7 +216,7 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
             sleep(seconds(30)).await;
             for _ in 0..10 {
                 let began = Instant::now();
-                expect_new_file(&cluster, seconds(12)).await;
+                expect_new_file(&cluster, 9 * round_trip).await;
                 let wait = began.elapsed().div_duration_f64(round_trip);
                 WAITS.lock().push(wait);
             }
@@ -229,21 +229,22 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
     assert!(mean < 4.25, "a file took {mean} round trips on average");
 }
 
-/// No flush may fail meanwhile, or leave the bucket taken for unwritable, and the lead must stay.
+/// No flush may take over `limit`, fail, or leave the bucket taken for unwritable, and the lead must stay.
+///
+/// The limit is for each, since senders may draw several batches in a row that hold only retries.
 async fn expect_new_file(cluster: &Cluster, limit: Duration) {
     let worker = cluster.member(INGEST).worker;
-    let deadline = Instant::now() + limit;
-    loop {
-        let flush = timeout_at(deadline, worker.ingest()).await;
-        let has_added = flush.expect("no file was added in time").unwrap();
+    for _ in 0..10 {
+        let flush = timeout_at(Instant::now() + limit, worker.ingest()).await;
+        let has_added = flush.expect("a flush took too long").unwrap();
         assert_eq!(worker.catalog.check_writable(), Ok(()));
         assert_eq!(terms(cluster), 1);
         if has_added {
             return;
         }
         sleep(Duration::from_millis(100)).await;
-        assert!(Instant::now() < deadline, "no file was added in time");
     }
+    panic!("ten flushes added no file");
 }
 
 /// Flushes that the test above draws only now and then.
