@@ -15,6 +15,8 @@ One file for each decision that would be costly to undo: the problem, the option
 | [sick-nodes.md](sick-nodes.md) | takeovers in two seconds, health judged against peers, and a full bucket |
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
 | [id-window.md](id-window.md), [id-window-attack.md](id-window-attack.md) | stored rows answer old retries, so that most ids expire; what an independent test of that found |
+| [quick-acks.md](quick-acks.md), [admission.md](admission.md), [compactor-cpu.md](compactor-cpu.md) | files that travel inside their commits; whom to refuse under overload; the compactor's profile |
+| [registrars.md](registrars.md) | taking ids out of the leader: built, and not yet in the product |
 | [last-commit.md](last-commit.md), [backup.md](backup.md) | telling a rolled-back commit from a crash; backing up a running store |
 | [feature-level.md](feature-level.md) | shutting out a release that cannot be changed, and where rolling upgrades begin |
 | [file-layout.md](file-layout.md) | what is in a data file |

@@ -455,7 +455,7 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | A recovery that forgets a request's id hashes every row from that request's oldest on | [N](bugs/N-a-lost-file-doubles-its-requests-other-rows.md) |
 | A first merge decodes each input's lineage, if that has at most 64 KiB | [N](bugs/N-a-recovered-merge-hands-on-no-ancestors.md) |
 | A leader that has just started makes two more small reads. On a catalog that was copied or put back, it also commits the undecided uploads with logs that have no identity, so their retries can be there twice | [N](bugs/N-file-names-lag-behind-commits.md) |
-| The list of segments of ids has a new field, for ids that were lost. A recovery hashes every row until those would have expired | [N](bugs/N-both-copies-of-ids-are-lost.md#still-open) |
+| The list of segments of ids has a new field, for ids that were lost. A recovery hashes every row until those would have expired | [N](bugs/N-both-copies-of-ids-are-lost.md) |
 | A gRPC call beyond the budget of requests gets `grpc-status: 14`, and no 503. A slow export is also waited for beside slow ones of other connections. A `null` in an `arrayValue` is kept, so a request with one can be doubled by a retry across the upgrade | [N](bugs/N-java-does-not-retry-a-refused-stream.md), [N](bugs/N-a-narrow-link-behind-nginx-never-drains.md#cost), [N](bugs/N-a-json-array-loses-its-nulls.md#cost) |
 | A search for `field:(a b)`, `field:(a, b)` or `field:(a or b)` is a 400 | [N](bugs/N-a-list-without-or-excludes-nothing.md) |
 | A node of c796b1d that finds a new leader costs that one write, and waits up to half a second for it | [N](bugs/N-an-old-ingesters-upload-is-a-stranger.md#at-a-change-of-leader) |

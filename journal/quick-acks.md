@@ -64,3 +64,7 @@ The ceiling went from about 2,000 a second to 3,250, so **3,000 is not yet safe*
 
 The simulation plays its stories of faults, accidents, sick nodes and recoveries with carried files, on 200 seeds. Its oracle checks that nobody is told of a file, or reads it, before the bucket has it.
 A real node was also killed while the bucket refused a logged file. After a restart, and in another run after `stratum recover`, its records were there once, also when they had been sent again.
+
+## Found by the whole suite
+
+In seed 67 a leader was suspended between taking a commit and uploading its file. The store was recovered meanwhile, and on waking it uploaded a file that no catalog could account for. It now waits for a valid lease first.

@@ -21,7 +21,7 @@ The month behind it had faults of its own ([synthesised-past.md](synthesised-pas
 | **Run the real cluster in slow motion, keep its objects and commits, and play those** | Chosen. Only the last was built |
 
 A preloaded library (`clock.c`) makes every clock and timeout of the recording 2.5 times slower: the nodes', the senders' and the bucket's. The cluster is the one that the true rate
-needs, eight writers of eight cores. It is whichever binary is named, so a change to flushes, merges or summaries is in the next recording, and an older release makes and reads its own store.
+needs, writers of eight cores. It is whichever binary is named, so a change to flushes, merges or summaries is in the next recording, and an older release makes and reads its own store.
 
 **Slow clocks alone would be too kind.** A merge that computes for 5 s would take 2 s by the cluster's clock. So the library also holds each of the writers' threads to 1/2.5 of a core, from a
 profiling timer's signal. Time spent waiting for a core counts towards that. The leader is not held back: it works for each record's id, and at this rate would set the pace instead of the senders.
@@ -91,6 +91,32 @@ four queries a second, already keep six cores busy, so a query costs about 1.5 C
 
 **The storm**, on 9246220c, for five minutes in front of a month of a fiftieth of the density, is in [docs/benchmarks.md](../docs/benchmarks.md#the-storm). Three cores of query nodes are overloaded by this crowd before
 the storm begins, so its first row says little yet. Real compactors reached a backlog of 0 beside the month's 847,000 files in 24 s.
+
+## After the first work on queries
+
+One run each, at full size and on quiet machines, but shortened to fit their disks: 45 s of lead-in, 20 s of empty nodes and 50 s measured. A first attempt at the usual length filled the disk.
+The first three rows are of deca0dfe. The others are of 991a9c25 with the seven commits from e0871f19 to a228ce9c.
+
+| | window | records/s | one term: p50, p99 ms | rows: p50, p99 | panels failed | query cores busy | main number |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 200 people, 200 dashboards | on | 1.61M | 27,566, endless | 28,068, endless | 205 of 4,000 | 19.8 | endless |
+| the same, exact bounds | on | 1.61M | endless | 57,806, endless | 1,552 of 3,600 | 17.6 | endless |
+| 6 people who think for 0.5 s | on | 1.61M | 135, 1,385 | 450, 2,492 | | 10.1 | 2,492 |
+| 200 and 200 | on | 1.82M | endless | endless | 3,362 of 3,618 | **11.2** | endless |
+| 50 and 50 | on | 1.82M | 131, 1,996 | 474, 10,890 | 0 of 1,000 | 13.1 | 10,890 |
+| 200 and 200 | **off** | 1.82M | 831, 19,404 | 1,801, 49,285 | 0 of 4,000 | 23.9 | **49,285** |
+
+None of 1,780 checked answers was wrong.
+
+**The window collapses under the crowd, so it is off by default.** In the fourth row the mean query took 44 s. It used 39 ms of CPU, queued 8 s for a core and waited 0.6 s for the bucket. The other 35 s are in no counter, and are presumably the wait
+for homes. Half of the cores were idle, no node passed 4.3 GB, and the mean query got 0.02 files from the window, against 144 in the fifth row. So builds hardly ever finished. One guess: each query waits for every home, so one node that falls behind
+stops all, and its builds then rank below the waiting queries. That was not checked. 1919c100 bounds the wait for merged files, and has not been timed.
+
+**Without the window the cores are full,** and the worst kinds are those with a word and no service: `term-newest` (p99 55 s), `term-histogram` (27 s) and `absent-word` (p50 11 s).
+
+**The recording's rate.** I lifted the limit on the leader's uploads, as planned above, and the rate stayed at 1.61M. So that guess was wrong. The writers were refusing requests for want of processor. With 11 of them in place of 8 it is 1.82M.
+
+**What went wrong in the method.** The window was timed only on a machine whose load was 70 to 190, where its collapse looked like noise. It was on by default for 90 minutes before a quiet run compared it with its absence.
 
 ## The month: every counted row exists
 

@@ -1,5 +1,7 @@
 # The window: the newest files, indexed in memory
 
+**It is off by default:** at full size the crowd [collapsed with it, and was answered without it](true-rate.md#after-the-first-work-on-queries).
+
 **The problem.** Rows get their summaries after 20 to 40 s. At the true rate that is about 60M rows, and every query that ends now scanned them on whichever node was asked:
 4 to 7 CPU-seconds for a word. Rounded searches end before those rows ([newest-minutes.md](newest-minutes.md)), and yet a rounded count opened 200 files and read 117 MB
 ([true-rate.md](true-rate.md)). One record in 200 is up to an hour late, so every row group of every flushed file has a few rows that any query about the last hour must see.

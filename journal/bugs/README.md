@@ -149,7 +149,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-an-upload-outlives-its-retry.md) | Without checkpoints, a recovery doubles an upload that has outlived its retry | no fix exists | `accidents::salvage::uploads::an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints` |
 | [N](N-array-agg-takes-quadratic-time.md) | A large `array_agg` runs out of time, not memory, and a test fails now and then | fixed | `tests::hostile::memory::a_large_constant_that_is_copied_for_every_row_ends_alone` |
 | [N](N-block-without-identity-is-doubled.md) | A block without an identity is doubled if its 200 is lost | proved | `a_block_without_an_identity_is_kept_each_time_that_it_comes` |
-| [N](N-both-copies-of-ids-are-lost.md) | Retries are doubled once `ids/` and `id-copies/` have both been lost | partly fixed | `known_issue_a_retry_is_doubled_if_both_copies_of_the_ids_are_lost_at_once` |
+| [N](N-both-copies-of-ids-are-lost.md) | Retries are doubled once `ids/` and `id-copies/` have both been lost | fixed | `a_recovery_restores_either_copy_of_the_ids` |
 | [N](N-char-is-not-padded.md) | A cast to `CHAR(n)` cuts a text, but does not pad it | partly fixed | `sql::scripts::padding`; open: `known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused` |
 | [N](N-checks-of-simulated-recoveries.md) | Three checks of the simulated recoveries asked for what no recovery can know | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
 | [N](N-copies-of-commits-pile-up.md) | Copies of commits that cannot be deleted make every takeover slower | fixed | `simulation::scenarios::copies_of_commits_that_could_not_be_deleted_do_not_slow_a_takeover` |
@@ -533,12 +533,14 @@ The table names one test for each, and its file has the rest. A test named `know
 | [NX17](NX17-a-bucket-lists-in-no-order.md) | A bucket may list in no order, and only by whole folders | fixed | `id_segments::tests::a_listing_is_left_early_only_while_it_is_in_order` |
 | [NX9](NX9-a-json-line-with-nan-loses-its-fields.md) | A JSON line with `NaN` loses its service, trace and fields | fixed | `tests::objects::a_value_that_is_no_json_costs_a_line_none_of_its_fields` |
 | [N](N-edges-of-the-new-inputs.md) | Four edges of the new inputs | partly fixed | see its file |
-| [N](N-some-dated-layouts-count-as-untimed.md) | `stratum ingest` takes some dated layouts for untimed, and stores them again after rotation | open for layouts whose time one line does not make certain | `ingest::file_identity::tests::histories` |
-| [SE12](SE12-mistyped-values-that-are-still-taken-literally.md) | Some mistyped values are still taken literally, and other corners of searches | open | see its file |
-| [N](N-a-backup-of-a-partly-restored-store.md) | A backup of a store that was just partly restored lacks its last commit | open | see its file |
+| [N](N-some-dated-layouts-count-as-untimed.md) | `stratum ingest` takes some dated layouts for untimed, and stores them again after rotation | fixed for every layout whose time is read | `ingest::file_identity::tests::histories` |
+| [SE12](SE12-mistyped-values-that-are-still-taken-literally.md) | Some mistyped values are still taken literally, and other corners of searches | fixed | see its file |
+| [N](N-a-backup-of-a-partly-restored-store.md) | A backup of a store that was just partly restored lacks its last commit | fixed | see its file |
 | [N](N-a-fast-crash-loop-ranks-after-its-callers.md) | A fast crash loop ranks after its callers | open | see its file |
 | [N](N-an-old-recover-misreads-parsed-rows.md) | the last release's `recover` forgets the retries of rows that this one parsed | open | see its file |
-| [N](N-equal-times-of-lines-interleave.md) | Lines of one time interleave across requests | open | see its file |
+| [N](N-equal-times-of-lines-interleave.md) | Lines of one time interleave across requests | fixed for `/api/v1/lines` | see its file |
 | [N](N-exact-dependencies-fail-on-a-busy-store.md) | `/api/dependencies` fails on a few million spans | open | see its file |
 | [N](N-pages-across-releases-repeat-rows.md) | pages that go through old and new nodes repeat and skip rows | fixed | `search_reach::pages_do_not_go_on_from_a_release_that_finds_other_rows` |
-| [N](N-some-sums-divide-as-integers.md) | Some sums still divide as integers | open | see its file |
+| [N](N-some-sums-divide-as-integers.md) | Some sums still divide as integers | fixed | see its file |
+| [N](N-an-upload-after-a-recovery-is-a-stranger.md) | An upload between a recovery and its first leader passes for another history's | open | see its file |
+| [N](N-two-files-can-get-one-name.md) | Two files can get one name, and one of them is lost | fixed | `catalog::tests::names::no_two_names_of_one_version_are_equal` |
