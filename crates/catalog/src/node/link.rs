@@ -71,6 +71,8 @@ pub struct Link {
     /// Set to have this node give up the lead once, if it has it and another could take it.
     pub is_leaving: Watched<bool>,
     pub strain: Watched<Strain>,
+    /// When this node last failed to reach a registrar, with the digest of that assignment.
+    pub(super) detour: Watched<Option<(u64, Instant)>>,
     pub timer: Timer,
     pub names: Names,
     pub(super) leaderless: Leaderless,
@@ -94,6 +96,7 @@ impl Link {
             is_leaving: Watched::default(),
             names: Names::default(),
             strain: Watched::default(),
+            detour: Watched::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),
@@ -109,6 +112,7 @@ impl Link {
             may_lead: config.may_lead,
             holds_files: self.holds_files(),
             tags_files: true,
+            may_register: config.may_lead && !config.is_visitor,
             level_max: Level::NEWEST.number(),
             is_unhealthy: self.health.read(Health::is_unhealthy)
                 || self.store_instance.standing().is_observer,

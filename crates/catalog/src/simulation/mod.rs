@@ -29,6 +29,7 @@ mod readiness;
 mod rebuilding;
 mod rebuilding_ids;
 mod recoveries;
+mod registrars;
 mod row;
 mod salvage;
 mod scenarios;

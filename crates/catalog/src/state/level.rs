@@ -32,6 +32,8 @@ impl Level {
     pub const CARRIED_FILES: Self = Self(1);
     /// Most ids expire before their rows, and the entry of a merged file says how old its rows are.
     pub const SHORT_LIVED_IDS: Self = Self(1);
+    /// The catalog may log a commit's ids by naming its file.
+    pub const IDS_IN_FILES: Self = Self(1);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
 
