@@ -93,6 +93,8 @@ pub struct Args {
     /// With this, the accidents scenario also sends retries of every age.
     #[arg(long, help_heading = SERVER_FLAGS)]
     pub(super) id_window: Option<humantime::Duration>,
+    #[arg(long, help_heading = SERVER_FLAGS)]
+    pub(super) id_shards: Option<u32>,
 }
 
 const SERVER_FLAGS: &str = "The servers' flags (with --nodes, say what they were started with)";

@@ -12,6 +12,7 @@ mod power_cut;
 mod present;
 mod put_back;
 mod recovery;
+mod registrars;
 mod resending;
 mod salvage;
 
