@@ -37,7 +37,28 @@ replace a wider one. So a file that left anything out also has its commit's own 
 
 ## Measurements
 
-MEASURED
+**The target, 4M records a second for 90 s with an ack p99 under 1 s, has not been shown.** Nor has 1.9M for longer than 15 s.
+
+These are all the runs of `bench/registrars.py` that ended, with claims as sorted sets. Each had eight cores for the nodes, the load and the S3 stand-in, and the catalog was built with little optimisation.
+The machine's load was 100 to 270 on 32 cores, so **the nodes waited for a core 1.5 to 13 times as long as they ran.** Only the CPU times and the comparisons of neighbouring runs mean much.
+The load has only ids, in 40 files a second, so an ack here lacks an ingester's batching and encoding. Runs took 15 s unless they say otherwise.
+
+| offered | server | acked a second | ack p50, p99 | CPU a record: leader; other nodes | leader's GiB |
+|---|---|--:|--:|--:|--:|
+| 1.9M | 9246220c, twice | 0.77M; 0.82M | 15, 24 s; 13, 21 s | 1,130 to 1,270 ns | 2.2 |
+| 1.9M | one shard, in turn with those | 1.87M; 1.87M | 0.56, 1.02 s; 0.50, 1.03 s | 970 to 1,100 | 1.2 |
+| 1.9M | one shard, at a load of 199 | **0.65M** | 10, 32 s | | 1.2 |
+| 1.9M, 60 s | one shard | **0.92M** | 17, 57 s | 1,130 | 3.1 |
+| 1M | 9246220c | 0.43M | 10, 22 s | 1,360 | 1.2 |
+| 1M | 2 shards on 2 nodes | 0.99M | 1.1, 2.3 s | 85; 1,400 | 0.11 |
+| 2M | the same, most starved | **0.74M** | 13, 29 s | 257; 1,370 | 0.38 |
+| 4M | 4 shards on 2 nodes | **2.94M** | 6.3, 9.1 s | 21; 1,070 | 0.11 |
+| 0.5M of OTLP, 2 ingesters, 10 s | 2 shards on 2 nodes | 0.48M | 0.73, 1.4 s | 98; 1,030 | 0.10 |
+
+With shards elsewhere, the leader's work is level: 0.05 to 0.08 cores and 0.1 GiB from 0.5M to 2.9M a second, but for the most starved run. The work on ids has moved, and has hardly shrunk.
+At 1M a second, acks paused for 4.8 s when the leader was killed, and for 1.2 s when a registrar was.
+
+The archiver now uploads and reads segments side by side. By calculation that takes it from 0.8 to 0.3 s for a million ids. It was not measured by itself.
 
 ## Wrong guesses
 
@@ -52,4 +73,17 @@ all three, so each look-up costs more just when there is least time. One filter 
 
 ## How it was tested
 
-TESTED
+| | |
+|---|---|
+| `simulation::registrars`: eleven scenarios, and a short story on seeds 1,000,000 to 1,099,999 | All held. A seed takes about 22 ms. 42,148 read a lineage, and 3,497 had a claim withdrawn. That was before the two fixes below |
+| The other stories, now with one to three shards | Held on 24 to 60 seeds each, which is fewer than `make test` runs. For recoveries, see below |
+| End-to-end tests of retries, identities, durability, accidents and upgrades | All 160 held |
+| The checker, four runs on that machine | No record of 19M was lost or doubled, but **no run passed**. With three shards, `mixed` broke `DamageNamed` by a query's timeout; `accidents` broke `Rejections`, where the judge held an expired batch's count against a fresh one in the same request; and `retries` was too short and slow to count. An upgrade from 9246220c broke `QueryStatus`, with 400s for tails' cursors |
+
+Two bugs were found:
+
+- By reading: a backup that applied the copy of a last commit lacked the ids that only its file had.
+- The story of recoveries failed on 4 seeds of 340. A recovery that finds no settings makes one shard of all, and the simulated nodes restarted with three. They deleted segments as orphans, and doubled records.
+  Real nodes read the number as they start, and now so do those. Seed 520 of 600 still failed, by a node that had slept through the recovery, as a real one could. So a recovery writes the number into the head, and a node that knows another does not lead. All 600 then held, as did 5,000 more of the short story.
+
+Nobody but its author has attacked it yet.
