@@ -50,7 +50,7 @@ One guess was wrong. I took the second simulated failure for two events with equ
 
 | what was run | outcome |
 |---|---|
-| The simulation, seeds 1,000,000 to 1,099,999, on 836700b2: 59,000 in which ids expire, 40,000 in which segments are lost too, 750 with recoveries and 250 with backups. A seed of the first two takes 0.09 s, since it has no queries, rebuilds or cleaning up | None failed. In 31,804, rows changed what was left out. The tester's two fixes came later, and have not had these seeds |
+| The simulation, seeds 1,000,000 to 1,099,999, on d1e41537: 59,000 in which ids expire, 40,000 in which segments are lost too, 750 with recoveries and 250 with backups. A seed of the first two takes 0.09 s, since it has no queries, rebuilds or cleaning up | None failed. In 31,804, rows changed what was left out. The tester's two fixes came later, and have not had these seeds |
 | The model, 100,000 cases; `equal_ids_give_equal_rows`, 256 cases through flushed and merged files | hold |
 | `check --scenario accidents --id-window 0s`, seed 6701: 18 faults, 3 of them recoveries; 0.9M records | passed |
 | The same with `--upgrade-from` 9246220c, seed 6702: 24 faults, 4 of them recoveries; 2.3M records. A wrapper gave the store a window of zero after its upgrade, and the nodes' counters showed rows being compared | Nothing was lost, doubled or wrongly counted. But the run **fails**, on two 410s for a tail's cursor of the other release, as [documented](../docs/upgrading.md). A first run also broke `HonestCause`, since the checker did not record the upgrade's restarts as faults |

@@ -33,7 +33,7 @@ The second row's GETs include up to 58% of repeats. What is left is the month, w
 
 | four people and four dashboards, with the window | ranges from caches | MB a query: one term | last minute | a panel | all GETs/s, MB/s |
 |---|--:|--:|--:|--:|--:|
-| derived objects only (765cb6a3) | 5% | 5.2 | 93 | 1.8 | 240, 111 |
+| derived objects only (d0bfb808) | 5% | 5.2 | 93 | 1.8 | 240, 111 |
 | **data too** | 78% | 1.8 | 43 | 1.0 | 234, 154 |
 
 Both of those runs were starved of processor, and have only four or five queries of each of people's classes. Nearly all ranges are of data files, and the window reads part of each anyway.

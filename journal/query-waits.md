@@ -42,7 +42,7 @@ No order makes up for the cost of a panel: at 35 ms the burst alone fills the no
 A task carries its query's age to a peer, or it would queue twice.
 
 **Ageing made one thing worse.** The window's builds had accounts like queries', and aged too. On nodes that got one core each, builds fell behind, and queries with no work at all then queued for 3.7 s behind the backlog.
-A run at full size (deca0dfe) had that fault too, and in it every kind of query waited 25 to 35 s, even an old trace. That fits, but was not shown to be the cause.
+A run at full size (b0256928) had that fault too, and in it every kind of query waited 25 to 35 s, even an old trace. That fits, but was not shown to be the cause.
 Background work now has a fixed age. A test holds that order; neither run was repeated.
 
 ## The lease, and hedging

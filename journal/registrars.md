@@ -1,6 +1,6 @@
 # Ids leave the leader
 
-**This is not in the product.** It has not yet been attacked by anyone else, and no run of the fault checker has passed with it. Its code is commit 8ce5d042.
+**This is not in the product.** It has not yet been attacked by anyone else, and no run of the fault checker has passed with it. Its code is commit 7958b037.
 
 ## The problem
 

@@ -95,7 +95,7 @@ the storm begins, so its first row says little yet. Real compactors reached a ba
 ## After the first work on queries
 
 One run each, at full size and on quiet machines, but shortened to fit their disks: 45 s of lead-in, 20 s of empty nodes and 50 s measured. A first attempt at the usual length filled the disk.
-The first three rows are of deca0dfe. The others are of 991a9c25 with the seven commits from e0871f19 to a228ce9c.
+The first three rows are of b0256928. The others are of ebd9d78d with the seven commits from a7037da4 to bffd87c1.
 
 | | window | records/s | one term: p50, p99 ms | rows: p50, p99 | panels failed | query cores busy | main number |
 |---|---|--:|--:|--:|--:|--:|--:|
@@ -110,7 +110,7 @@ None of 1,780 checked answers was wrong.
 
 **The window collapses under the crowd, so it is off by default.** In the fourth row the mean query took 44 s. It used 39 ms of CPU, queued 8 s for a core and waited 0.6 s for the bucket. The other 35 s are in no counter, and are presumably the wait
 for homes. Half of the cores were idle, no node passed 4.3 GB, and the mean query got 0.02 files from the window, against 144 in the fifth row. So builds hardly ever finished. One guess: each query waits for every home, so one node that falls behind
-stops all, and its builds then rank below the waiting queries. That was not checked. 1919c100 bounds the wait for merged files, and has not been timed.
+stops all, and its builds then rank below the waiting queries. That was not checked. 6a787de0 bounds the wait for merged files, and has not been timed.
 
 **Without the window the cores are full,** and the worst kinds are those with a word and no service: `term-newest` (p99 55 s), `term-histogram` (27 s) and `absent-word` (p50 11 s).
 

@@ -80,7 +80,7 @@ and the newest rows. The machine's load was 110 to 190, and the nodes got under 
 | one service, p50 ms | 16,130 | 1,141 |
 
 Building takes about one core for 300,000 records a second, however few ask. At three queries a second that is more than it saves. And where the cores did not suffice, **every query waited behind the backlog of builds**,
-while without the window small queries went first. A run at full size (deca0dfe, with the first index of words) never recovered from its cold start either, presumably for that reason.
+while without the window small queries went first. A run at full size (b0256928, with the first index of words) never recovered from its cold start either, presumably for that reason.
 So a merged file's build is now waited for during its first second only. That change has not been timed. Nor have a single node, `dense`, `busiest`, or the loss of nodes.
 
 ## Faults

@@ -1,7 +1,7 @@
 # N: An upload between a recovery and its first leader passes for another history's
 
 - **State:** open
-- **Found by:** the outside recorder, in seed 18071 on deca0dfe ([the run](../id-window-attack.md#the-recorder)). Release 9246220c has it too
+- **Found by:** the outside recorder, in seed 18071 on b0256928 ([the run](../id-window-attack.md#the-recorder)). Release 9246220c has it too
 - **Test:** none in the repository. The steps below showed it on both commits
 
 ## How it showed
