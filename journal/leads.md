@@ -13,3 +13,11 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **From reading**
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
+
+## Tests that a second reader found weaker than before
+
+These were read, not run, and none is mended yet.
+
+- `compact/src/policy/simulation.rs` changed its sampling after a query met 25 files, against a limit of 4. Such queries remain, and the new reserve for live merges may be their cause. It should also sample by rows.
+- The simulated backups trust the backup's own claims. Ids that expire too early would pass, and so would an extra version that has ids without rows. No run is required to reach that version.
+- Simulated readers now take a plain snapshot only when a tentative one fails. They should alternate.

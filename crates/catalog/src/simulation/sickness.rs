@@ -216,7 +216,7 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
             sleep(seconds(30)).await;
             for _ in 0..10 {
                 let began = Instant::now();
-                expect_new_file(&cluster, 9 * round_trip).await;
+                expect_new_file(&cluster, seconds(12), round_trip).await;
                 let wait = began.elapsed().div_duration_f64(round_trip);
                 WAITS.lock().push(wait);
             }
@@ -229,20 +229,26 @@ fn a_bucket_that_is_very_slow_is_not_taken_for_a_silent_one() {
     assert!(mean < 4.25, "a file took {mean} round trips on average");
 }
 
-/// No flush may take over `limit`, fail, or leave the bucket taken for unwritable, and the lead must stay.
+/// No flush may fail meanwhile, or leave the bucket taken for unwritable, and the lead must stay.
 ///
-/// The limit is for each, since senders may draw several batches in a row that hold only retries.
-async fn expect_new_file(cluster: &Cluster, limit: Duration) {
+/// Senders may draw many batches in a row that hold only retries. Only the first two count towards the `limit`.
+async fn expect_new_file(cluster: &Cluster, limit: Duration, round_trip: Duration) {
+    const PAUSE: Duration = Duration::from_millis(100);
     let worker = cluster.member(INGEST).worker;
-    for _ in 0..10 {
-        let flush = timeout_at(Instant::now() + limit, worker.ingest()).await;
-        let has_added = flush.expect("a flush took too long").unwrap();
+    let mut deadline = Instant::now() + limit;
+    for flushes in 1..=10 {
+        let began = Instant::now();
+        let flush = timeout_at(deadline.min(began + 9 * round_trip), worker.ingest()).await;
+        let has_added = flush.expect("no file was added in time").unwrap();
         assert_eq!(worker.catalog.check_writable(), Ok(()));
         assert_eq!(terms(cluster), 1);
         if has_added {
             return;
         }
-        sleep(Duration::from_millis(100)).await;
+        if flushes > 2 {
+            deadline += began.elapsed().min(4 * round_trip) + PAUSE;
+        }
+        sleep(PAUSE).await;
     }
     panic!("ten flushes added no file");
 }
