@@ -25,4 +25,4 @@ These were read, not run, and none is mended yet.
 ## A node on an outdated catalog did not exit
 
 In the outside recorder's seed 19181, on 601d97d0, `catalog/` was put back from a copy that was 44 s old. A node that then started was to exit with 1, and was still running after 30 s (promise A6). Its output was not kept,
-so whether it served is unknown. The recovery after it lost no record, and no answer was wrong. The whole test suite was running on the same machine. The cause has not been found.
+so whether it served is unknown. The recovery after it lost no record, and no answer was wrong. The whole test suite was running on the same machine. In four short repeats of that fault alone, the node exited within 5 s. The cause has not been found.
