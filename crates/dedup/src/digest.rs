@@ -6,7 +6,9 @@
 //!
 //! Stored ids depend on every byte of this. `ids_never_change` holds some.
 
-use stratum_model::{Attributes, Log, Origin, Signal, Span, Tenant, Value, attribute};
+use stratum_model::{
+    Attributes, Log, Origin, Signal, Span, Tenant, Value, attribute, kubernetes_service,
+};
 
 pub(crate) const SERVICE_KEY: &str = "service.name";
 
@@ -90,6 +92,18 @@ impl Hasher {
         let name = attribute(&origin.resource, SERVICE_KEY);
         let name = name.unwrap_or(&Value::Empty);
         self.begin(Tag::Service).value(name).finish()
+    }
+
+    /// The service within which a uid is unique, which is that of its row. A span's ids are unique
+    /// everywhere, so it need not depend on Kubernetes' attributes, which a Collector may add between tries.
+    pub fn service_of_uid(&mut self, origin: &Origin) -> u128 {
+        let stated = attribute(&origin.resource, SERVICE_KEY);
+        if stated.is_none_or(|it| *it == Value::Empty)
+            && let Some(name) = kubernetes_service(&origin.resource)
+        {
+            return self.begin(Tag::Service).value(&name.into()).finish();
+        }
+        self.service(origin)
     }
 
     /// A line of a file is known by its name alone (`line`).

@@ -39,6 +39,20 @@ pub struct Fingerprint {
     pub(crate) is_name: bool,
     /// As in [`Delivery::Block`].
     pub(crate) block: Option<u32>,
+    is_time_observed: bool,
+}
+
+impl Fingerprint {
+    /// For a log that stated no time, and whose row has its observed time instead. As with ids, that
+    /// is not the log which stated that very time.
+    #[must_use]
+    pub fn with_time_observed(self, is_time_observed: bool) -> Self {
+        Self {
+            hash: self.hash ^ u128::from(self.is_time_observed != is_time_observed),
+            is_time_observed,
+            ..self
+        }
+    }
 }
 
 /// Takes the fingerprints of one tenant's rows.
@@ -79,6 +93,7 @@ impl Fingerprinter {
             hash,
             is_name,
             block,
+            is_time_observed: false,
         }
     }
 }
@@ -118,6 +133,7 @@ pub struct EqualRows {
 impl EqualRows {
     /// With none found yet.
     pub fn of(wanted: impl Iterator<Item = Fingerprint>) -> Self {
+        let wanted = wanted.flat_map(|it| [it, it.with_time_observed(false)]);
         Self {
             counts: wanted.map(|it| (it.hash, (0, None))).collect(),
             found: AHashSet::new(),
@@ -135,7 +151,12 @@ impl EqualRows {
     /// Tells a `request` what was found of its `own` rows, which come in order.
     pub fn note_in(&self, request: &mut Identity, own: &[(u32, Fingerprint)], horizon: IdHorizon) {
         let equal = own.iter().filter_map(|&(row, fingerprint)| {
-            let &(stored, any_block) = self.counts.get(&fingerprint.hash).filter(|it| it.0 > 0)?;
+            let may_lack_any_id = request.rows[row as usize].time < horizon.lost.before;
+            // Rows of format 4 do not say that their time was observed. Their ids last, unless they are lost.
+            let unmarked = may_lack_any_id.then(|| fingerprint.with_time_observed(false));
+            let (fingerprint, (stored, any_block)) = (std::iter::once(fingerprint).chain(unmarked))
+                .filter_map(|it| Some((it, *self.counts.get(&it.hash)?)))
+                .find(|(_, (stored, _))| *stored > 0)?;
             let own_block = fingerprint
                 .block
                 .filter(|_| self.found.contains(&fingerprint));
@@ -146,7 +167,7 @@ impl EqualRows {
                 stored_block: own_block.or(any_block),
                 follows_neighbour: false,
                 fills_its_times: false,
-                may_lack_any_id: request.rows[row as usize].time < horizon.lost.before,
+                may_lack_any_id,
             })
         });
         request.equal_rows = equal.collect();

@@ -214,7 +214,7 @@ impl OriginHashes {
         uid: Option<&Value>,
     ) -> (u128, u64) {
         if let Some(uid) = uid {
-            let service = self.service(hasher, origin);
+            let service = *(self.service).get_or_insert_with(|| hasher.service_of_uid(origin));
             return (hasher.log_with_uid(service, uid, log), first_bytes(uid));
         }
         let resource = *self.resource.get_or_insert_with(|| hasher.resource(origin));

@@ -159,9 +159,10 @@ impl Intake {
         let (time, verdict) = self.begin_log(log)?;
         self.identity.add_log(origin, log, time, verdict);
         stratum_dedup::strip_line(log);
+        let is_time_observed = log.time == 0 && log.observed_time.is_some();
         log.time = time;
         self.push(origin, time, verdict, |builder| {
-            builder.push_parsed_log(log, additions)
+            builder.push_parsed_log(log, additions, is_time_observed)
         })
     }
 

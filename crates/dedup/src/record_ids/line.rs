@@ -85,7 +85,7 @@ impl IdentityBuilder {
     ) {
         let (Self { hasher, block, .. }, log) = (&mut *self, line.log);
         if let Some(uid) = line.own_uid.filter(|_| verdict.is_ok()) {
-            let service = hasher.service(origin);
+            let service = hasher.service_of_uid(origin);
             block.aliases.0.push(Alias {
                 place: block.rows.len(),
                 hash: hasher.log_with_uid(service, uid, log),

@@ -1,16 +1,16 @@
 //! What a node adds to a record, and how its row remembers what was sent.
 //!
-//! A row may differ from its record in three ways: bytes that are text are stored as text, a log has
-//! the [`Additions`] that were parsed out of its body, and a service is named after Kubernetes'
-//! attributes. Such a row has a *mark* in `_types`, after its signatures, where a reader that knows
-//! nothing of it passes over it:
+//! A row may differ from its record in four ways: bytes that are text are stored as text, a log has
+//! the [`Additions`] that were parsed out of its body, a log with no time has its observed time, and a
+//! service is named after Kubernetes' attributes. Such a row has a *mark* in `_types`, after its
+//! signatures, where a reader that knows nothing of it passes over it:
 //!
 //! ```text
 //! sis ^ s-u ^ ss ^ t
 //! ```
 //!
 //! These are the signatures as stored; the same as sent, with `-` for an added attribute and `u` for
-//! bytes that are stored as text; the origin's as sent; and a letter for each id that was added.
+//! bytes that are stored as text; the origin's as sent; and a letter for each id or time that was added.
 //!
 //! Invariant: rows are compared, and spans returned, as they were sent. So a retry is like its stored
 //! row whatever parser made either, or none.
@@ -34,6 +34,7 @@ pub(super) const SEPARATOR: char = '^';
 pub(super) const ADDED: u8 = b'-';
 pub(super) const TRACE_ID_ADDED: char = 't';
 pub(super) const SPAN_ID_ADDED: char = 'p';
+pub(super) const TIME_OBSERVED: char = 'o';
 const BYTES_AS_TEXT: u8 = b'u';
 
 /// If they are UTF-8, with no control character but those of white space and colours. Ids and hashes
@@ -115,7 +116,7 @@ impl Signatures {
 pub(super) struct Mark<'t> {
     pub signatures: &'t str,
     pub origin: &'t str,
-    pub added_ids: &'t str,
+    pub added: &'t str,
 }
 
 impl<'t> Mark<'t> {
@@ -128,7 +129,7 @@ impl<'t> Mark<'t> {
         Some(Self {
             signatures: parts.next()?,
             origin: parts.next()?,
-            added_ids: parts.next()?,
+            added: parts.next()?,
         })
     }
 }
@@ -203,7 +204,7 @@ mod tests {
             ..Log::default()
         };
         builder.set_origin(&origin());
-        builder.push_parsed_log(&log, additions);
+        builder.push_parsed_log(&log, additions, false);
         builder
             .finish()
             .delivered(&mut [Some(Delivery::Key(1))].into_iter())

@@ -165,10 +165,11 @@ impl RowsBuilder {
     }
 
     pub fn push_log(&mut self, log: &Log) {
-        self.push_parsed_log(log, &Additions::default());
+        self.push_parsed_log(log, &Additions::default(), false);
     }
 
-    pub fn push_parsed_log(&mut self, log: &Log, additions: &Additions) {
+    /// With `is_time_observed`, `log.time` was not sent, and stands for its observed time.
+    pub fn push_parsed_log(&mut self, log: &Log, additions: &Additions, is_time_observed: bool) {
         let attributes = [&log.attributes, &additions.attributes];
         self.start_row(log.time, attributes, log.dropped_attributes, log.flags);
         let stated_level = Level::of(log.severity_number, &log.severity_text);
@@ -187,14 +188,12 @@ impl RowsBuilder {
         );
         self.push_id(Fixed::TraceId, trace_id.as_ref().map_or(&[], |id| &id.0));
         self.push_id(Fixed::SpanId, span_id.as_ref().map_or(&[], |id| &id.0));
-        let added_ids = [
+        let added = [
             (trace_id != log.trace_id).then_some(as_sent::TRACE_ID_ADDED),
             (span_id != log.span_id).then_some(as_sent::SPAN_ID_ADDED),
+            is_time_observed.then_some(as_sent::TIME_OBSERVED),
         ];
-        self.end_row(
-            stated_level.is_none() && additions.level.is_some(),
-            added_ids,
-        );
+        self.end_row(stated_level.is_none() && additions.level.is_some(), added);
     }
 
     pub fn push_span(&mut self, span: &Span) {
@@ -221,7 +220,7 @@ impl RowsBuilder {
             Fixed::ParentSpanId,
             span.parent_span_id.as_ref().map_or(&[], |id| &id.0),
         );
-        self.end_row(false, [None; 2]);
+        self.end_row(false, [None; 3]);
     }
 
     fn start_row(
@@ -248,12 +247,12 @@ impl RowsBuilder {
             .push(pairs);
     }
 
-    fn end_row(&mut self, is_level_added: bool, added_ids: [Option<char>; 2]) {
+    fn end_row(&mut self, is_level_added: bool, added: [Option<char>; 3]) {
         let is_changed =
             self.is_service_inferred || self.origin_signature.differ() || self.signature.differ();
         if let Some(suffix) = &self.verbatim_suffix {
             self.signature.stored.push_str(suffix);
-        } else if is_changed || is_level_added || added_ids != [None; 2] {
+        } else if is_changed || is_level_added || added != [None; 3] {
             self.scratch.clear();
             for signatures in [&self.signature, &self.origin_signature] {
                 self.scratch.push(as_sent::SEPARATOR);
@@ -262,7 +261,7 @@ impl RowsBuilder {
                 }
             }
             self.scratch.push(as_sent::SEPARATOR);
-            self.scratch.extend(added_ids.into_iter().flatten());
+            self.scratch.extend(added.into_iter().flatten());
             self.signature.stored.push_str(&self.scratch);
         }
         let types = self.shared.store(&mut self.table, &self.signature.stored);

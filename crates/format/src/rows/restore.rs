@@ -31,6 +31,11 @@ impl Row<'_> {
         Some((table.origin(number)?, record))
     }
 
+    /// Whether it is known to be of a log that stated no time, but had an observed one.
+    pub fn is_time_observed(self) -> bool {
+        (self.table.mark(self.number)).is_some_and(|it| it.added.contains(as_sent::TIME_OBSERVED))
+    }
+
     /// If it is a span or a log with a `uid_key`, and is not known to have come under a key. Such a log
     /// has no other attribute.
     pub fn named(self, uid_key: &str) -> Option<(Origin<'static>, Restored)> {
@@ -116,7 +121,7 @@ impl Table {
         let mut signature = self.restorer(row)?;
         let attributes = self.attributes(AttributeMap::Attributes, row, &mut signature)?;
         let mark = self.mark(row).unwrap_or_default();
-        let id = |column, letter| match mark.added_ids.contains(letter) {
+        let id = |column, letter| match mark.added.contains(letter) {
             true => [0; 16],
             false => self.id(column, row).to_le_bytes(),
         };

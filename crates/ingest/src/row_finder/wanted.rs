@@ -27,7 +27,8 @@ impl Key {
 /// `None` if the row's columns contradict each other.
 pub(crate) fn fingerprint(fingerprinter: &mut Fingerprinter, row: Row) -> Option<Fingerprint> {
     Some(match row.restore()? {
-        (origin, Restored::Log(log)) => fingerprinter.log(&origin, &log, row.delivery()),
+        (origin, Restored::Log(log)) => (fingerprinter.log(&origin, &log, row.delivery()))
+            .with_time_observed(row.is_time_observed()),
         (origin, Restored::Span(span)) => fingerprinter.span(&origin, &span, row.delivery()),
     })
 }

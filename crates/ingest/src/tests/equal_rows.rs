@@ -171,7 +171,7 @@ fn fingerprints(signal: Signal, records: &[Sent]) -> [Vec<Fingerprint>; 2] {
     for it in records {
         builder.set_origin(&it.origin);
         if signal == Signal::Logs {
-            builder.push_parsed_log(&it.log, &it.additions);
+            builder.push_parsed_log(&it.log, &it.additions, false);
             sent.push(fingerprinter.log(&it.origin, &it.log, it.delivery));
         } else {
             builder.push_span(&it.span);

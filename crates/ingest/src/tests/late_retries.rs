@@ -69,6 +69,33 @@ impl Forgetful {
         Ok((ack.known_rows(), told))
     }
 
+    /// Sends one log with a uid, observed an hour ago. Returns whether it was known.
+    async fn send_named(&self, resource: &'static str, states_time: bool) -> bool {
+        let time = self.cluster.now - HOUR;
+        // So that the id of the whole request does not answer.
+        let other = format!("{}", rand::random::<u64>());
+        let decode = move |intake: &mut Intake| {
+            let (key, value) = resource.split_once('=').unwrap();
+            let origin = Origin {
+                resource: vec![(key.into(), value.into())],
+                ..Origin::default()
+            };
+            for uid in ["1", &other] {
+                let mut log = Log {
+                    time: if states_time { time } else { 0 },
+                    observed_time: Some(time),
+                    attributes: vec![("log.record.uid".into(), uid.into())],
+                    ..Log::default()
+                };
+                intake.push_log(&origin, &mut log)?;
+            }
+            Ok(())
+        };
+        let memory = self.ingester.admit(&Tenant::default()).unwrap();
+        let ack = self.ingester.write(memory, envelope(), decode).await;
+        ack.unwrap().known_rows() == 1
+    }
+
     /// Until the short-lived ids of all that has been sent are gone.
     async fn wait_out_the_window(&self) {
         let (catalog, mut any) = (&self.cluster.catalog, Ids::default());
@@ -111,6 +138,27 @@ async fn a_late_retry_is_known_by_its_rows() {
     // A service that a node has chosen keeps its ids.
     check(&[("k8s.deployment.name=pay", 5..15)], (5, 0)).await;
     assert_eq!(store.cluster.stored().await.1, 20_045);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_uid_is_unique_within_the_service_that_kubernetes_gives() {
+    let store = Forgetful::new().await;
+    assert!(!store.send_named("k8s.deployment.name=cart", false).await);
+    assert!(!store.send_named("k8s.deployment.name=shop", false).await);
+    assert!(store.send_named("k8s.deployment.name=shop", false).await);
+    assert!(store.send_named(CART, false).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_tell_a_stated_time_from_an_observed_one() {
+    let store = Forgetful::new().await;
+    assert!(!store.send_named(CART, false).await);
+    assert!(!store.send_named(SHOP, true).await);
+    store.wait_out_the_window().await;
+    assert!(!store.send_named(CART, true).await);
+    assert!(!store.send_named(SHOP, false).await);
+    assert!(store.send_named(CART, false).await);
+    assert!(store.send_named(SHOP, true).await);
 }
 
 /// The errors lie in another row group than their neighbours.
