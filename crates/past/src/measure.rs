@@ -125,6 +125,7 @@ fn crowd_args(args: &Args, bounds: Bounds) -> CrowdArgs {
         check_each: Some(args.check_each),
         loose_percentiles: false,
         round: bounds == Bounds::Round,
+        last_minute: true,
         alone: 0,
     }
 }

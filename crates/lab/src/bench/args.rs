@@ -239,6 +239,9 @@ pub struct CrowdArgs {
     #[arg(default_value_ifs = by_preset([("storm", "true")]))]
     #[arg(default_value_ifs = by_benchmark(["false", "true", "true", "true"]))]
     pub round: bool,
+    /// One investigation in ten is of the last minute, with exact bounds, and is reported apart.
+    #[arg(long)]
+    pub last_minute: bool,
     /// After the crowd, ask up to this many queries of each class alone, for their CPU time; an
     /// eighth as many scans.
     #[arg(long, default_value_t = 0, default_value_ifs = if_lifelike("40"))]

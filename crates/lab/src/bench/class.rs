@@ -11,6 +11,7 @@ use super::report::{KindReport, Measurements, Wait, summarise};
 
 /// Over the everyday classes together.
 const MEAN_REQUESTS_TARGET: f64 = 100.0;
+const LAST_MINUTE_P99_MS_TARGET: f64 = 300.0;
 const PANEL_P99_MS_TARGET: f64 = 2_000.0;
 
 /// Kinds of query that have the same targets.
@@ -171,20 +172,21 @@ impl Classes {
                 alone.iter().find(|it| it.class == class).copied(),
             )
         });
-        let target = Target {
-            p99_ms: PANEL_P99_MS_TARGET,
-            megabytes: None,
-            requests: None,
-        };
-        let panels = ClassReport::of(
-            "panels",
-            &matching(&|it| it.asker == Asker::Dashboard),
-            target,
-            None,
-        );
+        let of_askers = [
+            ("last minute", Asker::LastMinute, LAST_MINUTE_P99_MS_TARGET),
+            ("panels", Asker::Dashboard, PANEL_P99_MS_TARGET),
+        ];
+        let of_askers = of_askers.map(|(name, asker, p99_ms)| {
+            let target = Target {
+                p99_ms,
+                megabytes: None,
+                requests: None,
+            };
+            ClassReport::of(name, &matching(&|it| it.asker == asker), target, None)
+        });
         let everyday = summarise(&matching(&|it| it.kind.is_everyday()));
         Self {
-            classes: of_people.into_iter().chain([panels]).flatten().collect(),
+            classes: of_people.into_iter().chain(of_askers).flatten().collect(),
             everyday_mean_requests: everyday.map_or(0.0, |it| it.mean_requests),
         }
     }

@@ -335,8 +335,11 @@ impl Crowd {
         mut dice: Dice,
     ) -> Result<(Investigation, Vec<Question>)> {
         let making_up = tokio::task::spawn_blocking(move || {
-            let investigation = under_way
-                .unwrap_or_else(|| self.begin(&mut dice).perhaps_of_last_minute(&mut dice));
+            let investigation =
+                under_way.unwrap_or_else(|| match self.args.last_minute || self.past.is_some() {
+                    true => self.begin(&mut dice).perhaps_of_last_minute(&mut dice),
+                    false => self.begin(&mut dice),
+                });
             let questions = investigation.ask(kind, &self.sources(), kestrel::now(), &mut dice);
             (investigation, questions)
         });

@@ -35,7 +35,7 @@ const RANGES: [i64; 9] = [
     i64::MAX,
 ];
 const SHARE_ENDING_NOW: f64 = 0.75;
-/// Of the investigations in a store with a [`Past`].
+/// Of all investigations, if any are.
 const SHARE_OF_LAST_MINUTE: f64 = 0.1;
 const SHARE_NEGATED: f64 = 0.15;
 const STEPS_MAX: u64 = 4;
@@ -140,10 +140,9 @@ impl Investigation {
         }
     }
 
-    /// Where there is a [`Past`], some people look at the last minute only, and want exact bounds.
+    /// Some people look at the last minute only, and want exact bounds.
     pub fn perhaps_of_last_minute(self, dice: &mut Dice) -> Self {
-        let may_be = self.past.is_some() && self.end.is_none();
-        if !(may_be && dice.chance(SHARE_OF_LAST_MINUTE / SHARE_ENDING_NOW)) {
+        if !(self.end.is_none() && dice.chance(SHARE_OF_LAST_MINUTE / SHARE_ENDING_NOW)) {
             return self;
         }
         Self {
