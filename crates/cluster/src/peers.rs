@@ -5,6 +5,8 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use stratum_net::Peers;
+use stratum_scan::Execution;
+use stratum_store::Wait;
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
@@ -107,8 +109,25 @@ impl QueryPeers {
             .is_some_and(|until| Instant::now() < *until)
     }
 
-    /// Dropping the future closes the connection, which stops the peer's work.
+    /// Charges the wait, and what the peer spent, to the `query`. Dropping the future closes the
+    /// connection, which stops the peer's work.
     pub(crate) async fn call(
+        &self,
+        peer: &str,
+        task: &Task,
+        query: &Execution,
+        memory: &MemoryReservation,
+    ) -> Result<TaskReply, TaskFailure> {
+        let _waiting = query.account.waits.begin(Wait::Peers);
+        let reply = self.exchange(peer, task, memory).await?;
+        query.reads.add(reply.requests, reply.bytes_read);
+        if let Some(spent) = &reply.spent {
+            query.on_peers.lock().add(spent);
+        }
+        Ok(reply)
+    }
+
+    async fn exchange(
         &self,
         peer: &str,
         task: &Task,

@@ -76,6 +76,7 @@ impl RemoteTasks {
                 return Ok(stratum_wire::encode(&TaskReply {
                     requests: 0,
                     bytes_read: 0,
+                    spent: None,
                     outcome: Ok(Done::default()),
                 }));
             }
@@ -139,7 +140,8 @@ impl RemoteTasks {
         // With no files, and no partial answers: it reads the splits, all of them, and nothing
         // else.
         let mut query = Execution::new(resources, tenant, Snapshot::empty(), deadline, None);
-        (query.account, query.interrupt) = (remote_scan.account.clone(), interrupt);
+        query.charge_to(remote_scan.account.clone());
+        query.interrupt = interrupt;
         query.reads.expect_more(query_bytes);
         let query = Arc::new(query);
         let (account, reads) = (query.account.clone(), query.reads.clone());
@@ -179,6 +181,7 @@ impl RemoteTasks {
             outcome,
             requests: reads.requests(),
             bytes_read: reads.bytes(),
+            spent: Some(account.waits.take()),
         }
     }
 

@@ -357,7 +357,7 @@ impl Shared {
             let whole = || task(Some(RuntimeFilter::Whole { name, bytes }), Vec::new());
             peer_state
                 .has_runtime_filter
-                .get_or_try_init(async || peers.call(peer, &whole(), memory).await.map(drop))
+                .get_or_try_init(async || peers.call(peer, &whole(), query, memory).await.map(drop))
                 .await?;
         }
         let splits = morsels
@@ -371,10 +371,10 @@ impl Shared {
                     traces.map(|traces| RuntimeFilter::Named(traces.name.0)),
                     splits,
                 ),
+                query,
                 memory,
             )
             .await?;
-        query.reads.add(reply.requests, reply.bytes_read);
         let done = reply.outcome.map_err(TaskFailure::Refused)?;
         match done
             .yields

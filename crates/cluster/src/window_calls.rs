@@ -119,9 +119,8 @@ impl Calls {
         };
         let reply = self
             .peers
-            .call(peer, &task, &query.reserve("reply"))
+            .call(peer, &task, query, &query.reserve("reply"))
             .await?;
-        query.reads.add(reply.requests, reply.bytes_read);
         let done = reply.outcome.map_err(TaskFailure::Refused)?;
         let states = done.yields.first().and_then(|it| it.batches().ok());
         let unanswered = || Refusal::Failed("the reply does not answer the task".to_owned());

@@ -10,6 +10,7 @@ use arrow::{
 use bytes::Bytes;
 use stratum_model::{ObjectName, Tenant};
 use stratum_scan::{FoundRow, QueryError, Result, Split, WindowFile};
+use stratum_store::Spent;
 use stratum_wire::{message, oneof};
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
@@ -49,9 +50,11 @@ oneof!(RuntimeFilter { 2 Named(name), 3 Whole { 1 name, 2 bytes } });
 pub struct TaskReply {
     pub requests: u64,
     pub bytes_read: u64,
+    /// By all the tasks of its scan on that node, since the last of them was answered.
+    pub spent: Option<Spent>,
     pub outcome: Result<Done, Refusal>,
 }
-message!(TaskReply { 1 requests, 2 bytes_read, 3 outcome });
+message!(TaskReply { 1 requests, 2 bytes_read, 4 spent, 3 outcome });
 
 /// All that a task yields.
 #[derive(Default)]
@@ -121,6 +124,7 @@ impl TaskReply {
             outcome: Err(refusal),
             requests: 0,
             bytes_read: 0,
+            spent: None,
         }
     }
 }

@@ -20,7 +20,7 @@ use stratum_scan::{
     QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats, Window,
 };
 use stratum_sql::{Host, Planner};
-use stratum_store::Store;
+use stratum_store::{Store, Wait};
 use stratum_tier::Tier;
 use stratum_worker::{Invitation, Pool, Statement};
 use tokio::{runtime::Handle, time::Instant};
@@ -33,6 +33,7 @@ use crate::{
     present::{self, Reliance},
     progress::Watch,
     session::{Scanner, Scans, Session, Table, answer_bytes_max},
+    slow_log::RequestLog,
     traces::{self, Oversized, Trace, TraceSearch, TraceSummary},
 };
 
@@ -144,6 +145,7 @@ struct Asker {
     /// no leader, and would otherwise pass for fresh.
     stale_snapshot: Option<Arc<OnceLock<SnapshotNumber>>>,
     reliance_on_now: Option<Arc<OnceLock<Reliance>>>,
+    log: Option<Arc<RequestLog>>,
 }
 
 struct Inner {
@@ -302,6 +304,7 @@ impl Engine {
             regexes: Some(Arc::default()),
             stale_snapshot: Some(Arc::default()),
             reliance_on_now: Some(Arc::default()),
+            log: Some(RequestLog::begin()),
         };
         Self(self.0.clone(), asker)
     }
@@ -442,6 +445,7 @@ impl Engine {
     ) -> Answering<'a, Table> {
         let watch = options.watch.clone();
         let work = move |session: Arc<Session>| async move {
+            let _waiting = session.query.account.waits.begin(Wait::Sql);
             session
                 .collect(self.start_sql(&session, sql, watch).await?, "add a LIMIT")
                 .await

@@ -3,46 +3,89 @@
 //! Operators read it, and every tenant's queries are in it. So it has a query's shape and cost, and
 //! none of the values that were sought.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
 use parking_lot::Mutex;
 use stratum_model::Tenant;
 use stratum_scan::{Execution, QueryError};
 use stratum_sql::Grammar;
-use stratum_store::WaitClock;
+use stratum_store::Waits;
 use tokio::time::Instant;
 
 const TEXT_BYTES_MAX: usize = 2000;
 
+/// Takes the number of its request, and how long that has lasted.
+type Line = Box<dyn FnOnce(u64, Duration) + Send>;
+
+/// The lines of one request's queries. The last is written when this is dropped, so that it can tell how
+/// long the whole request took, with the writing of its reply.
+pub(crate) struct RequestLog {
+    number: u64,
+    began: Instant,
+    last: Mutex<Option<Line>>,
+}
+
+impl RequestLog {
+    pub fn begin() -> Arc<Self> {
+        static REQUESTS: AtomicU64 = AtomicU64::new(0);
+        Arc::new(Self {
+            number: REQUESTS.fetch_add(1, Relaxed),
+            began: Instant::now(),
+            last: Mutex::default(),
+        })
+    }
+
+    fn replace_last(&self, line: Option<Line>) {
+        let earlier = std::mem::replace(&mut *self.last.lock(), line);
+        if let Some(write) = earlier {
+            write(self.number, self.began.elapsed());
+        }
+    }
+}
+
+impl Drop for RequestLog {
+    fn drop(&mut self) {
+        self.replace_last(None);
+    }
+}
+
 /// Logs when it is dropped, because the slowest queries are those whose clients gave up.
 pub(crate) struct Stopwatch<'a> {
+    request: Arc<RequestLog>,
     threshold: Duration,
     started: Instant,
     tenant: &'a Tenant,
     kind: &'static str,
     sql: Option<&'a str>,
     query: Mutex<Option<Arc<Execution>>>,
-    /// Runs while the query waits only for its snapshot, or for that to be confirmed.
-    pub snapshot: WaitClock,
+    pub waits: Arc<Waits>,
     outcome: Option<Result<(), QueryError>>,
 }
 
 impl<'a> Stopwatch<'a> {
     pub fn start(
+        request: Arc<RequestLog>,
         threshold: Duration,
         tenant: &'a Tenant,
         kind: &'static str,
         sql: Option<&'a str>,
     ) -> Self {
         Self {
+            request,
             threshold,
             started: Instant::now(),
             tenant,
             kind,
             sql,
             query: Mutex::default(),
-            snapshot: WaitClock::default(),
+            waits: Arc::default(),
             outcome: None,
         }
     }
@@ -55,15 +98,9 @@ impl<'a> Stopwatch<'a> {
     pub fn stop(mut self, outcome: Result<(), &QueryError>) {
         self.outcome = Some(outcome.map_err(Clone::clone));
     }
-}
 
-impl Drop for Stopwatch<'_> {
-    fn drop(&mut self) {
-        let elapsed = self.started.elapsed();
-        if elapsed < self.threshold {
-            return;
-        }
-        let outcome = match &self.outcome {
+    fn outcome(&self) -> String {
+        match &self.outcome {
             Some(Ok(())) => "answered".to_owned(),
             // Their messages may quote a value.
             Some(Err(QueryError::Invalid(_))) => "invalid".to_owned(),
@@ -71,29 +108,54 @@ impl Drop for Stopwatch<'_> {
             Some(Err(QueryError::Internal(_))) => "stopped by a bug".to_owned(),
             Some(Err(error)) => error.to_string(),
             None => "abandoned".to_owned(),
-        };
-        let query = self.query.get_mut().as_ref();
-        let stats = query.map(|query| query.stats(elapsed));
-        let stats = stats.as_ref();
-        let millis = |of: fn(&Execution) -> Duration| query.map(|it| of(it).as_millis() as u64);
-        tracing::warn!(
-            tenant = %self.tenant,
-            kind = self.kind,
-            elapsed_ms = elapsed.as_millis() as u64,
-            outcome = shortened(&outcome),
-            files_read = stats.map(|stats| stats.files_read),
-            bytes_read = stats.map(|stats| stats.bytes_read),
-            requests = stats.map(|stats| stats.requests),
-            snapshot_ms = self.snapshot.elapsed().as_millis() as u64,
-            cpu_ms = millis(|query| query.account.used()),
-            expected_cpu_ms = millis(|query| query.account.size()),
-            cpu_queue_ms = millis(|query| query.account.queued()),
-            network_queue_ms = millis(|query| query.reads.throttled().elapsed()),
-            bucket_ms = millis(|query| query.reads.fetching().elapsed()),
-            steps = query.map(|query| query.steps().to_string()),
-            text = self.sql.map(|sql| without_literals(shortened(sql))),
-            "slow query"
-        );
+        }
+    }
+
+    fn line(&self, elapsed: Duration) -> Line {
+        let millis = |time: Duration| time.as_millis() as u64;
+        let (tenant, kind, outcome) = (self.tenant.clone(), self.kind, self.outcome());
+        let text = self.sql.map(|sql| without_literals(shortened(sql)));
+        let (spent, query) = (self.waits.take(), self.query.lock().take());
+        let query = query.as_ref();
+        let stats = query.map(|it| it.stats(elapsed)).unwrap_or_default();
+        let on_peers = query.map(|it| it.on_peers.lock().clone());
+        let on_peers = on_peers.filter(|it| !it.cpu.is_zero());
+        let expected = query.map(|it| it.account.size());
+        let is_large = query.is_some_and(|it| it.account.is_large());
+        let steps = query.map(|it| it.steps().to_string());
+        Box::new(move |request, request_time| {
+            tracing::warn!(
+                %tenant,
+                kind,
+                elapsed_ms = millis(elapsed),
+                outcome = shortened(&outcome),
+                request,
+                request_ms = millis(request_time),
+                files_read = stats.files_read,
+                bytes_read = stats.bytes_read,
+                requests = stats.requests,
+                rounds = spent.rounds,
+                cpu_ms = millis(spent.cpu),
+                peers_cpu_ms = on_peers.as_ref().map(|it| millis(it.cpu)),
+                expected_cpu_ms = expected.map(millis),
+                large = is_large.then_some(true),
+                longest_poll_ms = millis(spent.longest_poll),
+                waits = spent.to_string(),
+                waits_on_peers = on_peers.as_ref().map(|it| it.to_string()),
+                steps,
+                text,
+                "slow query"
+            );
+        })
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        let elapsed = self.started.elapsed();
+        if elapsed >= self.threshold {
+            self.request.replace_last(Some(self.line(elapsed)));
+        }
     }
 }
 

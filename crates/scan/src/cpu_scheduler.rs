@@ -23,8 +23,8 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use stratum_memory::{Governor, Meter};
+use stratum_store::{Wait, Waits};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -78,16 +78,10 @@ pub struct Account {
     expected_nanos: AtomicU64,
     is_watched: AtomicBool,
     is_background: AtomicBool,
-    turns: Mutex<Turns>,
+    /// Where its time goes.
+    pub waits: Arc<Waits>,
     /// One for each core. They bound the morsels that are half decoded.
     permits: Arc<Semaphore>,
-}
-
-/// For [`Account::queued`].
-struct Turns {
-    running: usize,
-    last_ended: Instant,
-    queued: Duration,
 }
 
 /// Leave to do long work. Ends when dropped.
@@ -129,6 +123,11 @@ impl CpuScheduler {
 
     /// For a query that has used nothing yet.
     pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        self.open_account_with(Arc::default())
+    }
+
+    /// For one that has been waiting already.
+    pub fn open_account_with(self: &Arc<Self>, waits: Arc<Waits>) -> Arc<Account> {
         Arc::new(Account {
             scheduler: self.clone(),
             arrival: self.arrivals.fetch_add(1, Relaxed),
@@ -139,11 +138,7 @@ impl CpuScheduler {
             expected_nanos: AtomicU64::new(0),
             is_watched: false.into(),
             is_background: false.into(),
-            turns: Mutex::new(Turns {
-                running: 0,
-                last_ended: Instant::now(),
-                queued: Duration::ZERO,
-            }),
+            waits,
             permits: Arc::new(Semaphore::new(self.cores)),
         })
     }
@@ -224,18 +219,9 @@ impl Account {
             .fetch_max(earlier.as_nanos() as u64, Relaxed);
     }
 
-    /// How long it has had a task ready and none running.
-    pub fn queued(&self) -> Duration {
-        self.turns.lock().queued
-    }
-
-    /// One of its tasks is about to run. It has had some ready `since` then.
-    pub(crate) fn note_turn(&self, since: Instant, now: Instant) {
-        let turns = &mut *self.turns.lock();
-        if turns.running == 0 {
-            turns.queued += now - since.max(turns.last_ended);
-            turns.last_ended = now;
-        }
+    /// For a part of its work that is to be ranked as a new query.
+    pub(crate) fn with_own_priority(&self) -> Arc<Self> {
+        self.scheduler.open_account_with(self.waits.clone())
     }
 
     fn back(&self) -> Option<&RunQueue> {
@@ -285,11 +271,10 @@ impl Account {
     }
 
     fn charged<T>(&self, poll: impl FnOnce() -> T) -> T {
-        self.turns.lock().running += 1;
+        let _running = self.waits.begin(Wait::Running);
         let (outcome, used) = long_poll::timed(&self.scheduler, poll);
         self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
-        let mut turns = self.turns.lock();
-        (turns.running, turns.last_ended) = (turns.running - 1, Instant::now());
+        self.waits.note_poll(used);
         outcome
     }
 
@@ -329,6 +314,7 @@ async fn requeue() {
 
 #[cfg(test)]
 mod tests {
+    use parking_lot::Mutex;
     use tokio::time::advance;
 
     use super::*;

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use stratum_catalog::Snapshot;
 use stratum_model::{Kind, ObjectName, Signal, Tenant, TimeRange};
 use stratum_plan::RegexBudget;
-use stratum_store::{Reads, Store};
+use stratum_store::{Reads, Spent, Store};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -96,6 +96,8 @@ pub struct Execution {
     pub partial_at: Option<Instant>,
     pub interrupt: Interrupt,
     pub account: Arc<Account>,
+    /// What its tasks have taken on other nodes, added up.
+    pub on_peers: Mutex<Spent>,
     /// To be replaced by that of its request, if that has several queries.
     pub regexes: Arc<RegexBudget>,
     /// For DataFusion's operators. They charge the query's memory pool, and spill to the node's disk.
@@ -121,7 +123,7 @@ impl Execution {
         deadline: Instant,
         partial_at: Option<Instant>,
     ) -> Self {
-        let (reads, rows_searched, rows_left, whole, files_read, counters) = Default::default();
+        let (rows_searched, rows_left, whole, files_read, counters) = Default::default();
         let account = resources.scheduler.open_account();
         Self {
             regexes: Arc::default(),
@@ -130,7 +132,8 @@ impl Execution {
             resources,
             tenant,
             snapshot,
-            reads,
+            reads: Reads::charging(account.waits.clone()),
+            on_peers: Mutex::default(),
             deadline,
             partial_at,
             interrupt: Interrupt::at(deadline),
@@ -143,6 +146,12 @@ impl Execution {
             files_read,
             counters,
         }
+    }
+
+    /// Before it has begun.
+    pub fn charge_to(&mut self, account: Arc<Account>) {
+        self.reads = Reads::charging(account.waits.clone());
+        self.account = account;
     }
 
     /// The part of `times` that the snapshot shows. The rest is noted.

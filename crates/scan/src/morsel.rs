@@ -160,7 +160,7 @@ impl Morsel {
         query.account.expect_more(CPU_PER_WEIGHT * weight as u32);
         query.reads.expect_more(weight as u64);
         if query.take_head_start() {
-            self.account = query.resources.scheduler.open_account();
+            self.account = query.account.with_own_priority();
             self.reads = query.reads.with_own_priority();
         }
     }

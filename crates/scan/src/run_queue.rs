@@ -12,6 +12,7 @@ use std::{
 
 use async_task::Runnable;
 use parking_lot::Mutex;
+use stratum_store::{Wait, Waiting};
 use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -36,8 +37,7 @@ struct Ready {
 struct Query {
     account: Arc<Account>,
     tasks: VecDeque<Runnable>,
-    /// Since when it has had any.
-    since: Instant,
+    _waiting: Waiting,
 }
 
 impl RunQueue {
@@ -64,7 +64,7 @@ impl RunQueue {
         let new = || Query {
             account: account.clone(),
             tasks: VecDeque::new(),
-            since: Instant::now(),
+            _waiting: account.waits.begin(Wait::CpuQueue),
         };
         let mut queries = self.ready.queries.lock();
         (queries.entry(account.arrival).or_insert_with(new).tasks).push_back(task);
@@ -101,7 +101,6 @@ impl Ready {
         let (now, mut queries) = (Instant::now(), self.queries.lock());
         let all = queries.iter_mut();
         let (&arrival, query) = all.min_by_key(|(_, it)| Reverse(it.account.urgency(now)))?;
-        query.account.note_turn(query.since, now);
         let task = query.tasks.pop_front();
         if query.tasks.is_empty() {
             queries.remove(&arrival);

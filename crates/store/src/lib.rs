@@ -41,7 +41,7 @@ mod retry;
 mod throttle;
 mod tier;
 mod transfer;
-mod wait_clock;
+mod waits;
 mod write_rate;
 
 use std::{fmt, path::Path, sync::Arc, time::Duration};
@@ -63,7 +63,7 @@ pub use crate::{
     error::{Result, StoreError, is_unanswered, without_echo},
     reads::Reads,
     tier::{Tier, TierRead},
-    wait_clock::WaitClock,
+    waits::{Spent, Wait, Waiting, Waits},
 };
 pub use bucket::Stat;
 

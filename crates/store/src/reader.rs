@@ -25,6 +25,7 @@ use crate::{
     reads::Reads,
     throttle::Rank,
     tier::{Tier, TierRead},
+    waits::Wait,
 };
 
 /// So that the throttle bounds the number of small GETs too.
@@ -142,7 +143,8 @@ impl Read<'_> {
         let Some(cache) = self.cache.filter(|_| !indices.is_empty()) else {
             return Ok(Vec::new());
         };
-        let outcomes = join_all(indices.iter().map(|&index| cache.load(self.key(index)))).await;
+        let loads = join_all(indices.iter().map(|&index| cache.load(self.key(index))));
+        let outcomes = self.reads.waits().time(Wait::Disk, loads).await;
         let (mut loaded, mut absent) = (Vec::new(), Vec::new());
         for (index, outcome) in indices.into_iter().zip(outcomes) {
             match outcome {
@@ -174,10 +176,8 @@ impl Read<'_> {
         let in_turn = async move {
             // Before the GETs are made known, so that a small query never joins one that is still
             // waiting for room.
-            let _room = reads
-                .throttled()
-                .time(reader.bucket.throttle.enter(rank))
-                .await;
+            let room = reader.bucket.throttle.enter(rank);
+            let _room = reads.waits().time(Wait::NetworkQueue, room).await;
             let read = Read {
                 reader: &reader,
                 object: &object,
@@ -210,7 +210,8 @@ impl Read<'_> {
                 } = get.await?;
                 Ok::<_, StoreError>(((index, outcomes[place].clone()?), is_from_tier))
             });
-        let arrived = self.reads.fetching().time(try_join_all(arrivals)).await?;
+        let arrivals = try_join_all(arrivals);
+        let arrived = self.reads.waits().time(Wait::Transfer, arrivals).await?;
         let from_tier = arrived.iter().filter(|it| it.1).count();
         count("tier", from_tier);
         count("bucket", arrived.len() - from_tier);
@@ -295,9 +296,11 @@ struct Get {
 
 impl Get {
     async fn run(self) -> Result<Delivery> {
+        let waits = self.reads.waits();
         // Boxed, since it is large and may not be needed.
         let from_bucket = || {
-            Box::pin(self.ask_bucket()).map_ok(|outcomes| Delivery {
+            let get = Box::pin(waits.time_round(Box::pin(self.ask_bucket())));
+            get.map_ok(|outcomes| Delivery {
                 outcomes,
                 is_from_tier: false,
             })
@@ -306,6 +309,7 @@ impl Get {
         let Some(TierRead { patience, bytes }) = self.reader.tier.as_ref().and_then(ask) else {
             return from_bucket().await;
         };
+        let _waiting = waits.begin(Wait::Tier);
         let mut from_tier = pin!(async { self.accept_from_tier(bytes.await?) });
         match timeout(patience, &mut from_tier).await {
             Ok(Some(delivery)) => Ok(delivery),

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-use crate::WaitClock;
+use crate::Waits;
 
 /// Counts every attempt that went to the bucket, retries included. Clones share their counts.
 ///
@@ -17,8 +17,7 @@ pub struct Reads(Arc<Counts>, Arc<Priority>);
 struct Counts {
     requests: AtomicU64,
     bytes: AtomicU64,
-    throttled: WaitClock,
-    fetching: WaitClock,
+    waits: Arc<Waits>,
     is_unpinned: bool,
     hedges_sparingly: AtomicBool,
 }
@@ -43,6 +42,15 @@ impl Default for Priority {
 }
 
 impl Reads {
+    /// For the query that has these `waits`.
+    pub fn charging(waits: Arc<Waits>) -> Self {
+        let counts = Counts {
+            waits,
+            ..Counts::default()
+        };
+        Self(counts.into(), Arc::default())
+    }
+
     /// For reads that no snapshot covers. An object that they find missing may have been rightly deleted,
     /// so it is not reported as lost.
     pub fn unpinned() -> Self {
@@ -74,14 +82,8 @@ impl Reads {
         self.0.bytes.load(Relaxed)
     }
 
-    /// Runs while some read of its waits for room on the network.
-    pub fn throttled(&self) -> &WaitClock {
-        &self.0.throttled
-    }
-
-    /// Runs while it waits for some GET.
-    pub fn fetching(&self) -> &WaitClock {
-        &self.0.fetching
+    pub(crate) fn waits(&self) -> &Arc<Waits> {
+        &self.0.waits
     }
 
     /// What another node read for the same query.

@@ -13,6 +13,7 @@ use futures::{
 use stratum_catalog::Snapshot;
 use stratum_model::Tenant;
 use stratum_scan::{Execution, Owner, QueryError, Result};
+use stratum_store::Wait;
 use stratum_telemetry::span;
 use tokio::{
     sync::oneshot,
@@ -25,7 +26,7 @@ use crate::{
     present,
     progress::{Progress, RecordedQuery, Watch},
     session::{Scans, Session},
-    slow_log::Stopwatch,
+    slow_log::{RequestLog, Stopwatch},
 };
 
 /// Boxed, or each route would compile a query's whole future again, and prove again that it is `Send`.
@@ -103,7 +104,8 @@ impl Engine {
         let _admitted = admitted.try_take(owner.clone(), 1).ok_or_else(overloaded)?;
         let is_sql = matches!(terms.kind, "search" | "sql" | "sql_stream");
         let sql = is_sql.then_some(terms.text.as_str());
-        let stopwatch = Stopwatch::start(self.0.slow_query, tenant, terms.kind, sql);
+        let log = self.1.log.clone().unwrap_or_else(RequestLog::begin);
+        let stopwatch = Stopwatch::start(log, self.0.slow_query, tenant, terms.kind, sql);
         let query = Admitted {
             engine: self,
             tenant,
@@ -121,7 +123,10 @@ impl Engine {
             }
             // It waits for the bucket, and may wait out a takeover, so it must not keep a place
             // meanwhile.
-            let snapshot = stopwatch.snapshot.time(query.snapshot()).await?;
+            let snapshot = stopwatch
+                .waits
+                .time(Wait::Snapshot, query.snapshot())
+                .await?;
             query.answer(query.run(snapshot, async {}, work).await)
         };
         let run = self.meter().scope(Box::pin(run)).map(|outcome| outcome?);
@@ -181,12 +186,12 @@ impl Admitted<'_> {
         &self,
         work: impl FnOnce(Arc<Session>) -> F,
     ) -> Option<Result<Answer<T>>> {
-        let (options, waiting) = (&self.terms.options, &self.stopwatch.snapshot);
+        let (options, waits) = (&self.terms.options, &self.stopwatch.waits);
         if options.snapshot.or(options.arrived_after).is_some() {
             return None;
         }
-        let tentative = waiting
-            .time(self.engine.0.catalog.tentative_snapshot())
+        let tentative = waits
+            .time(Wait::Snapshot, self.engine.0.catalog.tentative_snapshot())
             .await?;
         let (confirm, confirmed) = oneshot::channel();
         let run = pin!(self.run(tentative.snapshot.clone(), confirmed.map(drop), work));
@@ -196,9 +201,10 @@ impl Admitted<'_> {
                 confirm.send(()).ok();
                 run.await
             }
-            Either::Right((done, is_confirmed)) => {
-                waiting.time(is_confirmed).await.then_some(done)?
-            }
+            Either::Right((done, is_confirmed)) => waits
+                .time(Wait::Lease, is_confirmed)
+                .await
+                .then_some(done)?,
         };
         Some(self.answer(done))
     }
@@ -217,7 +223,9 @@ impl Admitted<'_> {
             ..
         } = *self;
         let (owner, options) = (&self.owner, &self.terms.options);
-        let _running = inner.running.acquire(&owner.tenant, &owner.person).await;
+        let waits = &self.stopwatch.waits;
+        let place = inner.running.acquire(&owner.tenant, &owner.person);
+        let _running = waits.time(Wait::Admission, place).await;
         metrics::histogram!("stratum_query_wait_seconds", "kind" => self.terms.kind)
             .record(started.elapsed());
         let partial_at = options
@@ -230,6 +238,7 @@ impl Admitted<'_> {
             started + timeout,
             partial_at,
         );
+        query.charge_to(inner.resources.scheduler.open_account_with(waits.clone()));
         if let Some(regexes) = &asker.regexes {
             query.regexes = regexes.clone();
         }
