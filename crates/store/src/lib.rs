@@ -317,6 +317,11 @@ impl Store {
         self.bucket.losses.report(error);
     }
 
+    /// Whether this has lately reported the object as missing or damaged.
+    pub fn has_reported_loss_of(&self, object: &ObjectName) -> bool {
+        self.bucket.losses.has(object)
+    }
+
     /// For a `reply` of [`Store::get`] that seems damaged: whether the bucket keeps giving the same
     /// bytes. If not, they were spoilt on their way, and the object may be sound.
     pub async fn confirms_damage(&self, object: &ObjectName, reply: Bytes) -> Result<bool> {

@@ -17,6 +17,10 @@ pub(crate) struct Losses {
 }
 
 impl Losses {
+    pub fn has(&self, object: &ObjectName) -> bool {
+        self.logged.lock().contains(object)
+    }
+
     /// Counts every read that met one, and logs each object once. Other errors are ignored.
     pub fn report(&self, error: &StoreError) {
         let (StoreError::Missing(object) | StoreError::Damaged(object)) = error else {

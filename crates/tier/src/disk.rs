@@ -9,16 +9,17 @@ use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Dura
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use nix::sys::statvfs::statvfs;
+use stratum_catalog::Catalog;
 use stratum_model::{Entry, Extent};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, SetOnce},
+    sync::{OwnedSemaphorePermit, Semaphore, SetOnce, watch},
     task::spawn_blocking,
     time::{Instant, sleep},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Config, placement::Room};
+use crate::{Config, audit::audit, placement::Room};
 
 /// An object is fetched in about so many parts at once, since one GET brings only 90 MB/s.
 const PARTS: u64 = 8;
@@ -42,6 +43,7 @@ const BYTES_PER_READER: u32 = 2 << 20;
 pub(crate) struct Disk {
     pub config: Config,
     pub room: Room,
+    catalog: Catalog,
     store: Store,
     free_kibibytes: Arc<Semaphore>,
     /// By [`Urgency`].
@@ -63,10 +65,12 @@ struct Lane {
 
 /// An object whose home is this node. Dropping it stops its fetch.
 pub(crate) struct Local {
-    copy: Arc<SetOnce<LocalFile>>,
+    /// `None` if the fetch failed.
+    copy: Arc<SetOnce<Option<LocalFile>>>,
     /// Until when it is worth waiting for.
     expected: Instant,
-    filling: AbortOnDropHandle<()>,
+    last_read: watch::Sender<Extent>,
+    _filling: AbortOnDropHandle<()>,
 }
 
 struct LocalFile {
@@ -80,7 +84,7 @@ enum FillError {
 }
 
 impl Disk {
-    pub fn new(store: Store, config: Config) -> Arc<Self> {
+    pub fn new(catalog: Catalog, store: Store, config: Config) -> Arc<Self> {
         let buffer_bytes = config.buffer_bytes.max(PART_BYTES_MAX as u32);
         let lane = |bytes: u32| Lane {
             objects: Semaphore::new((bytes / PART_CHARGE_MIN) as usize),
@@ -94,6 +98,7 @@ impl Disk {
             free_kibibytes: Semaphore::new((config.bytes >> 10) as usize).into(),
             lanes: [buffer_bytes, buffer_bytes.min(WARMING_BYTES_MAX)].map(lane),
             readers: Semaphore::new((buffer_bytes / BYTES_PER_READER) as usize).into(),
+            catalog,
             store,
             config,
         })
@@ -103,13 +108,12 @@ impl Disk {
     pub fn fill(self: &Arc<Self>, entry: Arc<Entry>, urgency: Urgency) -> Arc<Local> {
         let is_awaited = urgency == Urgency::New && entry.bytes <= AWAITED_BYTES_MAX;
         let (disk, copy) = (self.clone(), Arc::new(SetOnce::new()));
-        let filled = copy.clone();
+        let (filled, (last_read, to_audit)) = (copy.clone(), watch::channel(Extent::default()));
         let fill = async move {
-            let outcome = match disk.fetch(&entry, urgency).await {
-                Ok(copy) => {
-                    filled.set(copy).ok();
-                    "filled"
-                }
+            // Boxed, since this task lasts as long as the copy.
+            let fetched = Box::pin(disk.fetch(&entry, urgency)).await;
+            let outcome = match &fetched {
+                Ok(_) => "filled",
                 Err(FillError::Bucket(error)) => {
                     tracing::debug!(%error, "an object stays out of the local tier");
                     "bucket_failed"
@@ -119,7 +123,9 @@ impl Disk {
                     "disk_failed"
                 }
             };
+            filled.set(fetched.ok()).ok();
             metrics::counter!("stratum_tier_fills_total", "outcome" => outcome).increment(1);
+            audit(&disk.catalog, &disk.store, &entry, to_audit).await;
         };
         let runtime = match urgency {
             Urgency::New => &self.config.transfers,
@@ -128,7 +134,8 @@ impl Disk {
         Arc::new(Local {
             copy,
             expected: Instant::now() + FILL_TIME_USUAL * is_awaited.into(),
-            filling: AbortOnDropHandle::new(runtime.spawn(fill)),
+            last_read,
+            _filling: AbortOnDropHandle::new(runtime.spawn(fill)),
         })
     }
 
@@ -222,16 +229,16 @@ async fn on_own_thread<T: Send + 'static>(
 impl Local {
     /// How much longer it should take to arrive. `None` if it is not worth waiting for.
     pub fn time_to_fill(&self) -> Option<Duration> {
-        match self.copy.initialized() {
-            true => Some(Duration::ZERO),
-            false if self.filling.is_finished() => None,
-            false => Some(self.expected - Instant::now()).filter(|it| !it.is_zero()),
+        match self.copy.get() {
+            Some(fetched) => fetched.as_ref().and(Some(Duration::ZERO)),
+            None => Some(self.expected - Instant::now()).filter(|it| !it.is_zero()),
         }
     }
 
     /// Blocks. `None` if the object is not here yet, or the disk fails.
     pub fn read(&self, extents: &[Extent]) -> Option<Vec<Bytes>> {
-        let file = &self.copy.get()?.file;
+        let file = &self.copy.get()?.as_ref()?.file;
+        self.last_read.send_replace(*extents.first()?);
         let read = |extent: &Extent| {
             let mut bytes = vec![0; extent.length as usize];
             file.read_exact_at(&mut bytes, extent.offset).ok()?;

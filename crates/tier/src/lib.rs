@@ -7,10 +7,12 @@
 //!    by whom (`placement`). Nodes tell each other nothing of that.
 //! 2. A home fetches its objects whole, the new ones at once and the others behind queries (`disk`).
 //! 3. `store` asks here before it sends a GET. Reads for one home share a call (`remote`).
+//! 4. A home repeats a few of those reads against the bucket, so that a loss there is noticed (`audit`).
 //!
 //! Invariant: no answer depends on the tier. `store` verifies what it gets, and asks the bucket if
 //! that is absent, wrong or late. journal/local-tier.md has the reasons and the numbers.
 
+mod audit;
 mod disk;
 mod follower;
 mod placement;
@@ -81,7 +83,8 @@ enum Place {
 impl Tier {
     /// It reads the bucket through `store`.
     pub fn start(catalog: Catalog, store: Store, peers: Arc<QueryPeers>, config: Config) -> Self {
-        let (runtime, disk) = (config.transfers.clone(), Disk::new(store, config));
+        let runtime = config.transfers.clone();
+        let disk = Disk::new(catalog.clone(), store, config);
         let shared = Arc::new(Shared {
             places: RwLock::default(),
             follower: Follower::new(catalog.clone(), disk.clone()).into(),

@@ -198,3 +198,17 @@ async fn a_home_that_is_dead_silent_older_or_without_a_disk_changes_no_answer() 
     node.until_it_is_home_to(1..100).await;
     assert!(cluster.read_all(&node).await.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_an_object_is_reported_though_its_copy_answers() {
+    let mut cluster = Cluster::new().await;
+    let node = cluster.node(std::env::temp_dir()).await;
+    cluster.commit(2, 1000).await;
+    cluster.until_served(&node, 2).await;
+    let [lost, sound] = [0, 1].map(|number| cluster.objects[number].0.clone());
+    (cluster.bucket.delete(std::slice::from_ref(&lost)).await).unwrap();
+    assert_eq!(cluster.read_all(&node).await.len(), 2);
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let reported = [lost, sound].map(|it| cluster.bucket.has_reported_loss_of(&it));
+    assert_eq!(reported, [true, false]);
+}
