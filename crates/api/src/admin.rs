@@ -10,7 +10,7 @@ use stratum_catalog::Trouble;
 use crate::{
     AppState,
     access::{
-        Caller, Grant,
+        Principal,
         Scope::{Admin, Metrics, Read},
         policy::{Kind, Policy},
     },
@@ -98,7 +98,10 @@ struct Member {
     roles: Vec<String>,
 }
 
-async fn status(State(node): State<AppState>, grant: Grant) -> Result<Json<Status>, Failure> {
+async fn status(
+    State(node): State<AppState>,
+    principal: Principal,
+) -> Result<Json<Status>, Failure> {
     let catalog = node.catalog()?;
     if !catalog.is_ready() {
         // Zeros would read as an empty store.
@@ -108,8 +111,8 @@ async fn status(State(node): State<AppState>, grant: Grant) -> Result<Json<Statu
     }
     let status = catalog.status().await;
     let all = status.totals;
-    let own = if grant.has_key {
-        catalog.totals_of(&grant.tenant).await?
+    let own = if principal.subject.is_some() {
+        catalog.totals_of(&principal.tenant).await?
     } else {
         all
     };
@@ -122,7 +125,8 @@ async fn status(State(node): State<AppState>, grant: Grant) -> Result<Json<Statu
         let notes = status
             .services
             .iter()
-            .filter(|it| it.tenant == grant.tenant && it.trouble == trouble);
+            .filter(|it| it.tenant == principal.tenant && it.trouble == trouble)
+            .filter(|it| principal.services.contains(&it.service));
         notes.map(|it| it.service.clone()).collect()
     };
     // One without roles is a visitor, such as `stratum verify`.
@@ -133,7 +137,7 @@ async fn status(State(node): State<AppState>, grant: Grant) -> Result<Json<Statu
     Ok(Json(Status {
         snapshot: status.snapshot.0,
         own,
-        all_tenants: grant.is_admin.then_some(all),
+        all_tenants: principal.may(Admin).then_some(all),
         compaction_backlog: status.backlog,
         compaction_debt_seconds: catalog.compaction_debt().total.as_secs(),
         refused_services: services_with(Trouble::Refused),
@@ -160,7 +164,7 @@ pub struct Retention {
     retention: String,
 }
 
-async fn retention(State(node): State<AppState>, _: Caller) -> Result<Json<Retention>, Failure> {
+async fn retention(State(node): State<AppState>, _: Principal) -> Result<Json<Retention>, Failure> {
     node.check_ready()?;
     let retention = node.catalog()?.confirmed_retention().await?;
     Ok(Json(Retention {
@@ -170,14 +174,14 @@ async fn retention(State(node): State<AppState>, _: Caller) -> Result<Json<Reten
 
 async fn set_retention(
     State(node): State<AppState>,
-    caller: Caller,
+    principal: Principal,
     uri: http::Uri,
     body: Body,
 ) -> Result<Json<Retention>, Failure> {
     refuse_parameters(&uri)?;
     let request: Retention = read_json(body).await?;
     let retention = humantime::parse_duration(&request.retention).map_err(Failure::invalid)?;
-    tracing::warn!(retention = request.retention, tenant = %caller.0, "asked to change the retention");
+    tracing::warn!(retention = request.retention, tenant = %principal.tenant, "asked to change the retention");
     node.catalog()?.set_retention(retention).await?;
     Ok(Json(request))
 }

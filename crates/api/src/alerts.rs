@@ -18,14 +18,13 @@ use tokio::sync::Notify;
 use crate::{
     AppState,
     access::{
-        Caller, Scope,
-        person::PERSON,
+        Principal, Scope,
         policy::{Delivery, Kind, Policy},
     },
     body::read_json,
     failure::Failure,
     openapi::DescribedRouter,
-    search::{self, Principal, TableRequest},
+    search::{self, TableRequest},
 };
 
 /// A query node answers whether it has receivers.
@@ -61,7 +60,7 @@ struct States {
 
 async fn states(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    Principal { tenant, .. }: Principal,
 ) -> Result<Json<States>, Failure> {
     let rules = stratum_alerts::statuses(node.library()?, &tenant).await;
     Ok(Json(States {
@@ -82,7 +81,7 @@ struct PreviewRequest {
 
 async fn preview(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     body: Body,
 ) -> Result<Json<Preview>, Failure> {
     let request: PreviewRequest = read_json(body).await?;
@@ -100,12 +99,12 @@ async fn preview(
         })?;
     let evaluator = Evaluator {
         node,
-        person: PERSON.try_get().unwrap_or_default(),
+        principal: principal.clone(),
         address: String::new(),
         has_receivers: false,
     };
     let to = to.min(now - rule.delay()).max(from);
-    let preview = stratum_alerts::preview(&evaluator, tenant, rule, from, to).await;
+    let preview = stratum_alerts::preview(&evaluator, principal.tenant, rule, from, to).await;
     preview.map(Json).map_err(|error| match error.is_passing {
         true => Failure::unavailable(error.message),
         false => Failure::invalid(error.message),
@@ -131,7 +130,10 @@ pub fn evaluate_alerts(
         catalog.ready().await;
         let evaluator = Evaluator {
             node,
-            person: "alert rules".into(),
+            principal: Principal {
+                person: "alert rules".into(),
+                ..Principal::default()
+            },
             address,
             has_receivers,
         };
@@ -174,8 +176,8 @@ async fn call_query_nodes(node: &AppState, path: &str) -> Vec<(String, bytes::By
 
 struct Evaluator {
     node: AppState,
-    /// Among whom its searches are admitted fairly.
-    person: Arc<str>,
+    /// For whom it searches, in the tenant of each question.
+    principal: Principal,
     address: String,
     has_receivers: bool,
 }
@@ -220,9 +222,9 @@ impl Node for Evaluator {
         request.services = services;
         let principal = Principal {
             tenant,
-            person: self.person.clone(),
+            ..self.principal.clone()
         };
-        let reply = search::run(&self.node, principal, request)
+        let reply = search::run(&self.node, &principal, request)
             .await
             .map_err(|failure| SearchError {
                 is_passing: failure.retryable && failure.status != StatusCode::GATEWAY_TIMEOUT,

@@ -14,22 +14,15 @@ use axum::{
 use futures::StreamExt;
 use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
-use stratum_query::Owner;
 
 use crate::{
     AppState,
     access::{
-        Grant,
-        person::PERSON,
+        Principal,
         policy::{Kind, Policy},
     },
     failure::Failure,
 };
-
-tokio::task_local! {
-    /// While a query's handler runs.
-    pub static OWNER: Owner;
-}
 
 /// It stands behind the guard, which has said whose the request is.
 pub async fn charge(
@@ -38,15 +31,12 @@ pub async fn charge(
     request: Request,
     next: Next,
 ) -> Response {
-    let (Kind::Query(_), Some(grant)) = (policy.kind, request.extensions().get::<Grant>()) else {
+    let (Kind::Query(_), Some(principal)) = (policy.kind, request.extensions().get::<Principal>())
+    else {
         return next.run(request).await;
     };
-    let owner = Owner {
-        tenant: grant.tenant.to_string().into(),
-        person: PERSON.try_get().unwrap_or_default(),
-    };
     // `None` once it has been refused.
-    let holding = Arc::new(Mutex::new(Some(node.bodies().open(owner.clone()))));
+    let holding = Arc::new(Mutex::new(Some(node.bodies().open(principal.owner()))));
     let charged = holding.clone();
     let charge = move |chunk: Result<bytes::Bytes, axum::Error>| {
         let (chunk, mut holding) = (chunk?, charged.lock());
@@ -55,7 +45,7 @@ pub async fn charge(
         holding.as_ref().map(|_| chunk).ok_or_else(refused)
     };
     let request = request.map(|body| Body::from_stream(body.into_data_stream().map(charge)));
-    let response = OWNER.scope(owner, next.run(request)).await;
+    let response = next.run(request).await;
     if holding.lock().is_some() {
         return response;
     }

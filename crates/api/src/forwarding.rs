@@ -36,8 +36,7 @@ use tower::ServiceExt;
 use crate::{
     AppState,
     access::{
-        Grant, Quota,
-        person::PERSON,
+        Principal, Quota, Scope,
         policy::{Delivery, Kind, Policy},
     },
     body::read_bytes,
@@ -45,6 +44,10 @@ use crate::{
 };
 
 const PATH: &str = "/peer/forward/v1";
+/// For a principal with a row filter. Release 0.1 would ignore that, and has no such path.
+const FILTERED_PATH: &str = "/peer/forward/v2";
+/// On every reply from there, so that a peer without it is not taken to have answered 404.
+const FILTERED: &str = "stratum-filtered";
 /// No route serves it. Any reply, which is a 404, shows that the peer is running.
 const PING_PATH: &str = "/peer/ping";
 const PING_PERIOD: Duration = Duration::from_secs(1);
@@ -96,12 +99,14 @@ struct Envelope {
     is_admin: bool,
     has_key: bool,
     spent: Duration,
+    /// They count only at [`FILTERED_PATH`].
+    services: Vec<String>,
 }
-message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 6 is_admin, 7 has_key, 8 person, 9 spent });
+message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 6 is_admin, 7 has_key, 8 person, 9 spent, 10 services });
 
 /// Marks a request that a peer has let in. No client can set it.
 #[derive(Clone)]
-pub struct Forwarded(pub Grant);
+pub struct Forwarded(pub Principal);
 
 pub async fn pass_on_if_outdone(
     State(node): State<AppState>,
@@ -203,7 +208,7 @@ async fn forward(
     body: Bytes,
     spent: Duration,
 ) -> Option<Response> {
-    let grant: &Grant = head.extensions.get()?;
+    let principal: &Principal = head.extensions.get()?;
     let headers = head
         .headers
         .iter()
@@ -215,17 +220,17 @@ async fn forward(
             .map(|(name, value)| (name.to_string(), Bytes::copy_from_slice(value.as_bytes())))
             .collect(),
         body,
-        tenant: grant.tenant.clone(),
-        person: PERSON
-            .try_with(|person| person.to_string())
-            .unwrap_or_default(),
-        is_admin: grant.is_admin,
-        has_key: grant.has_key,
+        tenant: principal.tenant.clone(),
+        person: principal.person.to_string(),
+        is_admin: principal.may(Scope::Admin),
+        has_key: principal.subject.is_some(),
         spent,
+        services: principal.services.patterns().unwrap_or_default().to_vec(),
     };
+    let is_filtered = principal.services.is_limited();
     let post = catalog
         .peers()
-        .post(peer, PATH)
+        .post(peer, if is_filtered { FILTERED_PATH } else { PATH })
         .body(stratum_wire::encode(&envelope));
     let post = post.timeout(2 * catalog.settings().query_timeout_max);
     let reply = post
@@ -234,6 +239,9 @@ async fn forward(
         .ok()
         .filter(|it| it.status() != StatusCode::SERVICE_UNAVAILABLE)?;
     let (status, mut headers) = (reply.status(), reply.headers().clone());
+    if is_filtered {
+        headers.remove(FILTERED)?;
+    }
     for of_this_hop in [CONNECTION, TRANSFER_ENCODING] {
         headers.remove(of_this_hop);
     }
@@ -251,33 +259,42 @@ async fn forward(
 
 /// Answers the queries that peers pass on, by this node's `routes` for clients.
 pub fn peer_routes(routes: Router) -> Router {
-    let answer = async move |body: Body| {
+    let answer = async move |body: Body, is_filtered| {
         let bytes = axum::body::to_bytes(body, REQUEST_BYTES_MAX).await.ok();
         let envelope = bytes.and_then(|bytes| stratum_wire::decode::<Envelope>(&bytes).ok());
-        let opened = envelope.and_then(|it| Some((it.spent, open(it)?)));
+        let opened = envelope.and_then(|it| Some((it.spent, open(it, is_filtered)?)));
         let (spent, request) = opened.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
         Ok::<_, StatusCode>(SPENT.scope(spent, routes.oneshot(request)).await)
     };
-    Router::new().route(PATH, post(answer))
+    let answer_filtered = answer.clone();
+    let filtered = async move |body| ([(FILTERED, "1")], answer_filtered(body, true).await);
+    Router::new()
+        .route(PATH, post(async move |body| answer(body, false).await))
+        .route(FILTERED_PATH, post(filtered))
 }
 
-fn open(envelope: Envelope) -> Option<Request> {
-    let grant = Grant {
+fn open(envelope: Envelope, is_filtered: bool) -> Option<Request> {
+    let principal = Principal {
         tenant: envelope.tenant,
-        is_admin: envelope.is_admin,
-        has_key: envelope.has_key,
+        // The node that let it in knows who it is.
+        subject: envelope.has_key.then(|| "peer".into()),
+        scopes: [Scope::Read]
+            .into_iter()
+            .chain(envelope.is_admin.then_some(Scope::Admin))
+            .collect(),
+        services: is_filtered.then_some(envelope.services).into(),
+        person: envelope.person.into(),
         // The node that let it in is counting it.
         quota: Quota::default(),
     };
     let mut request = Request::builder()
         .method(&*envelope.method)
-        .uri(envelope.uri)
-        .header("x-forwarded-user", envelope.person);
+        .uri(envelope.uri);
     for (name, value) in envelope.headers {
         request = request.header(name, &*value);
     }
     request
-        .extension(Forwarded(grant))
+        .extension(Forwarded(principal))
         .body(envelope.body.into())
         .ok()
 }
@@ -311,6 +328,7 @@ mod tests {
                 person: String::new(),
                 is_admin: false,
                 has_key: false,
+                services: Vec::new(),
                 spent: Duration::from_secs(spent_seconds),
             };
             let request = Request::post(PATH).body(Body::from(stratum_wire::encode(&envelope)));

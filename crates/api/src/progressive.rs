@@ -27,7 +27,6 @@ use tokio::time::{Instant, sleep};
 use crate::{
     access::policy::{Delivery, Kind, Policy},
     body::read_bytes,
-    body_budget::OWNER,
     outcome::LateFailure,
 };
 
@@ -82,14 +81,10 @@ pub async fn answer_in_lines(
         Err(failure) => return failure.into_response(),
     };
     let late: LateFailure = head.extensions.get().cloned().unwrap_or_default();
-    // Previews are asked for while the reply is sent, when this call has long returned.
-    let owner = OWNER.try_get().unwrap_or_default();
     let ask = move |watch: Watch| {
         let mut request = Request::from_parts(head.clone(), Body::from(body.clone()));
         request.extensions_mut().insert(watch);
-        OWNER
-            .scope(owner.clone(), next.clone().run(request))
-            .boxed()
+        next.clone().run(request).boxed()
     };
     let progress = Arc::<Progress>::default();
     let exact = Some(ask(Watch::Record(progress.clone())));

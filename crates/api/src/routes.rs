@@ -21,7 +21,7 @@ use tracing::{Instrument, Span};
 
 use crate::{
     AppState,
-    access::{Grant, guard, policy},
+    access::{Principal, guard, policy},
     admin, alerts, body_budget,
     failure::Failure,
     flight, forwarding, inputs, jaeger,
@@ -144,7 +144,7 @@ async fn trace(route: MatchedPath, request: Request, next: Next) -> Response {
     let (method, route) = (request.method(), route.as_str());
     // Any other method is its client's own text, and no route takes it.
     let is_traced = [Method::GET, Method::POST, Method::PUT, Method::DELETE].contains(method)
-        && request.extensions().get::<Grant>().is_some()
+        && request.extensions().get::<Principal>().is_some()
         && route != "/metrics";
     let span = match is_traced {
         true => stratum_telemetry::request(|| format!("{method} {route}"), traceparent),

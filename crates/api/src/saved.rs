@@ -20,7 +20,7 @@ use stratum_search::format_time;
 use crate::{
     AppState,
     access::{
-        Caller,
+        Principal,
         Scope::{Edit, Read},
         policy::{Kind::Control, Policy},
     },
@@ -124,7 +124,7 @@ struct Item {
 async fn list(
     kind: Kind,
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    Principal { tenant, .. }: Principal,
 ) -> Result<Json<List>, Failure> {
     let listed = node.library()?.list(kind, Some(&tenant)).await?;
     let item = |(_, saved): (_, Result<std::sync::Arc<stratum_saved::Saved>, _>)| {
@@ -143,7 +143,7 @@ async fn list(
 async fn get(
     kind: Kind,
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    Principal { tenant, .. }: Principal,
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, Failure> {
     let saved = node
@@ -156,7 +156,7 @@ async fn get(
 
 async fn put<D: Document>(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    Principal { tenant, .. }: Principal,
     Path(name): Path<String>,
     uri: Uri,
     headers: HeaderMap,
@@ -176,7 +176,7 @@ async fn put<D: Document>(
 async fn delete(
     kind: Kind,
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    Principal { tenant, .. }: Principal,
     Path(name): Path<String>,
     uri: Uri,
     headers: HeaderMap,

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use stratum_catalog::Catalog;
 use stratum_ingest::Ingester;
 use stratum_memory::Meter;
+use stratum_model::Tenant;
 use stratum_query::{Engine, FairPool, QueryError, TIMEOUT_DEFAULT};
 use stratum_saved::Library;
 use tokio::{runtime::Handle, time::Instant};
@@ -21,8 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::{
-    access::{Gate, person::PERSON},
-    body_budget::OWNER,
+    access::{Gate, Principal},
     failure::Failure,
     forwarding::time_spent,
     reply_budget::ReplyBudget,
@@ -67,6 +67,8 @@ pub struct Parts {
 #[derive(Clone)]
 pub struct Queries {
     pub(crate) engine: Engine,
+    /// Of the principal for whom this copy was made.
+    pub(crate) tenant: Tenant,
     pub(crate) replies: ReplyBudget,
     pub(crate) large_streams: Arc<FairPool>,
     bodies: Arc<FairPool>,
@@ -81,6 +83,7 @@ impl Queries {
         Self {
             reruns: Reruns::new(engine.clone()).into(),
             engine,
+            tenant: Tenant::default(),
             replies: ReplyBudget::new(reply_bytes),
             large_streams: FairPool::new(LARGE_STREAMS_MAX),
             bodies: FairPool::new(BODY_BYTES_MIN.max(reply_bytes / 2)),
@@ -207,12 +210,14 @@ impl AppState {
     /// As [`Self::query_within`], for an API that has no way to ask for a timeout.
     pub(crate) async fn query<T: Send + 'static, F>(
         &self,
+        principal: &Principal,
         query: impl FnOnce(Queries) -> F + Clone,
     ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        self.query_within(self.timeout(None)?, || true, query).await
+        self.query_within(principal, self.timeout(None)?, || true, query)
+            .await
     }
 
     /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future
@@ -223,6 +228,7 @@ impl AppState {
     /// priority than writes, where its timer can be seconds late.
     pub(crate) async fn query_within<T: Send + 'static, F>(
         &self,
+        principal: &Principal,
         timeout: Duration,
         start_again: impl Fn() -> bool,
         query: impl FnOnce(Queries) -> F + Clone,
@@ -230,13 +236,14 @@ impl AppState {
     where
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        self.query_cut_off_after(timeout + DEADLINE_GRACE, start_again, query)
+        self.query_cut_off_after(principal, timeout + DEADLINE_GRACE, start_again, query)
             .await
     }
 
     /// As [`Self::query_within`], with no grace.
     pub(crate) async fn query_cut_off_after<T: Send + 'static, F>(
         &self,
+        principal: &Principal,
         time: Duration,
         start_again: impl Fn() -> bool,
         query: impl FnOnce(Queries) -> F + Clone,
@@ -250,18 +257,17 @@ impl AppState {
             .queries
             .as_ref()
             .ok_or_else(|| lacks_role("query"))?;
-        let (person, owner) = (
-            PERSON.try_get().unwrap_or_default(),
-            OWNER.try_get().unwrap_or_default(),
-        );
-        let attempt_owner = owner.clone();
+        let owner = principal.owner();
         let attempt = move |meter: Meter| {
             let mut for_person = Queries {
-                engine: queries.engine.for_request(person.clone()),
+                engine: queries
+                    .engine
+                    .for_request(principal.person.clone(), principal.services.row_filter()),
+                tenant: principal.tenant.clone(),
                 ..queries.clone()
             };
             for_person.replies.deadline = Some(deadline);
-            for_person.replies.owner = attempt_owner.clone();
+            for_person.replies.owner = principal.owner();
             // Aborting the task would not reach work that never yields, or that has a thread of its own.
             let stop = meter.stop_on_drop();
             let work = meter.scope(Box::pin(query.clone()(for_person).in_current_span()));

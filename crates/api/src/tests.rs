@@ -31,6 +31,8 @@ use crate::*;
 const GRPC_SPANS: &str = "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export";
 const GRPC: (&str, &str) = ("content-type", "application/grpc");
 pub const PROTOBUF: (&str, &str) = ("content-type", "application/x-protobuf");
+static ANYONE: std::sync::LazyLock<crate::access::Principal> =
+    std::sync::LazyLock::new(Default::default);
 pub const JSON: (&str, &str) = ("content-type", "application/json; charset=utf-8");
 
 pub async fn ready_node() -> AppState {

@@ -14,7 +14,7 @@ use stratum_catalog::Catalog;
 use stratum_cluster::{QueryPeers, RemoteTasks};
 use stratum_memory::{Governor, Meter};
 use stratum_model::{Nanos, SECOND, Signal, SnapshotNumber, SpanKind, Tenant, TraceId};
-use stratum_plan::{RegexBudget, ScanRequest};
+use stratum_plan::{Predicate, RegexBudget, ScanRequest};
 use stratum_scan::{
     AggregateCache, Batches, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache, Pick,
     QueryError, QueryMemory, ReadAhead, Repairs, Resources, Result, Stats, Window,
@@ -139,6 +139,7 @@ pub struct Engine(Arc<Inner>, Asker);
 #[derive(Clone, Default)]
 struct Asker {
     person: Arc<str>,
+    row_filter: Option<Arc<Predicate>>,
     /// For all the queries of one request. Without it each has its own.
     regexes: Option<Arc<RegexBudget>>,
     /// The snapshot of the request's answer that was stale. A later query that names a snapshot asks
@@ -297,10 +298,11 @@ impl Engine {
     }
 
     /// The same engine, for one request. Its queries take their turns as this person's, and share one
-    /// budget for their patterns.
-    pub fn for_request(&self, person: Arc<str>) -> Self {
+    /// budget for their patterns. They see only the rows that pass `row_filter`, in either table.
+    pub fn for_request(&self, person: Arc<str>, row_filter: Option<Predicate>) -> Self {
         let asker = Asker {
             person,
+            row_filter: row_filter.map(Arc::new),
             regexes: Some(Arc::default()),
             stale_snapshot: Some(Arc::default()),
             reliance_on_now: Some(Arc::default()),
@@ -376,6 +378,7 @@ impl Engine {
         let session = Session {
             query: query.clone(),
             scans: Scans::Run,
+            row_filter: None,
         };
         Ok((query, Arc::new(session)))
     }
@@ -479,9 +482,10 @@ impl Engine {
                     sql: sql.to_owned(),
                     now,
                     // A preview reads what this node has kept. And only this node can leave files
-                    // out of the answer, and say so.
+                    // out of the answer, and say so. An invitation carries no row filter.
                     is_shareable: !matches!(session.scans, Scans::Replay(_))
-                        && query.partial_at.is_none(),
+                        && query.partial_at.is_none()
+                        && session.row_filter.is_none(),
                     person: self.1.person.clone(),
                     query,
                     host,

@@ -1,4 +1,7 @@
 //! One admitted query's way into its snapshot. Every `ScanRequest` is started here.
+//!
+//! Invariant: a request is restricted to the rows that may be seen before it is planned. So rollups,
+//! summaries, caches and peers see the restriction as a part of its predicate, and need not know of it.
 
 use std::{
     sync::Arc,
@@ -11,7 +14,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_model::{Kind, TimeRange};
-use stratum_plan::{ScanRequest, TimeCuts};
+use stratum_plan::{Predicate, ScanRequest, TimeCuts};
 use stratum_scan::{
     Batches, Counters, Execution, Pick, QueryError, Resources, Result, Scan, compacted, finish,
     pick_rows,
@@ -43,6 +46,8 @@ pub struct Table {
 pub(crate) struct Session {
     pub query: Arc<Execution>,
     pub scans: Scans,
+    /// The only rows that whoever asks may see.
+    pub row_filter: Option<Arc<Predicate>>,
 }
 
 /// What becomes of a request.
@@ -86,6 +91,7 @@ impl Session {
         let unwatched = || Session {
             query: self.query.clone(),
             scans: Scans::Run,
+            row_filter: self.row_filter.clone(),
         };
         let partial_results = match &self.scans {
             Scans::Run => unwatched().scan_each(&whole, pieces(Scanner(unwatched())), |_| {}),
@@ -142,10 +148,19 @@ impl Session {
         .boxed()
     }
 
-    /// The request without the members of lists and maps that this snapshot cannot have. Peers get it
-    /// so, and must not narrow it themselves: they may be reading for another snapshot than their own.
+    /// The only way to a [`Scan`].
+    pub fn start(&self, request: ScanRequest, counters: Arc<Counters>) -> Result<Scan> {
+        Scan::new(self.query.clone(), self.narrowed(request), counters)
+    }
+
+    /// The request for the rows that may be seen, and without the members of lists and maps that this
+    /// snapshot cannot have. Peers get it so, and must not narrow it themselves: they may be reading for
+    /// another snapshot than their own.
     fn narrowed(&self, mut request: ScanRequest) -> ScanRequest {
         request.joined_to = (request.joined_to).map(|other| self.narrowed(*other).into());
+        if let Some(row_filter) = self.row_filter.as_deref() {
+            request.predicate = Predicate::all([request.predicate, row_filter.clone()]);
+        }
         let Execution {
             snapshot, tenant, ..
         } = &*self.query;
@@ -243,8 +258,7 @@ impl Host for Session {
         request: ScanRequest,
         counters: Arc<Counters>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let start = |request| Scan::new(self.query.clone(), self.narrowed(request), counters);
-        let run = |request| match start(request) {
+        let run = |request| match self.start(request, counters) {
             Ok(scan) => traced(&scan, scan.partial_results()),
             Err(error) => stream::iter([Err(error)]).boxed(),
         };

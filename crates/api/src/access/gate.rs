@@ -15,7 +15,7 @@ use stratum_model::Tenant;
 use tokio::time::Instant;
 
 use super::{
-    browser,
+    Principal, browser,
     keys::{KeyHash, Keys, Scope, hash_of},
     limits::{Quota, Usage},
     pending::PendingKeys,
@@ -46,15 +46,6 @@ struct Keyed {
     ever_listed: HashSet<KeyHash>,
     /// Only of tenants that have had a key.
     usage: HashMap<Tenant, Arc<Usage>>,
-}
-
-/// What a request that was let in may do.
-#[derive(Clone)]
-pub struct Grant {
-    pub tenant: Tenant,
-    pub is_admin: bool,
-    pub has_key: bool,
-    pub quota: Quota,
 }
 
 impl Gate {
@@ -121,12 +112,16 @@ impl Gate {
     }
 
     /// For a write that comes by no route.
-    pub(crate) fn admit_writer(&self, headers: &HeaderMap) -> Result<Grant, Failure> {
+    pub(crate) fn admit_writer(&self, headers: &HeaderMap) -> Result<Principal, Failure> {
         self.admit(headers, &[Scope::Write])
     }
 
     /// One of `scopes` is enough.
-    pub(super) fn admit(&self, headers: &HeaderMap, scopes: &[Scope]) -> Result<Grant, Failure> {
+    pub(super) fn admit(
+        &self,
+        headers: &HeaderMap,
+        scopes: &[Scope],
+    ) -> Result<Principal, Failure> {
         match &self.0 {
             Mode::Keys(keyed, _) => {
                 return keyed.lock().admit(&secret_for(headers, scopes)?, scopes);
@@ -138,11 +133,9 @@ impl Gate {
             Mode::Anyone => {}
         }
         browser::check_origin(headers)?;
-        Ok(Grant {
-            tenant: Tenant::default(),
-            is_admin: true,
-            has_key: false,
-            quota: Quota::default(),
+        Ok(Principal {
+            scopes: Scope::ALL.into(),
+            ..Principal::default()
         })
     }
 }
@@ -167,7 +160,7 @@ impl Keyed {
         }
     }
 
-    fn admit(&mut self, secret: &[u8], scopes: &[Scope]) -> Result<Grant, Failure> {
+    fn admit(&mut self, secret: &[u8], scopes: &[Scope]) -> Result<Principal, Failure> {
         self.check_usable()?;
         // OTLP clients drop their data on a 401, and a file is mostly empty because its writer is slow or
         // has failed.
@@ -180,7 +173,18 @@ impl Keyed {
             .keys
             .find(secret)
             .ok_or_else(|| unauthorized("this key is not known, or has been revoked"))?;
-        if !scopes.iter().any(|scope| key.scopes.contains(scope)) {
+        let principal = Principal {
+            subject: Some(key.subject().into()),
+            tenant: key.tenant.clone(),
+            scopes: key.scopes[..].into(),
+            services: key.services.clone(),
+            person: Arc::default(),
+            quota: Quota {
+                limits: self.keys.limits(&key.tenant),
+                usage: self.usage.entry(key.tenant.clone()).or_default().clone(),
+            },
+        };
+        if !scopes.iter().any(|scope| principal.may(*scope)) {
             let wanted = scopes
                 .iter()
                 .map(Scope::to_string)
@@ -191,18 +195,7 @@ impl Keyed {
                 format!("this needs a key with the scope {wanted}"),
             ));
         }
-        let (tenant, is_admin) = (key.tenant.clone(), key.scopes.contains(&Scope::Admin));
-        let usage = self.usage.entry(tenant.clone()).or_default().clone();
-        let quota = Quota {
-            limits: self.keys.limits(&tenant),
-            usage,
-        };
-        Ok(Grant {
-            tenant,
-            is_admin,
-            has_key: true,
-            quota,
-        })
+        Ok(principal)
     }
 }
 

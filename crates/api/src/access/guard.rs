@@ -15,10 +15,11 @@ use http_body_util::BodyExt;
 use stratum_net::{authenticate, discard};
 
 use super::{
+    Principal,
     gate::Gate,
     keys::Scope,
     limits::RunningQuery,
-    person::{PERSON, person_of},
+    person::person_of,
     policy::{Kind, Policy},
 };
 use crate::{
@@ -38,11 +39,11 @@ pub async fn check(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let (gate, person) = (node.gate(), person_of(&request));
+    let gate = node.gate();
     match admit(&gate, policy.kind, &mut request) {
         Ok(None) => next.run(request).await,
-        Ok(Some(query)) => PERSON
-            .scope(person, next.run(request))
+        Ok(Some(query)) => next
+            .run(request)
             .await
             .map(|body| hold_while_streaming(body, query)),
         Err(mut failure) => {
@@ -84,23 +85,31 @@ fn admit(gate: &Gate, kind: Kind, request: &mut Request) -> Result<Option<Runnin
         return Ok(None);
     }
     let is_query = matches!(kind, Kind::Query(_));
-    let mut grant = match request.extensions().get() {
-        Some(Forwarded(grant)) if is_query => grant.clone(),
-        _ => gate.admit(request.headers(), kind.scopes())?,
+    let mut principal = match request.extensions().get() {
+        Some(Forwarded(principal)) if is_query => principal.clone(),
+        _ => Principal {
+            person: person_of(request),
+            ..gate.admit(request.headers(), kind.scopes())?
+        },
     };
-    if !grant.has_key && request.extensions().get::<AdminNeedsKey>().is_some() {
-        grant.is_admin = false;
-        if !(kind.scopes().iter()).any(|it| matches!(it, Scope::Read | Scope::Write)) {
+    if principal.subject.is_none() && request.extensions().get::<AdminNeedsKey>().is_some() {
+        principal.scopes = [Scope::Read, Scope::Write].into();
+        if !kind.scopes().iter().any(|it| principal.may(*it)) {
             let message = "a node without keys answers this only on the port of --http";
             return Err(Failure::new(StatusCode::FORBIDDEN, message));
         }
     }
-    let tenant = grant.has_key.then(|| grant.tenant.to_string());
+    let tenant = principal
+        .subject
+        .as_ref()
+        .map(|_| principal.tenant.to_string());
     authenticate(request.extensions(), tenant.as_deref());
-    let query = is_query.then(|| grant.quota.admit_query()).transpose()?;
+    let query = is_query
+        .then(|| principal.quota.admit_query())
+        .transpose()?;
     // What a handler never sees, it cannot log or pass on.
     request.headers_mut().remove(AUTHORIZATION);
-    request.extensions_mut().insert(grant);
+    request.extensions_mut().insert(principal);
     Ok(query)
 }
 

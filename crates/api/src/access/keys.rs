@@ -7,7 +7,7 @@ use serde::{Deserialize, de::IntoDeserializer};
 use sha2::{Digest, Sha256};
 use stratum_model::Tenant;
 
-use super::limits::Limits;
+use super::{Services, limits::Limits};
 
 /// None implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -21,6 +21,19 @@ pub enum Scope {
     Admin,
     /// For Prometheus, which should not be trusted with `admin`.
     Metrics,
+    /// Removes the tenant's records for good.
+    Purge,
+}
+
+impl Scope {
+    pub const ALL: [Self; 6] = [
+        Self::Write,
+        Self::Read,
+        Self::Edit,
+        Self::Admin,
+        Self::Metrics,
+        Self::Purge,
+    ];
 }
 
 impl FromStr for Scope {
@@ -52,6 +65,8 @@ pub struct Key {
     pub tenant: Tenant,
     pub scopes: Vec<Scope>,
     #[serde(default)]
+    pub services: Services,
+    #[serde(default)]
     revoked: bool,
 }
 
@@ -67,9 +82,15 @@ impl Key {
                 sha256,
                 tenant,
                 scopes,
+                services: Services::default(),
                 revoked: false,
             },
         )
+    }
+
+    /// What it is called where requests are recorded.
+    pub(super) fn subject(&self) -> String {
+        format!("key:{:.12}", self.sha256)
     }
 
     pub fn to_toml(&self) -> String {

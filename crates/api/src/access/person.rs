@@ -1,6 +1,6 @@
 //! Which of a tenant's people a request is from, so that they can take turns.
 //!
-//! We have no accounts, so this is a guess: the user or the address that a proxy names, or else the
+//! Many may share a key, so this is a guess: the user or the address that a proxy names, or else the
 //! address of the connection, together with the key. A client can claim to be anyone, or many
 //! people, but that only moves it in its own tenant's queue.
 
@@ -12,11 +12,6 @@ use stratum_model::Digest;
 
 /// The first that is there counts.
 const HEADERS: [&str; 3] = ["x-grafana-user", "x-forwarded-user", "x-forwarded-for"];
-
-tokio::task_local! {
-    /// While a query's handler runs.
-    pub static PERSON: Arc<str>;
-}
 
 pub fn person_of(request: &Request) -> Arc<str> {
     let headers = request.headers();

@@ -20,7 +20,7 @@ use self::session::Session;
 use crate::{
     AppState,
     access::{
-        Caller,
+        Principal,
         policy::{Delivery, Kind},
     },
     body,
@@ -41,8 +41,8 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
     )
 }
 
-async fn call(State(node): State<AppState>, Caller(tenant): Caller, request: Request) -> Response {
-    let service = FlightServiceServer::new(Session { node, tenant })
+async fn call(State(node): State<AppState>, principal: Principal, request: Request) -> Response {
+    let service = FlightServiceServer::new(Session { node, principal })
         .max_decoding_message_size(REQUEST_BYTES_MAX);
     let request = request.map(body::with_deadline);
     service.oneshot(request).await.into_response()

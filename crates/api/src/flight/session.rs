@@ -20,19 +20,19 @@ use futures::{
     stream::{self, BoxStream},
 };
 use prost::Message;
-use stratum_model::{Nanos, Tenant};
+use stratum_model::Nanos;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{handle::Handle, metadata, statement};
-use crate::AppState;
+use crate::{AppState, access::Principal};
 
 type FlightResult<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 pub struct Session {
     pub node: AppState,
-    pub tenant: Tenant,
+    pub principal: Principal,
 }
 
 enum Wanted {
@@ -76,7 +76,7 @@ impl Session {
 
     async fn describe(&self, mut handle: Handle) -> Result<(SchemaRef, String), Status> {
         let began = Instant::now();
-        let schema = statement::describe(&self.node, self.tenant.clone(), &handle).await?;
+        let schema = statement::describe(&self.node, &self.principal, &handle).await?;
         handle.spent += began.elapsed();
         Ok((schema, handle.encode(self.now())))
     }
@@ -134,7 +134,7 @@ impl FlightService for Session {
         Ok(Response::new(
             match Wanted::decode(&request.get_ref().ticket, self.now())? {
                 Wanted::Rows(handle) => {
-                    statement::run(self.node.clone(), self.tenant.clone(), handle)
+                    statement::run(self.node.clone(), self.principal.clone(), handle)
                         .err_into()
                         .boxed()
                 }
@@ -265,7 +265,7 @@ mod tests {
         catalog.ready().await;
         let session = Session {
             node: node_that_queries_on(runtime::Handle::current(), catalog, store),
-            tenant: Tenant::default(),
+            principal: Principal::default(),
         };
         let late = execute(&session, limit * 2 / 5).await;
         assert_eq!(late.unwrap_err().code(), tonic::Code::DeadlineExceeded);

@@ -14,12 +14,11 @@ use std::{
 use arrow::datatypes::SchemaRef;
 use arrow_flight::{FlightData, encode::FlightDataEncoderBuilder, error::FlightError};
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
-use stratum_model::Tenant;
 use stratum_query::{Batches, FairPool, Owner, QueryError};
 use tokio::sync::mpsc;
 
 use super::{handle::Handle, portable};
-use crate::{AppState, access::person::PERSON, failure::Failure};
+use crate::{AppState, access::Principal, failure::Failure};
 
 /// An answer up to this size cannot hold much, so any number may be under way.
 const SMALL_BYTES_MAX: usize = 1 << 20;
@@ -27,18 +26,19 @@ const SMALL_BYTES_MAX: usize = 1 << 20;
 /// Plans the query, but reads no rows.
 pub async fn describe(
     node: &AppState,
-    tenant: Tenant,
+    principal: &Principal,
     handle: &Handle,
 ) -> Result<SchemaRef, Failure> {
     let (timeout, sql) = (time_left(node, handle)?, handle.sql.clone());
     node.query_within(
+        principal,
         timeout,
         || true,
         async move |queries| {
             let schema = |batches: Batches| ready(Ok(portable::schema(&batches.schema)));
             Ok(queries
                 .engine
-                .stream_sql(&tenant, &sql, timeout, schema)
+                .stream_sql(&queries.tenant, &sql, timeout, schema)
                 .await?
                 .value)
         },
@@ -49,25 +49,22 @@ pub async fn describe(
 /// Dropping the stream stops the query.
 pub fn run(
     node: AppState,
-    tenant: Tenant,
+    principal: Principal,
     handle: Handle,
 ) -> impl Stream<Item = Result<FlightData, Failure>> {
     // One message waits while the next is made.
     let (sender, mut receiver) = mpsc::channel(1);
-    let owner = Owner {
-        tenant: tenant.to_string().into(),
-        person: PERSON.try_get().unwrap_or_default(),
-    };
+    let owner = principal.owner();
     let outcome = async move {
         let sent = Arc::new(AtomicUsize::new(0));
         let counted = sent.clone();
         // The first message is the schema, which another run would give again.
         let start_again = move || counted.load(Relaxed) <= 1;
         let (timeout, sql) = (time_left(&node, &handle)?, handle.sql);
-        node.query_within(timeout, start_again, async move |queries| {
+        node.query_within(&principal, timeout, start_again, async move |queries| {
             Ok(queries
                 .engine
-                .stream_sql(&tenant, &sql, timeout, |batches| {
+                .stream_sql(&queries.tenant, &sql, timeout, |batches| {
                     send(batches, sender, &sent, &queries.large_streams, owner)
                 })
                 .await?)
@@ -154,8 +151,9 @@ mod tests {
             );
             tokio::time::pause();
             let [planned, read] = [(); 2].map(|()| Handle::new("SELECT 1".to_owned()));
-            let described = describe(&node, Tenant::default(), &planned);
-            let streamed = run(node.clone(), Tenant::default(), read).try_collect::<Vec<_>>();
+            let anyone = Principal::default();
+            let described = describe(&node, &anyone, &planned);
+            let streamed = run(node.clone(), anyone.clone(), read).try_collect::<Vec<_>>();
             let both = timeout(
                 2 * node.timeout_max().unwrap(),
                 futures::future::join(described, streamed),

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     AppState,
-    access::{Grant, Quota},
+    access::{Principal, Quota},
     body::EXPORT_TIME_MAX,
     failure::Failure,
     outcome,
@@ -99,7 +99,7 @@ pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression
 /// gets the reply.
 pub async fn export<R: Send + 'static>(
     node: &AppState,
-    Grant { tenant, quota, .. }: Grant,
+    Principal { tenant, quota, .. }: Principal,
     signal: Signal,
     input: Result<(Packing, impl Decoder<R>), Failure>,
     Parts {

@@ -19,7 +19,7 @@ use super::{
     names::LineNames,
     parsing::{IN_UTC, Writer},
 };
-use crate::{AppState, access::Grant, failure::Failure, openapi::Operation};
+use crate::{AppState, access::Principal, failure::Failure, openapi::Operation};
 
 /// Of the records that the parser holds before they become rows.
 const PARSED_BYTES_MAX: usize = 256 << 10;
@@ -66,7 +66,11 @@ pub fn about(it: &mut Operation) {
         .gives::<LinesStored>();
 }
 
-pub async fn handle(State(node): State<AppState>, grant: Grant, request: Request) -> Response {
+pub async fn handle(
+    State(node): State<AppState>,
+    principal: Principal,
+    request: Request,
+) -> Response {
     let (head, body) = request.into_parts();
     let query = head.uri.query().unwrap_or_default().to_owned();
     let has_key = export::idempotency_key(&head.headers).is_some();
@@ -78,7 +82,7 @@ pub async fn handle(State(node): State<AppState>, grant: Grant, request: Request
         };
         Ok((Packing::of_http(&head.headers)?, decoder))
     });
-    match export::export(&node, grant, Signal::Logs, input, &head, body).await {
+    match export::export(&node, principal, Signal::Logs, input, &head, body).await {
         Ok((ack, (lines, unread_times))) => {
             let rejections = ack.rejections();
             let reply = LinesStored {

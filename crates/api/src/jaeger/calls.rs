@@ -171,7 +171,8 @@ mod tests {
             assert_eq!(reply.status, 200);
         }
         let snapshot = catalog.snapshot(None).await.unwrap().number();
-        let counts = node.query(async move |queries: crate::Queries| {
+        let anyone = crate::access::Principal::default();
+        let counts = node.query(&anyone, async move |queries: crate::Queries| {
             let window = TimeRange {
                 min: start + 50 * SECOND,
                 max: start + 60 * SECOND - 1,

@@ -15,48 +15,48 @@ use super::{
     reply::{Envelope, JaegerResult, not_found, respond, shortened_to_fit},
     trace_json, warnings,
 };
-use crate::{AppState, Queries, access::Caller, failure::Failure, lazy::Seq};
+use crate::{AppState, Queries, access::Principal, failure::Failure, lazy::Seq};
 
 pub async fn services(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     Parameters::none(text.as_deref())?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.services(&tenant).await?;
+        let answer = queries.engine.services(&queries.tenant).await?;
         respond(
             &queries,
             &answer,
             &Envelope::new(&answer.value, answer.value.len()),
         )
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 pub async fn operation_names(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     Path(service): Path<String>,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     Parameters::none(text.as_deref())?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.operations(&tenant, &service).await?;
+        let answer = queries.engine.operations(&queries.tenant, &service).await?;
         let names: BTreeSet<_> = answer.value.iter().map(|(name, _)| name).collect();
         respond(&queries, &answer, &Envelope::new(&names, names.len()))
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 pub async fn operations(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     let (service, kind) = service_and_kind(text.as_deref())?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.operations(&tenant, &service).await?;
+        let answer = queries.engine.operations(&queries.tenant, &service).await?;
         let operations: Vec<_> = operations_of(&answer.value, kind.as_deref()).collect();
         respond(
             &queries,
@@ -64,12 +64,12 @@ pub async fn operations(
             &Envelope::new(&operations, operations.len()),
         )
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 pub async fn search(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     let catalog = node.catalog()?.clone();
@@ -89,16 +89,19 @@ pub async fn search(
         })?;
         match wanted {
             Wanted::Ids(ids) => {
-                let answer = queries.engine.traces(&tenant, &ids).await?;
+                let answer = queries.engine.traces(&queries.tenant, &ids).await?;
                 respond_with_traces(&queries, &answer, &ids)
             }
             Wanted::Matches(search) => {
-                let answer = queries.engine.search_traces(&tenant, search).await?;
+                let answer = queries
+                    .engine
+                    .search_traces(&queries.tenant, search)
+                    .await?;
                 shortened_to_fit(answer, |it| respond_with_traces(&queries, it, &[]))
             }
         }
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 enum Wanted {
@@ -108,7 +111,7 @@ enum Wanted {
 
 pub async fn trace(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     Path(id): Path<String>,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
@@ -117,13 +120,13 @@ pub async fn trace(
         parse_trace_id(&id)
     })?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.traces(&tenant, &[id]).await?;
+        let answer = queries.engine.traces(&queries.tenant, &[id]).await?;
         match answer.value.is_empty() {
             true => Ok(not_found(&answer)),
             false => respond_with_traces(&queries, &answer, &[]),
         }
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 /// Each of `asked` that the answer lacks is among its `errors`.

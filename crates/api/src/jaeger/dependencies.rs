@@ -16,7 +16,7 @@ use super::{
     parameters::Parameters,
     reply::{Envelope, JaegerResult, respond},
 };
-use crate::{AppState, Queries, access::Caller};
+use crate::{AppState, Queries, access::Principal};
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -33,7 +33,7 @@ pub struct Dependency<'t> {
 
 pub async fn dependencies(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     let catalog = node.catalog()?.clone();
@@ -51,12 +51,12 @@ pub async fn dependencies(
                 it.flag("sample")?,
             ))
         })?;
-        let now = queries.engine.end_of_present(&tenant, now).await?;
+        let now = queries.engine.end_of_present(&queries.tenant, now).await?;
         let past = TimeRange {
             max: times.max.min(now).max(times.min),
             ..times
         };
-        let mut graph = CallGraph::new(&queries.engine, &tenant, times);
+        let mut graph = CallGraph::new(&queries.engine, &queries.tenant, times);
         let (answer, share) = graph.calls(past, may_sample).await.map_err(|mut failure| {
             if !may_sample && failure.status == StatusCode::GATEWAY_TIMEOUT {
                 failure.message = format!("the exact count ran out of time: {SAMPLE_ADVICE}");
@@ -77,7 +77,7 @@ pub async fn dependencies(
             .extend(header.map(|it| (http::HeaderName::from_static("stratum-sampled"), it)));
         Ok(response)
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 fn rows(calls: &CallsByServices, has_details: bool) -> impl Iterator<Item = Dependency<'_>> {

@@ -9,7 +9,7 @@ use super::{
     parameters::Parameters,
     reply::{JaegerResult, respond},
 };
-use crate::{AppState, Queries, access::Caller};
+use crate::{AppState, Queries, access::Principal};
 
 #[derive(Serialize, JsonSchema)]
 pub struct Summaries {
@@ -50,7 +50,7 @@ struct Counts {
 
 pub async fn summaries(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     let search = Parameters::read(text.as_deref(), |parameters| {
@@ -59,7 +59,10 @@ pub async fn summaries(
         parameters.search_v3()
     })?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.summarize_traces(&tenant, search).await?;
+        let answer = queries
+            .engine
+            .summarize_traces(&queries.tenant, search)
+            .await?;
         respond(
             &queries,
             &answer,
@@ -68,7 +71,7 @@ pub async fn summaries(
             },
         )
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 fn summary(trace: &TraceSummary) -> Summary {

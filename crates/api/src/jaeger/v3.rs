@@ -19,7 +19,8 @@ use super::{
     warnings,
 };
 use crate::{
-    AppState, Queries, access::Caller, failure::Failure, lazy::Field, otlp::trace_json::traces_data,
+    AppState, Queries, access::Principal, failure::Failure, lazy::Field,
+    otlp::trace_json::traces_data,
 };
 
 #[derive(Serialize, JsonSchema)]
@@ -34,35 +35,35 @@ pub struct Operations<'t> {
 
 pub async fn services(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     Parameters::none(text.as_deref())?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.services(&tenant).await?;
+        let answer = queries.engine.services(&queries.tenant).await?;
         let services = &answer.value;
         respond(&queries, &answer, &Services { services })
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 pub async fn operations(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     let (service, kind) = service_and_kind(text.as_deref())?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.operations(&tenant, &service).await?;
+        let answer = queries.engine.operations(&queries.tenant, &service).await?;
         let operations = operations_of(&answer.value, kind.as_deref()).collect();
         respond(&queries, &answer, &Operations { operations })
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 pub async fn trace(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     Path(id): Path<String>,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
@@ -72,25 +73,28 @@ pub async fn trace(
         parameters.flag("raw_traces")
     })?;
     let query = async move |queries: Queries| {
-        let mut answer = queries.engine.traces(&tenant, &[id]).await?;
+        let mut answer = queries.engine.traces(&queries.tenant, &[id]).await?;
         respond_with_traces(&queries, &mut answer, is_raw)
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 pub async fn search(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     RawQuery(text): RawQuery,
 ) -> JaegerResult {
     let (search, is_raw) = Parameters::read(text.as_deref(), |it| {
         Ok((it.search_v3()?, it.flag("query.raw_traces")?))
     })?;
     let query = async move |queries: Queries| {
-        let answer = queries.engine.search_traces(&tenant, search).await?;
+        let answer = queries
+            .engine
+            .search_traces(&queries.tenant, search)
+            .await?;
         shortened_to_fit(answer, |it| respond_with_traces(&queries, it, is_raw))
     };
-    Ok(node.query(query).await?)
+    Ok(node.query(&principal, query).await?)
 }
 
 /// It may be called again, once the traces have been shortened.

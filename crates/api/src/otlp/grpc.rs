@@ -25,7 +25,7 @@ use super::decode::{self, Encoding};
 use crate::{
     AppState,
     access::{
-        Grant,
+        Principal,
         policy::{Kind, Policy},
     },
     failure::Failure,
@@ -47,7 +47,7 @@ pub fn policy(kind: Kind) -> Policy {
 pub async fn call(
     State(node): State<AppState>,
     Extension(signal): Extension<Signal>,
-    grant: Grant,
+    principal: Principal,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
@@ -66,7 +66,7 @@ pub async fn call(
             decoder,
         )
     });
-    let answer = export::export(&node, grant, signal, input, &head, body).await;
+    let answer = export::export(&node, principal, signal, input, &head, body).await;
     let mut response = match answer {
         Ok(stored) => reply(&decode::protobuf_response(stored)),
         Err(failure) => refuse(failure.for_export()),

@@ -15,7 +15,7 @@ use stratum_model::Signal;
 use super::decode::{self, Encoding, Stored};
 use crate::{
     AppState,
-    access::Grant,
+    access::Principal,
     failure::Failure,
     inputs::{
         export::{self, ACK, Packing},
@@ -98,7 +98,7 @@ fn about(it: &mut Operation, example: Value) {
 pub async fn handle(
     State(node): State<AppState>,
     Extension(signal): Extension<Signal>,
-    grant: Grant,
+    principal: Principal,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
@@ -111,7 +111,7 @@ pub async fn handle(
             decode::decoder(signal, encoding, parses),
         ))
     });
-    let answer = export::export(&node, grant, signal, input, &head, body).await;
+    let answer = export::export(&node, principal, signal, input, &head, body).await;
     match (answer, encoding.unwrap_or(Encoding::Json)) {
         (Ok(stored), Encoding::Protobuf) => {
             let known_records = (head.uri.path() == LINES_PATH).then(|| stored.0.known_rows());

@@ -22,7 +22,7 @@ use schemars::JsonSchema;
 use serde::{Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
 use stratum_memory::Meter;
-use stratum_model::{Nanos, SnapshotNumber, Tenant, TimeRange};
+use stratum_model::{Nanos, SnapshotNumber, TimeRange};
 use stratum_plan::{Fixed, Output, Predicate, ScanRequest};
 use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, format_time};
@@ -132,7 +132,6 @@ pub struct SearchContext {
     /// Where relations look for spans.
     reach: TimeRange,
     queries: Queries,
-    tenant: Tenant,
     started: Instant,
     watch: Option<Watch>,
     progress: Option<f64>,
@@ -159,7 +158,7 @@ pub struct Start {
 }
 
 impl SearchContext {
-    pub fn new(catalog: Catalog, queries: Queries, tenant: Tenant, start: Start) -> Self {
+    pub fn new(catalog: Catalog, queries: Queries, start: Start) -> Self {
         Self {
             allow_partial: start.allow_partial && !start.search.negates_a_relation(),
             search: start.search,
@@ -173,7 +172,6 @@ impl SearchContext {
             catalog,
             reach: relations::reach(start.times),
             queries,
-            tenant,
             now: start.now,
             started: start.started,
             progress: start.watch.is_some().then_some(1.0),
@@ -208,7 +206,10 @@ impl SearchContext {
             watch: None,
             ..self.options()
         };
-        let answer = self.queries.engine.scan(&self.tenant, request, options);
+        let answer = self
+            .queries
+            .engine
+            .scan(&self.queries.tenant, request, options);
         let batches = answer.await?.value.batches;
         Ok(batches.iter().any(|it| it.num_rows() > 0))
     }
@@ -261,7 +262,7 @@ impl SearchContext {
         let answer = self
             .queries
             .engine
-            .scan(&self.tenant, request, self.options())
+            .scan(&self.queries.tenant, request, self.options())
             .await?;
         Ok(self.account_for(answer)?)
     }
@@ -363,7 +364,7 @@ impl SearchContext {
         };
         let (engine, request) = (&self.queries.engine, request_of(&self.search));
         if self.search.unresolved().is_none() {
-            return engine.scan(&self.tenant, request, options).await;
+            return engine.scan(&self.queries.tenant, request, options).await;
         }
         let whole = Piece {
             search: self.search.clone(),
@@ -374,7 +375,7 @@ impl SearchContext {
         let pieces =
             |scanner| relations::requests(scanner, whole, is_newest_first, Arc::new(request_of));
         engine
-            .scan_in_pieces(&self.tenant, request, pieces, options)
+            .scan_in_pieces(&self.queries.tenant, request, pieces, options)
             .await
     }
 
@@ -386,7 +387,7 @@ impl SearchContext {
         let scan = |request| {
             self.queries
                 .engine
-                .scan(&self.tenant, request, self.options())
+                .scan(&self.queries.tenant, request, self.options())
         };
         let answers = try_join_all(requests.into_iter().map(scan)).await?;
         answers
@@ -399,7 +400,10 @@ impl SearchContext {
     pub async fn try_scan(&self, request: ScanRequest, timeout: Duration) -> Option<RecordBatch> {
         let mut options = self.options();
         options.timeout = timeout.min(options.timeout / 2);
-        let answer = self.queries.engine.scan(&self.tenant, request, options);
+        let answer = self
+            .queries
+            .engine
+            .scan(&self.queries.tenant, request, options);
         let answer = answer.await.ok()?;
         self.has_partial_try.fetch_or(answer.partial, Relaxed);
         concat_batches(&answer.value.schema, &answer.value.batches).ok()
@@ -480,7 +484,7 @@ impl Scans for SearchContext {
         let answer = self
             .queries
             .engine
-            .scan(&self.tenant, request, options)
+            .scan(&self.queries.tenant, request, options)
             .await?;
         self.account_for(answer)
     }

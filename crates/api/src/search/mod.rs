@@ -22,14 +22,13 @@ use axum::extract::State;
 pub use self::context::on_own_thread;
 use self::context::{Route, SearchReply};
 pub use self::{
-    run::{Principal, Request, run},
+    run::{Request, run},
     table::TableRequest,
 };
 use crate::{
     AppState,
     access::{
-        Caller,
-        person::PERSON,
+        Principal,
         policy::{Kind, Policy},
     },
     body::read_json,
@@ -69,11 +68,10 @@ fn add<T: Route>(router: DescribedRouter) -> DescribedRouter {
 
 async fn handle<T: Route>(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     QueryBody { body, watch }: QueryBody,
 ) -> Result<JsonReply, Failure> {
     let mut request: Request<T> = read_json(body).await?;
     request.watch = watch;
-    let person = PERSON.try_get().unwrap_or_default();
-    run(&node, Principal { tenant, person }, request).await
+    run(&node, &principal, request).await
 }

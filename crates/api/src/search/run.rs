@@ -7,14 +7,12 @@
 //!
 //! All of it runs under [`AppState::query_within`], which meters its memory and keeps its deadline.
 
-use std::sync::Arc;
-
 use schemars::JsonSchema;
 use serde::Deserialize;
 use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_plan::Condition;
-use stratum_query::{Engine, Owner, QueryError, Watch};
+use stratum_query::{Engine, QueryError, Watch};
 use stratum_search::{
     Mistake, Search, WholeLine, ending_early, is_round, parse_time, round_outward,
 };
@@ -25,21 +23,13 @@ use super::{
     range::{Now, ending_now_unless_told, read_range},
 };
 use crate::{
-    AppState, access::person::PERSON, body_budget::OWNER, failure::Failure, forwarding::time_spent,
+    AppState, access::Principal, failure::Failure, forwarding::time_spent,
     progressive::start_again, reply_budget::JsonReply,
 };
 
 /// Of a request's `filters`: more than anyone adds by clicking.
 const FILTERS_MAX: usize = 32;
 const FILTERS_BYTES_MAX: usize = 32 << 10;
-
-/// Whose search it is.
-#[derive(Clone, Debug)]
-pub struct Principal {
-    pub tenant: Tenant,
-    /// Queries are admitted, and memory is shared, fairly among a tenant's people.
-    pub person: Arc<str>,
-}
 
 #[derive(Clone, Deserialize, JsonSchema)]
 pub struct Request<T> {
@@ -80,26 +70,22 @@ pub struct Request<T> {
 /// The answer, as the route `T` gives it over HTTP. Dropping the future stops the search.
 pub async fn run<T: Route>(
     node: &AppState,
-    principal: Principal,
+    principal: &Principal,
     request: Request<T>,
 ) -> Result<JsonReply, Failure> {
-    let Principal { tenant, person } = principal;
-    let owner = Owner {
-        tenant: tenant.to_string().into(),
-        person: person.clone(),
-    };
     let catalog = node.catalog()?.clone();
     let timeout = node.timeout_beside(request.particulars.wait(), request.timeout_ms)?;
     let wait_until = Instant::now() + request.particulars.wait().saturating_sub(time_spent());
     let deadline = Instant::now() + timeout;
     let answer = node.query_within(
+        principal,
         timeout,
         start_again(request.watch.clone()),
         async move |queries| {
             let (search, line) = request.compile()?;
             let started = Instant::now();
             let (now, times, stale) = request
-                .range(&search, &queries.engine, &catalog, &tenant)
+                .range(&search, &queries.engine, &catalog, &queries.tenant)
                 .await?;
             let start = Start {
                 search,
@@ -114,7 +100,7 @@ pub async fn run<T: Route>(
                 watch: request.watch,
                 stale,
             };
-            let mut context = SearchContext::new(catalog, queries, tenant, start);
+            let mut context = SearchContext::new(catalog, queries, start);
             let route = request.particulars;
             if !route.carries_on() {
                 if let Some(line) = line {
@@ -133,7 +119,7 @@ pub async fn run<T: Route>(
             route.answer(context).await
         },
     );
-    PERSON.scope(person, OWNER.scope(owner, answer)).await
+    answer.await
 }
 
 impl<T: Route> Request<T> {

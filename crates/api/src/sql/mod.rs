@@ -15,7 +15,7 @@ pub use self::cells::{Cell, Cells, Rows, Unit, type_name};
 use crate::{
     AppState,
     access::{
-        Caller,
+        Principal,
         policy::{Delivery, Kind, Policy},
     },
     body::read_json,
@@ -100,26 +100,31 @@ fn about(it: &mut Operation) {
 
 async fn run(
     State(node): State<AppState>,
-    Caller(tenant): Caller,
+    principal: Principal,
     QueryBody { body, watch }: QueryBody,
 ) -> Result<Response, Failure> {
     let request: Request = read_json(body).await?;
     let timeout = node.timeout(request.timeout_ms)?;
     let (deadline, again) = (Instant::now() + timeout, start_again(watch.clone()));
-    node.query_cut_off_after(timeout + DEADLINE_GRACE, again, async move |queries| {
-        let options = QueryOptions {
-            timeout: deadline.saturating_duration_since(Instant::now()),
-            allow_partial: request.allow_partial.unwrap_or(false),
-            snapshot: request.snapshot,
-            watch,
-            ..QueryOptions::default()
-        };
-        let answer = queries
-            .engine
-            .sql_with(&tenant, &request.sql, options)
-            .await?;
-        queries.replies.respond(&reply(&answer))
-    })
+    node.query_cut_off_after(
+        &principal,
+        timeout + DEADLINE_GRACE,
+        again,
+        async move |queries| {
+            let options = QueryOptions {
+                timeout: deadline.saturating_duration_since(Instant::now()),
+                allow_partial: request.allow_partial.unwrap_or(false),
+                snapshot: request.snapshot,
+                watch,
+                ..QueryOptions::default()
+            };
+            let answer = queries
+                .engine
+                .sql_with(&queries.tenant, &request.sql, options)
+                .await?;
+            queries.replies.respond(&reply(&answer))
+        },
+    )
     .await
 }
 

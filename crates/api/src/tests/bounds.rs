@@ -206,7 +206,9 @@ async fn work_on_a_thread_of_its_own_ends_with_its_request() {
         }
         started.blocking_send(()).unwrap();
     };
-    let request = node.query(async |_| Ok(crate::search::on_own_thread(work).await?));
+    let request = node.query(&super::ANYONE, async |_| {
+        Ok(crate::search::on_own_thread(work).await?)
+    });
     tokio::select! {
         outcome = request => panic!("it ended: {outcome:?}"),
         _ = running.recv() => {}

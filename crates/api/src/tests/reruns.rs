@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 use stratum_memory::{Governor, Meter};
-use stratum_model::Tenant;
 
 use super::{bounds::store, *};
 
@@ -48,7 +47,7 @@ fn sql_worker() {
 
 /// The status of a query that slowly comes to hold so much.
 async fn hoard(node: &AppState, mebibytes: usize) -> u16 {
-    let query = node.query(async move |_| {
+    let query = node.query(&super::ANYONE, async move |_| {
         let mut blocks = Vec::new();
         for _ in 0..mebibytes {
             blocks.push(Vec::<u8>::with_capacity(1 << 20));
@@ -103,7 +102,9 @@ async fn check_that_caches_give_way(cached: usize, query: usize) {
     store(&node, &["paid".to_owned()]).await;
     let found = send(&node, "POST /api/v1/search", &[], "{}").await.json();
     assert_eq!(found["rows"][0]["body"], "paid");
-    let its_own = node.query(async |it: crate::Queries| Ok(it.engine)).await;
+    let its_own = node
+        .query(&super::ANYONE, async |it: crate::Queries| Ok(it.engine))
+        .await;
     assert!(engine.get_or_init(|| its_own.ok().unwrap()).footer_bytes() > 0);
     tokio::time::pause();
     assert_eq!(hoard(&node, query).await, 200);
@@ -119,7 +120,9 @@ async fn caches_give_way_before_a_statement_is_called_too_large() {
     let node = node_with(Governor::unlimited(), Some(workers)).await;
     store(&node, &["paid".to_owned()]).await;
     send(&node, "POST /api/v1/search", &[], "{}").await;
-    let engine = node.query(async |it: crate::Queries| Ok(it.engine)).await;
+    let engine = node
+        .query(&super::ANYONE, async |it: crate::Queries| Ok(it.engine))
+        .await;
     let engine = engine.ok().unwrap();
     assert!(engine.footer_bytes() > 0);
     let sql = "SELECT length(string_agg(repeat('x', 1000), ',')) FROM generate_series(1, 1000000)";
@@ -163,7 +166,7 @@ async fn every_kind_of_answer_is_whole_after_a_second_run() {
 
     let stream = || {
         let handle = flight::handle::Handle::new(sql.to_owned());
-        let messages = flight::statement::run(node.clone(), Tenant::default(), handle);
+        let messages = flight::statement::run(node.clone(), super::ANYONE.clone(), handle);
         messages.try_collect::<Vec<_>>()
     };
     let undisturbed = stream().await.unwrap();
@@ -202,7 +205,12 @@ async fn work_that_is_too_large_by_its_frugal_way_too_is_refused_after_that_run(
             meter.offer_frugal_way();
             Ok(Vec::<u8>::with_capacity(900 << 20))
         };
-        let outcome = node.query_within(Duration::from_mins(1), || can_start_again, work);
+        let outcome = node.query_within(
+            &super::ANYONE,
+            Duration::from_mins(1),
+            || can_start_again,
+            work,
+        );
         assert_eq!(outcome.await.map(drop).unwrap_err().status, 400);
         assert_eq!(*runs.lock().unwrap(), expected);
     }

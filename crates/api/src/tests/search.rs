@@ -4,7 +4,10 @@ use serde_json::{Value as Json, json};
 use stratum_model::Tenant;
 
 use super::{PROTOBUF, ready_node, send, two_spans};
-use crate::search::{Principal, Request, TableRequest, run};
+use crate::{
+    access::Principal,
+    search::{Request, TableRequest, run},
+};
 
 #[tokio::test]
 async fn a_search_runs_without_http_and_for_its_tenant_alone() {
@@ -13,8 +16,11 @@ async fn a_search_runs_without_http_and_for_its_tenant_alone() {
     let ask = async |tenant: Tenant, query: &str| {
         let request = json!({ "query": query, "signal": "spans" });
         let request: Request<TableRequest> = serde_json::from_value(request).unwrap();
-        let person = "a rule".into();
-        let answer = run(&node, Principal { tenant, person }, request).await;
+        let principal = Principal {
+            tenant,
+            ..Principal::default()
+        };
+        let answer = run(&node, &principal, request).await;
         answer.map(|it| serde_json::from_slice::<Json>(&it.0).unwrap()["rows"].take())
     };
     let count = "| stats count()";

@@ -21,7 +21,7 @@ use tokio::{
 };
 use tracing::Instrument;
 
-use super::{Answer, Engine, Inner, Terms};
+use super::{Answer, Asker, Engine, Inner, Terms};
 use crate::{
     present,
     progress::{Progress, RecordedQuery, Watch},
@@ -77,7 +77,7 @@ impl Engine {
         work: W,
     ) -> Result<Answer<T>> {
         if let Some(Watch::Preview(progress)) = &terms.options.watch {
-            return preview(progress, &terms.text, work).await;
+            return preview(progress, &terms.text, &self.1, work).await;
         }
         let Inner {
             catalog, admitted, ..
@@ -258,6 +258,7 @@ impl Admitted<'_> {
         let session = Arc::new(Session {
             query: query.clone(),
             scans,
+            row_filter: asker.row_filter.clone(),
         });
         let show = async {
             confirmed.await;
@@ -298,6 +299,7 @@ impl Admitted<'_> {
 async fn preview<T, F: Future<Output = Result<T>>>(
     progress: &Progress,
     text: &str,
+    asker: &Asker,
     work: impl FnOnce(Arc<Session>) -> F,
 ) -> Result<Answer<T>> {
     let too_soon = || QueryError::Unavailable("the query has not started".to_owned());
@@ -309,6 +311,7 @@ async fn preview<T, F: Future<Output = Result<T>>>(
     let session = Session {
         query: query.clone(),
         scans: Scans::Replay(recorded),
+        row_filter: asker.row_filter.clone(),
     };
     Ok(Answer {
         value: work(session.into()).await?,

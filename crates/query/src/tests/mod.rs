@@ -20,6 +20,7 @@ mod progress;
 mod random;
 mod records;
 mod requests;
+mod row_filter;
 mod shortcuts;
 mod summaries;
 mod tiny_files;

@@ -109,7 +109,7 @@ fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
 }
 
 /// Each has one right answer, in one order.
-fn query(fixture: &mut Fixture) -> String {
+pub fn query(fixture: &mut Fixture) -> String {
     let signal = *[Signal::Logs, Signal::Logs, Signal::Spans]
         .choose(&mut fixture.random)
         .unwrap();

@@ -17,7 +17,7 @@ pub enum Command {
         /// Whose data it reaches. What was written without keys belongs to the default
         #[arg(long, default_value_t)]
         tenant: Tenant,
-        /// A comma list of write, read, edit, admin and metrics
+        /// A comma list of write, read, edit, purge, admin and metrics
         #[arg(
             long,
             alias = "scope",

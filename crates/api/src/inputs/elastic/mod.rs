@@ -23,7 +23,7 @@ use super::{
 use crate::{
     AppState,
     access::{
-        Grant, Scope,
+        Principal, Scope,
         policy::{Kind, Policy},
     },
     failure::Failure,
@@ -93,7 +93,7 @@ async fn describe_cluster() -> Response {
 async fn handle(
     State(node): State<AppState>,
     index: Result<Option<Path<String>>, PathRejection>,
-    grant: Grant,
+    principal: Principal,
     request: Request,
 ) -> Response {
     let (head, body) = request.into_parts();
@@ -106,7 +106,7 @@ async fn handle(
         };
         Ok((Packing::of_http(&head.headers)?, decoder))
     });
-    match export::export(&node, grant, Signal::Logs, input, &head, body).await {
+    match export::export(&node, principal, Signal::Logs, input, &head, body).await {
         Ok((ack, items)) => {
             // After a recovery that lost ids, equal rows may pass for a retry. No item can say so.
             let warning = (ack.rejections().count(Rejection::EqualIsStored) > 0)

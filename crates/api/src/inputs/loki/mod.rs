@@ -20,7 +20,7 @@ use super::{
     export::{self, ACK, Packing},
     lines::refuse,
 };
-use crate::{AppState, access::Grant, failure::Failure, openapi::Operation};
+use crate::{AppState, access::Principal, failure::Failure, openapi::Operation};
 
 pub fn about(it: &mut Operation) {
     it.summary("Stores lines, and reads their levels and fields: Loki's push API")
@@ -33,7 +33,11 @@ pub fn about(it: &mut Operation) {
         .gives_nothing();
 }
 
-pub async fn handle(State(node): State<AppState>, grant: Grant, request: Request) -> Response {
+pub async fn handle(
+    State(node): State<AppState>,
+    principal: Principal,
+    request: Request,
+) -> Response {
     let (head, body) = request.into_parts();
     let is_json = export::media_type(&head.headers) == "application/json";
     let decoder = move |body: Bytes, intake: &mut Intake| {
@@ -44,7 +48,7 @@ pub async fn handle(State(node): State<AppState>, grant: Grant, request: Request
         protobuf::decode(&message, &mut Streams::new(intake))
     };
     let input = packing(&head.headers).map(|it| (it, decoder));
-    match export::export(&node, grant, Signal::Logs, input, &head, body).await {
+    match export::export(&node, principal, Signal::Logs, input, &head, body).await {
         Ok((ack, ())) if ack.rejections().total() == 0 => {
             (StatusCode::NO_CONTENT, ACK).into_response()
         }

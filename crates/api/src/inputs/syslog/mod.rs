@@ -149,14 +149,14 @@ impl Syslog {
         let request = (self.authorization.iter())
             .fold(request, |request, it| request.header(AUTHORIZATION, it));
         let (head, ()) = request.body(()).map_err(Failure::invalid)?.into_parts();
-        let grant = self.node.gate().admit_writer(&head.headers)?;
+        let principal = self.node.gate().admit_writer(&head.headers)?;
         let age_max = self.node.ingester()?.age_max().unwrap_or_default();
         // As a body they are charged to the tenant's limits, and to the node's memory.
         let body = Body::from(messages.concat());
         let key = key.to_owned();
         let decoder = move |_, intake: &mut Intake| decode(&messages, &key, age_max, intake);
         let input = Ok((Packing::of_http(&head.headers)?, decoder));
-        export::export(&self.node, grant, Signal::Logs, input, &head, body)
+        export::export(&self.node, principal, Signal::Logs, input, &head, body)
             .await
             .map(drop)
     }
