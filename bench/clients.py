@@ -1,31 +1,38 @@
 #!/usr/bin/env python3
 """Counts the logs that real clients, at their defaults, lose or double under a steady load.
 
-It starts two nodes on the S3 stand-in at its usual latency, and sends to one. Run `make build tools` first.
+It starts two nodes on the S3 stand-in at its usual latency, and sends to one. With --busy, that one and
+some ingesters take other traffic too. Run `make build tools` first.
 """
 
 import argparse
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import tempfile
 import threading
 import time
+from contextlib import ExitStack
 from pathlib import Path
+from urllib.request import urlopen
 
-from scans import ask, bucket, node
+from scans import ask, bucket, node, running
 
 REPOSITORY = Path(__file__).parent.parent
 TICKS_PER_SECOND = 20
+LOADS = 16
 
 
 def python_sdk(args, url, _):
     order = {"bodies": [str(number) for number in range(args.rate * args.seconds)], "pause_ms": 1000 / args.rate}
     command = [REPOSITORY / ".venv/bin/python", REPOSITORY / "crates/stratum/tests/e2e/sdks/emit.py", "http"]
     env = os.environ | {"OTEL_EXPORTER_OTLP_ENDPOINT": url}
+    started = time.monotonic()
     subprocess.run(command, input=json.dumps(order).encode(), env=env, capture_output=True, check=True)
+    print(f"the program ran for {time.monotonic() - started:.1f} s")
 
 
 def collector_config(args, url, folder):
@@ -78,6 +85,22 @@ def collector(args, url, count):
             process.wait()
 
 
+def files_flushed(urls: list[str]) -> int:
+    metrics = "".join(urlopen(f"{url}/metrics").read().decode() for url in urls)
+    return sum(map(int, re.findall(r"^stratum_ingest_files_total\S* (\d+)", metrics, re.MULTILINE)))
+
+
+def keep_busy(args: argparse.Namespace, variables: dict[str, str], url: str, stack: ExitStack) -> None:
+    """Twelve nodes make more files a second than a cluster that takes two million records a second."""
+    urls = [url, *(stack.enter_context(node(args, variables, args.cores, "--role=ingest")) for _ in range(11))]
+    command = [args.lab, "load", f"--url={','.join(urls)}", "--records=1k", "--span=1m", f"--rate={args.busy // LOADS}"]
+    for seed in range(LOADS):
+        stack.enter_context(running([*command, f"--seed={seed}"], "sending"))
+    before = files_flushed(urls)
+    time.sleep(10)
+    print(f"the other traffic makes {(files_flushed(urls) - before) / 10:.0f} files a second")
+
+
 CLIENTS = {"python": python_sdk, "collector": collector}
 
 
@@ -86,6 +109,7 @@ def main():
     parser.add_argument("client", choices=CLIENTS)
     parser.add_argument("rate", type=int, help="logs a second")
     parser.add_argument("--seconds", type=int, default=40)
+    parser.add_argument("--busy", type=int, metavar="RATE", help="other records a second")
     parser.add_argument("--disk-queue", action="store_true", help="the Collector's, with exporter batching")
     parser.add_argument("--feature-gate", action="append", default=[], help="the Collector's")
     parser.add_argument("--restarts", type=int, default=0, help="of the Collector")
@@ -99,8 +123,12 @@ def main():
 
     with tempfile.TemporaryDirectory() as folder, bucket(args, folder) as variables:
         with node(args, variables, cores), node(args, variables, cores) as url:
-            count = lambda rows: ask(url, f"SELECT count(*) FROM (SELECT {rows} FROM logs)")[1]["rows"][0][0]
-            CLIENTS[args.client](args, url, lambda: count("DISTINCT body"))
+            own = "logs WHERE service LIKE 'unknown%'"
+            count = lambda rows: ask(url, f"SELECT count(*) FROM (SELECT {rows} FROM {own})")[1]["rows"][0][0]
+            with ExitStack() as stack:
+                if args.busy:
+                    keep_busy(args, variables, url, stack)
+                CLIENTS[args.client](args, url, lambda: count("DISTINCT body"))
             rows, readings, lines = map(count, ["body", "DISTINCT body, time", "DISTINCT body"])
     sent = args.rate * args.seconds
     print(f"of {sent:,}: {sent - lines:,} lost, {rows - readings:,} doubled by retries,", end=" ")

@@ -68,3 +68,53 @@ A real node was also killed while the bucket refused a logged file. After a rest
 ## Found by the whole suite
 
 In seed 67 a leader was suspended between taking a commit and uploading its file. The store was recovered meanwhile, and on waking it uploaded a file that no catalog could account for. It now waits for a valid lease first.
+
+## From 2,700 a second to 4,500
+
+At 4,000 a second a batch fills in 128 ms, of which Python's encoding takes 35. So the mean ack must be under 90 ms, while one PUT takes 72 and the slowest of a version's six requests about 116.
+No arrangement of single requests can do that. Three things were built, and each is needed on a busy cluster.
+
+| | mean cycle of the SDK, ms (computed) | |
+|---|--:|---|
+| before: a quiet cluster; a busy one | 155; 250 or more | On a busy one its request joined a large batch, and its commit missed every second version |
+| **A batch of its own** (`ingest::batch`) | 155; 232 | It also stops an SDK from cutting everybody's batch short |
+| **Each request of the version is sent twice** (`system/hedge.rs`) | 113; 146 | The mean of the quicker of two PUTs is 48 ms, and of the slowest of six such pairs 73 |
+| **The sequencer waits for the SDK to return** (`leader/commit_delay.rs`) | 113; 113 | Others then wait about 130 ms for a version, where they waited 170 before |
+
+Hedging had been turned down above, for two reasons. *It leans on latencies being independent:* that stands. S3's own advice is to repeat slow requests, since they take another path, but what it gains there was not measured.
+*It leaves late writes behind:* those are the same as a retry's after a timeout, which the catalog had to survive anyway. The log's second PUT is refused by its condition. A copy is not deleted until its twin has ended.
+A twin is dropped after a second, before it is polled again, so a leader that wakes from a pause sends none.
+
+**Who gets it.** Every full batch used to count as urgent. But an SDK sends full batches from about 100 records a second, so on a large cluster hundreds that run no risk would have spent the budget of the few that do.
+A batch's own times say how fast it filled, with no need for the two clocks to agree. The last quarter is used, so that a burst shows at once. The budget could then be four times larger.
+
+| `bench/clients.py python RATE`, 30 s: lost | 1f0f46c9 | with these |
+|---|--:|--:|
+| 4,000 | 12% | **0; 0; 0** |
+| 4,500; 5,000 | | 0; 0 |
+| 1,500 and 2,500, with `--busy 16000` | | 0; 0 |
+| 4,000, with that | 50% | **0; 0; 0** |
+| 4,500, with that | | 0.8% |
+
+`--busy 16000` adds eleven ingesters, and traffic that makes about 46 files a second, where the true rate makes 38. Several runs shared eight cores, and the new server was built with less optimisation.
+The three changes were not timed apart.
+
+**Other senders.** Any file with a request of 100 records is now logged, while the cluster commits under 20 files a second.
+
+| `stratum-lab acks`, 28 s, once: p50 / p99 ms; dollars a month | aim | 1f0f46c9 | now |
+|---|--:|--:|--:|
+| `--lone --ingesters 1` | 115 | 195 / 508; $265 | **118** / 296; $403, for 7.4 requests a second in place of 4.6 |
+| `--requests 10` | 165 | 245 / 719; $442 | **210** / 444; $429 |
+
+**The second aim is missed.** Such a request waits for half of the version in flight, and then for its own, which has the slowest of three or four PUTs. Hedging every version would reach about 125 ms, and double
+the bill of a store whose senders lose nothing by waiting. Two versions in flight would end the rule that only the last can be incomplete, on which recovery rests.
+
+## What a second reading found
+
+No way to lose or double a record. These were wrong:
+
+- **A bucket that refused only data files took queries down too.** The leader gave up as soon as a probe could be written, and no successor could begin without the logged file. It now stays, and serves queries, until the file is there.
+  If it also dies in that time, nobody leads until the bucket takes the file.
+- **`verify` and `backup` refused a store whose leader had died in such a commit.** They now read the file from the log, and write nothing to the store.
+- **They said "nothing is lost" of a logged file that had been deleted after its ack,** although a running leader drops it from the log without a look. A version that has a high-water mark had all its files, so that file is now reported as missing.
+- The fault checker had no sender whose files were logged. It now has one, and its ordinary requests are logged on a quiet cluster.

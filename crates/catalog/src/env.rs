@@ -123,6 +123,10 @@ pub trait Bucket: Send + Sync {
     async fn renew_anchor(&self, _leads: bool) -> Result<()> {
         Ok(())
     }
+    /// While the result is held, the requests of commits may be sent twice, for the quicker reply.
+    fn hedge_commits(&self) -> Arc<()> {
+        Arc::default()
+    }
     /// Makes the next `check_is_no_copy` the first.
     fn accept_copy(&self) {}
     /// Fails if the store is a folder that is no longer at its path.

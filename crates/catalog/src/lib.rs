@@ -75,6 +75,7 @@ pub use catalog::{
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
+pub use leader::OnlyLogged;
 pub use protocol::{CarriedFile, NodeInfo, RowRange};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};
 pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};

@@ -333,10 +333,12 @@ impl Operation {
 #[derive(Clone, Debug)]
 pub struct CarriedFile {
     pub content: Bytes,
-    /// Whether a sender is losing records while it waits for the ack.
-    pub is_urgent: bool,
+    /// Whether it may be uploaded beside its version, instead of before it.
+    pub may_be_logged: bool,
+    /// Whether its sender drops records unless that version is hedged too.
+    pub is_hedged: bool,
 }
-message!(CarriedFile { 1 content, 2 is_urgent });
+message!(CarriedFile { 1 content, 2 may_be_logged, 3 is_hedged });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId {

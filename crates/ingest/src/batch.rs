@@ -1,4 +1,6 @@
 //! Gathers requests into batches, one open for each tenant and signal. Any number may be flushing.
+//!
+//! Fast SDKs have batches of their own, which stay small and hardly wait (`urgency`).
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -16,7 +18,6 @@ use crate::{
     flush::{Flusher, Member},
     linger::Linger,
     memory::Budget,
-    urgency::Urgency,
 };
 
 /// Keeps a commit's list of ids, and the catalog's look-ups for it, short.
@@ -33,7 +34,8 @@ pub(crate) struct Batcher {
     pub bytes_max: usize,
     pub draining: CancellationToken,
     pub tasks: TaskTracker,
-    pub open: Mutex<HashMap<(Tenant, Signal), OpenBatch>>,
+    /// By tenant, signal, and whether they are for fast SDKs.
+    pub open: Mutex<HashMap<(Tenant, Signal, bool), OpenBatch>>,
 }
 
 /// The way into a batch, whose task flushes it at once when this is dropped.
@@ -52,7 +54,7 @@ impl Batcher {
             .map(Rows::memory_bytes)
             .sum::<usize>();
         self.linger.count_request();
-        let key = (tenant, member.request.signal);
+        let key = (tenant, member.request.signal, member.is_fast());
         let mut open = self.open.lock();
         let joined = match open.remove(&key) {
             // This fails once the batch's time is up.
@@ -94,7 +96,7 @@ impl Batcher {
     }
 
     async fn gather(&self, first: Member, mut arrivals: UnboundedReceiver<Member>) -> Vec<Member> {
-        let mut members = vec![first];
+        let (is_fast, mut members) = (first.is_fast(), vec![first]);
         let cluster_rate = self.flusher.catalog.commits_per_second();
         let (began, mut waits) = (Instant::now(), self.linger.for_new_batch(cluster_rate));
         let pressure = &self.flusher.pressure;
@@ -103,19 +105,10 @@ impl Batcher {
             waits.urgent = waits.usual;
         }
         metrics::gauge!("stratum_ingest_linger_seconds").set(waits.usual);
+        let deadline = began + if is_fast { waits.urgent } else { waits.usual };
         let receive = async {
-            let mut wait = waits.usual;
-            loop {
-                if members
-                    .last()
-                    .is_some_and(|it| it.request.urgency == Urgency::Dropping)
-                {
-                    wait = waits.urgent;
-                }
-                match timeout_at(began + wait, arrivals.recv()).await {
-                    Ok(Some(member)) => members.push(member),
-                    Ok(None) | Err(_) => break,
-                }
+            while let Ok(Some(member)) = timeout_at(deadline, arrivals.recv()).await {
+                members.push(member);
             }
         };
         tokio::select! {

@@ -52,7 +52,7 @@ use crate::{
     row_finder::RowFinder,
     stalls::Stalls,
     time_check::TimeCheck,
-    urgency::Urgency,
+    urgency::{SDK_BATCH_RECORDS, Urgency},
 };
 
 /// No round begins later than this: by then clients have given up, and will send their requests
@@ -63,6 +63,10 @@ pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 const ASK_PAUSE: Duration = Duration::from_millis(80);
 /// How long requests that repeat nothing wait for the retry check of others, so as to share a file with them.
 const RETRY_CHECK_WAIT_MAX: Duration = Duration::from_millis(500);
+/// Each logged file is one more PUT for its whole version to wait for. At so many commits a second a version has two.
+const LOGGING_RATE_MAX: f64 = 20.0;
+/// They take some milliseconds to encode.
+const EXPRESS_RECORDS_MAX: usize = 2048;
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
 const RECOVERED: &str = "the catalog was recovered while this request was stored";
 /// What encoding may take: this for the open row group, and the next for the file and its copy.
@@ -83,6 +87,8 @@ pub(crate) struct Flusher {
     pub retry_checker: RetryChecker,
     pub row_finder: RowFinder,
     pub encoding: CpuPool,
+    /// For the small batches of fast SDKs, which cannot wait behind a large one.
+    pub express_encoding: CpuPool,
     pub pressure: Pressure,
 }
 
@@ -384,10 +390,13 @@ impl Flusher {
                 .then(|| encode_metered(&rows, &lineage, is_degraded, began))
                 .transpose()
         };
-        self.encoding
-            .run(tenant, job)
-            .instrument(span!("encode"))
-            .await?
+        let is_express = members.len() * SDK_BATCH_RECORDS <= EXPRESS_RECORDS_MAX
+            && members.iter().all(Member::is_fast);
+        let pool = match is_express {
+            true => &self.express_encoding,
+            false => &self.encoding,
+        };
+        pool.run(tenant, job).instrument(span!("encode")).await?
     }
 
     /// Also returns the file, if it is to go with its commit instead.
@@ -402,7 +411,9 @@ impl Flusher {
         let urgency = members.iter().map(|it| it.request.urgency).max();
         let file = CarriedFile {
             content: file.bytes,
-            is_urgent: urgency == Some(Urgency::Dropping),
+            may_be_logged: urgency >= Some(Urgency::Fast)
+                || self.catalog.commits_per_second() < LOGGING_RATE_MAX,
+            is_hedged: urgency == Some(Urgency::Fastest),
         };
         if urgency > Some(Urgency::Idle) && self.catalog.should_carry(&file) {
             return Ok((entry, Some(file)));
@@ -542,6 +553,10 @@ fn refuse(members: Vec<Member>, error: WriteError) {
 }
 
 impl Member {
+    pub fn is_fast(&self) -> bool {
+        self.request.urgency >= Urgency::Fast
+    }
+
     fn could_be_doubled(&self) -> bool {
         self.request.identity.doubtful_rows > 0
     }

@@ -82,6 +82,7 @@ impl Ingester {
                 catalog,
                 store,
                 encoding: CpuPool::new(config.cores),
+                express_encoding: CpuPool::new(config.cores),
                 pressure: Pressure::new(Instant::now()),
             },
             budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),

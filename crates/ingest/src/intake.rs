@@ -6,7 +6,12 @@ use stratum_dedup::{Identity, IdentityBuilder, TooManyIds};
 use stratum_format::{Additions, Rows, RowsBuilder};
 use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span};
 
-use crate::{Reservation, WriteError, cpu_limit::CpuLimit, shedding::Sender, urgency::Urgency};
+use crate::{
+    Reservation, WriteError,
+    cpu_limit::CpuLimit,
+    shedding::Sender,
+    urgency::{Pace, Urgency},
+};
 
 /// Rows are charged this far ahead, so that most records cost no atomic operation.
 const CHARGE_STEP_BYTES: usize = 256 << 10;
@@ -27,6 +32,7 @@ pub struct Intake {
     /// Whether `identity` has yet to be told that its block has ended.
     has_block_ended: bool,
     ended_blocks: usize,
+    pace: Pace,
     rejections: Rejections,
     newest_too_old: Option<Nanos>,
     unstamped_logs: Nanos,
@@ -85,6 +91,7 @@ impl Intake {
             identity,
             has_block_ended: false,
             ended_blocks: 0,
+            pace: Pace::default(),
             rejections: Rejections::default(),
             newest_too_old: None,
             unstamped_logs: 0,
@@ -189,9 +196,11 @@ impl Intake {
     /// Returns the time of its row.
     fn begin_log(&mut self, log: &Log) -> Result<(Nanos, Verdict), WriteError> {
         self.give_ids_to_ended_block()?;
-        let stated = stated(log.time).or(log.observed_time.and_then(stated));
+        let observed = log.observed_time.and_then(stated);
+        let stated = stated(log.time).or(observed);
         let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
+        self.pace.count(observed.unwrap_or(time));
         Ok((time, self.judge(time)?))
     }
 
@@ -199,6 +208,7 @@ impl Intake {
         self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
         let verdict = self.judge(time)?;
+        self.pace.count(time.saturating_add(span.duration_ns));
         self.identity.add_span(origin, span, time, verdict);
         self.push(origin, time, verdict, |builder| builder.push_span(span))
     }
@@ -227,6 +237,7 @@ impl Intake {
             newest_too_old,
             unstamped_logs,
             ended_blocks,
+            pace,
             ..
         } = self;
         let identity = identity.finish().map_err(too_many_ids)?;
@@ -240,7 +251,7 @@ impl Intake {
         resize_blocking(&mut memory, bytes)?;
         let is_relied_on = unstamped_logs > 0 || rejections.count(Rejection::TooNew) > 0;
         Ok(Request {
-            urgency: Urgency::of(parts.iter().map(Rows::len).sum(), ended_blocks),
+            urgency: pace.urgency(ended_blocks),
             signal,
             identity,
             rejections,

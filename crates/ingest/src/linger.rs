@@ -13,8 +13,8 @@
 //!    that refuses most writes may a batch wait longer: see `pressure`.)
 //!
 //! Two kinds of batch get more than the budget. Waiting saves no PUT unless another request comes, so
-//! there is little of it while the cluster's requests are few. And a full batch from an SDK has a larger
-//! budget, since its sender may be dropping records (`urgency`).
+//! there is little of it while the cluster's requests are few. And a fast SDK has a larger
+//! budget, since it drops records if it waits (`urgency`).
 //!
 //! journal/acks.md has the measurements, and the alternatives.
 
@@ -29,9 +29,9 @@ use tokio::time::Instant;
 const FLUSHES_PER_INTERVAL: f64 = 4.4;
 /// Batches wait in earnest only if the cluster's requests are this many times the budget.
 const REQUESTS_PER_FLUSH_MIN: f64 = 2.0;
-/// How many times the budget urgent requests may bring the cluster to. That is five SDKs which never
-/// pause, or three beside other traffic that has spent the budget.
-const URGENT_BUDGETS: f64 = 5.0;
+/// How many times the budget urgent requests may bring the cluster to. They begin to wait at about
+/// 150 files a second, which is a dozen SDKs that never pause, beside two million records a second.
+const URGENT_BUDGETS: f64 = 20.0;
 /// At two thirds of the budget the wait is 4% of the interval. Much steeper, and the rate would
 /// swing, since a node hears of it up to a second late.
 const STEEPNESS: i32 = 8;
@@ -175,7 +175,7 @@ mod tests {
             (waits.usual.as_millis(), waits.urgent.as_millis())
         };
         assert_eq!(
-            [5.0, 30.0, 60.0].map(millis),
+            [5.0, 120.0, 240.0].map(millis),
             [(4, 0), (400, 3), (400, 400)]
         );
     }

@@ -96,6 +96,7 @@ impl Cluster {
             catalog: self.catalog.clone(),
             store,
             encoding: CpuPool::new(1),
+            express_encoding: CpuPool::new(1),
             pressure: Pressure::new(Instant::now()),
         }
     }

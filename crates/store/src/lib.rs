@@ -148,6 +148,11 @@ impl Store {
         self.bucket.backend.control.clone()
     }
 
+    /// Whether the bucket has been seen to take only one write a second to a name.
+    pub fn limits_rewrites(&self) -> bool {
+        self.bucket.backend.write_limit.was_met()
+    }
+
     pub fn has_cache(&self) -> bool {
         self.cache.is_some()
     }

@@ -21,6 +21,10 @@ const PAUSES: [Duration; 3] = [Duration::from_millis(350); 3];
 pub(crate) struct WriteLimit(CancellationToken);
 
 impl WriteLimit {
+    pub fn was_met(&self) -> bool {
+        self.0.is_cancelled()
+    }
+
     /// Gives the `work` up as soon as it has, and does not begin it afterwards.
     pub async fn unless_met<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         self.0.run_until_cancelled(work).await

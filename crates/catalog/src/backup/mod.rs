@@ -94,9 +94,13 @@ pub(crate) async fn back_up_in(
         for _ in 0..ROUNDS_MAX {
             let copied_before = copying.backup.copied_objects;
             let round = async {
-                let image =
+                let (image, only_logged) =
                     source::read_image(store, files, &mut state, target.host.random()).await?;
                 begin(&image, store, bucket, &folder).await?;
+                for (file, content) in only_logged {
+                    bucket.put(&file, content.clone()).await?;
+                    (copying.contents.files).insert(file, Some(content.len() as u64));
+                }
                 match copying.copy(&image).await? {
                     Some(ids) => finish(&image, &ids, &copying, bucket, &leadership)
                         .await

@@ -10,7 +10,7 @@ use crate::{
     env::Bucket,
     error::Result,
     image::Image,
-    leader::{self, Inspection, Known, rows},
+    leader::{self, Inspection, Known, OnlyLogged, rows},
     state::{Head, State},
 };
 
@@ -19,10 +19,13 @@ const STANDSTILL: Duration = Duration::from_secs(4);
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
 
 /// The current state. It fails where a node would refuse the store.
-pub async fn inspect(bucket: &dyn Bucket) -> Result<State> {
+pub async fn inspect(bucket: &dyn Bucket) -> Result<(State, OnlyLogged)> {
     match image_of_backup(bucket).await? {
-        Some(image) => Ok(image.state()),
-        None => Ok(leader::inspect(bucket, Known::default()).await?.state),
+        Some(image) => Ok((image.state(), OnlyLogged::new())),
+        None => {
+            let found = leader::inspect(bucket, Known::default()).await?;
+            Ok((found.state, found.only_logged))
+        }
     }
 }
 
@@ -33,9 +36,9 @@ pub async fn read_image(
     files: &dyn FileCopier,
     last: &mut Option<State>,
     epoch: u64,
-) -> Result<Image> {
+) -> Result<(Image, OnlyLogged)> {
     if let Some(image) = image_of_backup(bucket).await? {
-        return Ok(image);
+        return Ok((image, OnlyLogged::new()));
     }
     let (image, found) = read_metadata_db(bucket, last).await?;
     let standstill = async {
@@ -49,11 +52,13 @@ pub async fn read_image(
     tokio::select! {
         biased;
         undecided = standstill => {
-            undecided?.commit((image, found.state.clone()), (bucket, files), epoch).await
+            let image = undecided?.commit((image, found.state.clone()), (bucket, files), epoch);
+            Ok((image.await?, found.only_logged.clone()))
         }
         passed = until_past(bucket, found.state.version()) => {
             passed?;
-            Ok(read_metadata_db(bucket, last).await?.0)
+            let (image, found) = read_metadata_db(bucket, last).await?;
+            Ok((image, found.only_logged))
         }
     }
 }

@@ -94,7 +94,7 @@ impl Catalog {
 
     /// The current snapshot, read from the bucket without changing anything in it. It fails where a
     /// node would refuse the store.
-    pub async fn inspect(store: &Store) -> Result<Snapshot> {
+    pub async fn inspect(store: &Store) -> Result<(Snapshot, crate::OnlyLogged)> {
         let bucket = StoreBucket::new(store.clone());
         ClusterManifest::check_is_there(&bucket).await?;
         let mut attempts = 1;
@@ -102,7 +102,7 @@ impl Catalog {
             // A leader's compactor may replace a table while it is read.
             match backup::inspect(&bucket).await {
                 Err(error) if error.is_retryable() && attempts < INSPECTIONS_MAX => attempts += 1,
-                state => return Ok(state?.snapshot()),
+                found => return found.map(|(state, files)| (state.snapshot(), files)),
             }
             tokio::time::sleep(Duration::from_millis(20 << attempts)).await;
         }

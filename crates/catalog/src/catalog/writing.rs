@@ -20,7 +20,8 @@ use crate::{
 
 /// About 2,000 records.
 const CARRIED_BYTES_MAX: usize = 128 << 10;
-/// In a cluster that commits more files a second, so many bytes would be a burden to the leader.
+/// In a cluster that commits more files a second, so many bytes would be a burden to the leader. Logged files
+/// have a bound of their own.
 const CARRYING_RATE_MAX: f64 = 64.0;
 
 /// Proof that a commit is durable. Only this module makes one.
@@ -96,10 +97,9 @@ impl Catalog {
     /// Whether this `file` would be committed sooner if it went to the leader, and not to the bucket.
     pub fn should_carry(&self, file: &CarriedFile) -> bool {
         // A leader does not look for its own uploads.
-        (file.is_urgent || !self.link.leads())
+        (file.may_be_logged || !self.link.leads() && self.commits_per_second() < CARRYING_RATE_MAX)
             && file.content.len() <= CARRIED_BYTES_MAX
             && self.link.context.bucket.folder().is_none()
-            && self.commits_per_second() < CARRYING_RATE_MAX
             && self.level() >= Level::CARRIED_FILES
     }
 

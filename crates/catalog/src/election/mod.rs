@@ -16,7 +16,7 @@ pub use complaint::{PERIOD as COMPLAINT_PERIOD, complain, hear_complaint};
 pub use conditions::until_ignored as until_conditions_are_ignored;
 pub use elector::{Claim, Elector, Found};
 pub use exclusive::exclusively;
-pub use lease::{look_for_freeze, read_date, was_written_between};
+pub use lease::{PATH as LEASE_PATH, look_for_freeze, read_date, was_written_between};
 
 use crate::{env::Bucket, leader::Context};
 

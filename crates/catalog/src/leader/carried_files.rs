@@ -14,10 +14,11 @@
 //!
 //! Invariant: only the last durable version can lack a file, and then nobody has seen it. Whoever
 //! goes on from that version first does [`LoggedFiles::redo`]: a new leader from the row, and a recovery
-//! from the copy. Whoever only reads the metadata DB asks [`LoggedFiles::are_uploaded`].
+//! from the copy. Whoever only reads the metadata DB asks [`LoggedFiles::missing`].
 //!
 //! A logged file is written three times, and holds up its whole version if it is slow. So that is kept
-//! for urgent files, and for a bucket that has just taken one promptly. journal/quick-acks.md has the figures.
+//! for a quiet cluster or a fast SDK, and for a bucket that has just taken a file promptly.
+//! journal/quick-acks.md has the figures.
 
 use std::{sync::Arc, time::Duration};
 
@@ -28,10 +29,10 @@ use stratum_model::ObjectName;
 use stratum_wire::message;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
-use super::{context::Context, leadership::Leadership, rows};
+use super::{context::Context, leadership::Leadership, room::PROBE_PERIOD, rows};
 use crate::{
     env::{Bucket, MetadataDb, within},
     error::{CatalogError, Result},
@@ -57,15 +58,18 @@ pub struct CarriedFiles {
     uploads: Semaphore,
     /// When the last upload ended, and whether it succeeded in time.
     last_upload: Mutex<Option<(Instant, bool)>>,
+    /// Those of the version that is being written, or whose write has failed.
+    unconfirmed: Mutex<LoggedFiles>,
 }
 
 /// The files of one version that are uploaded beside it.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LoggedFiles {
     files: Vec<LoggedFile>,
 }
 message!(LoggedFiles { 1 files });
 
+#[derive(Clone, Debug)]
 struct LoggedFile {
     object: ObjectName,
     content: Bytes,
@@ -80,12 +84,14 @@ impl CarriedFiles {
             log_room: Arc::new(Semaphore::new(LOGGED_BYTES_MAX)),
             uploads: Semaphore::new(UPLOADS_AT_ONCE_MAX),
             last_upload: Mutex::default(),
+            unconfirmed: Mutex::default(),
         }
     }
 
     /// Returns the room for this `file` in the next version, if it is to be logged.
     pub fn room_to_log(&self, file: &CarriedFile) -> Option<OwnedSemaphorePermit> {
-        let is_logged = file.is_urgent && self.last_upload_within(SUCCESS_LIFETIME) == Some(true);
+        let is_logged =
+            file.may_be_logged && self.last_upload_within(SUCCESS_LIFETIME) == Some(true);
         let bytes = u32::try_from(file.content.len())
             .ok()
             .filter(|_| is_logged)?;
@@ -114,10 +120,25 @@ impl CarriedFiles {
     pub async fn upload_logged(&self, logged: &LoggedFiles) -> Result<()> {
         let (bucket, files) = (&self.context.bucket, logged.files.iter());
         let uploads = files.map(|it| self.timed(bucket.put(&it.object, it.content.clone())));
+        *self.unconfirmed.lock() = logged.clone();
         try_join_all(uploads).await?;
+        *self.unconfirmed.lock() = LoggedFiles::default();
         metrics::counter!("stratum_catalog_logged_files_total")
             .increment(logged.files.len() as u64);
         Ok(())
+    }
+
+    /// For a leader whose write has failed. No successor could begin without these files, so it stays, and
+    /// serves queries, for as long as the bucket refuses them.
+    pub async fn until_logged_are_uploaded(&self) {
+        let logged = self.unconfirmed.lock().clone();
+        let redo = || (self.leadership).while_valid(logged.redo(&*self.context.bucket));
+        while !logged.is_empty()
+            && let Some(Err(error)) = redo().await
+        {
+            tracing::error!(%error, "the bucket takes no data files: serving only queries until it does");
+            sleep(PROBE_PERIOD).await;
+        }
     }
 
     async fn timed(&self, upload: impl Future<Output = Result<()>>) -> Result<()> {
@@ -162,26 +183,27 @@ impl LoggedFiles {
         (!self.is_empty()).then(|| rows::encode(self))
     }
 
-    /// Whether the bucket has them all.
-    pub async fn are_uploaded(&self, bucket: &dyn Bucket) -> Result<bool> {
-        Ok(self.missing(bucket).await?.is_empty())
+    pub fn iter(&self) -> impl Iterator<Item = (&ObjectName, &Bytes)> {
+        self.files.iter().map(|it| (&it.object, &it.content))
     }
 
     /// Uploads those that the bucket lacks, and returns whether there were any.
     pub async fn redo(&self, bucket: &dyn Bucket) -> Result<bool> {
         let missing = self.missing(bucket).await?;
-        let upload = |it: &&LoggedFile| {
-            tracing::warn!(object = %it.object, "uploading a file of the last commit from the log");
-            let (object, content) = (it.object.clone(), it.content.clone());
-            async move { bucket.put(&object, content).await }
-        };
-        try_join_all(missing.iter().map(upload)).await?;
+        for LoggedFile { object, .. } in &missing.files {
+            tracing::warn!(%object, "uploading a file of the last commit from the log");
+        }
+        try_join_all((missing.files.iter()).map(|it| bucket.put(&it.object, it.content.clone())))
+            .await?;
         Ok(!missing.is_empty())
     }
 
-    async fn missing(&self, bucket: &dyn Bucket) -> Result<Vec<&LoggedFile>> {
+    /// Those that the bucket lacks.
+    pub async fn missing(&self, bucket: &dyn Bucket) -> Result<Self> {
         let found = try_join_all(self.files.iter().map(|it| bucket.has(&it.object))).await?;
-        let files = self.files.iter().zip(found);
-        Ok(files.filter(|it| !it.1).map(|it| it.0).collect())
+        let files = self.files.iter().zip(found).filter(|it| !it.1);
+        Ok(Self {
+            files: files.map(|it| it.0.clone()).collect(),
+        })
     }
 }

@@ -13,11 +13,11 @@
 //! once, has epochs that do not fit each other or the marks, or entries that do not add up to the
 //! totals in its head.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use stratum_model::{DAY, Nanos, ObjectName, Version};
-use tokio::time::sleep;
 
 use super::{
     carried_files::LoggedFiles, commit_copy::CopyName, context::Context, epochs::Epochs, rows,
@@ -31,9 +31,6 @@ use crate::{
     state::{ClusterClock, DISAGREEMENT_MIN, Head, Position, State},
     store_id,
 };
-
-/// How often, and at what intervals, a reader looks for files that a leader may be uploading.
-const LOOKS_FOR_LOGGED_FILES: (u32, Duration) = (8, Duration::from_millis(250));
 
 /// Opening a metadata DB creates one, which must not happen where the real one is still to be copied in.
 pub async fn check_not_lost(bucket: &dyn Bucket, version_min: Version) -> Result<()> {
@@ -92,11 +89,16 @@ pub async fn load(
     Ok((state, epochs, witnesses.copies, witnesses.checkpoint))
 }
 
+/// The data files of the last commit that are only in the catalog's log, with their bytes. Their leader is
+/// uploading them, or has died. It has acknowledged none of their records.
+pub type OnlyLogged = BTreeMap<ObjectName, Bytes>;
+
 /// One view of the metadata DB, and what has been read from it.
 pub struct Inspection {
     pub metadata_db: Arc<dyn MetadataDb>,
     pub state: State,
     pub history: Provenance,
+    pub only_logged: OnlyLogged,
 }
 
 /// As [`load`], for a process that writes nothing, whether or not a node leads.
@@ -117,30 +119,23 @@ pub async fn inspect(bucket: &dyn Bucket, known: Known) -> Result<Inspection> {
     let epochs = Epochs::read(&*metadata_db, head.version, 0).await?;
     let state = read(&*metadata_db, known.state.clone(), head.clone()).await?;
     check(&state, &head, &epochs, &known, &witnesses)?;
-    wait_for_logged_files(bucket, &*metadata_db).await?;
+    let mut logged = LoggedFiles::default();
+    // A version that has a mark had all its files. One that is missing now has been lost.
+    if witnesses.marks.iter().all(|it| it.version < head.version) {
+        logged = LoggedFiles::read(&*metadata_db)
+            .await?
+            .missing(bucket)
+            .await?;
+    }
     Ok(Inspection {
+        only_logged: logged
+            .iter()
+            .map(|it| (it.0.clone(), it.1.clone()))
+            .collect(),
         metadata_db,
         state,
         history: epochs.provenance(head.version),
     })
-}
-
-async fn wait_for_logged_files(bucket: &dyn Bucket, metadata_db: &dyn MetadataDb) -> Result<()> {
-    let (logged, (looks, pause)) = (
-        LoggedFiles::read(metadata_db).await?,
-        LOOKS_FOR_LOGGED_FILES,
-    );
-    for _ in 0..looks {
-        if logged.are_uploaded(bucket).await? {
-            return Ok(());
-        }
-        sleep(pause).await;
-    }
-    Err(CatalogError::Unusable(
-        "a data file of the last commit is only in catalog/, as when a leader dies in the middle \
-         of one. Nothing is lost. Start a node, which uploads it"
-            .into(),
-    ))
 }
 
 /// What the bucket says of the catalog, outside `catalog/`.

@@ -19,6 +19,8 @@ use super::{
     clocks::Clocks,
     collector::Garbage,
     commit_copies::CommitCopies,
+    commit_delay::{CommitDelay, hedged_files},
+    context::Context,
     ids::StoredIds,
     intake::Prepared,
     leadership::Leadership,
@@ -61,7 +63,12 @@ pub struct Sequencer {
 
 impl Sequencer {
     /// Ends with the first write that fails, for nobody knows what the metadata DB holds then.
-    pub async fn run(mut self, mut queue: mpsc::Receiver<Prepared>) -> Result<()> {
+    pub async fn run(
+        mut self,
+        context: &Context,
+        mut queue: mpsc::Receiver<Prepared>,
+    ) -> Result<()> {
+        let mut delay = CommitDelay::default();
         loop {
             let mut group = Vec::new();
             let operations = queue.recv_many(&mut group, GROUP_OPERATIONS_MAX);
@@ -70,7 +77,12 @@ impl Sequencer {
                 _ = timeout(self.idle_time(), operations) => {}
                 () = self.ids.needs_write() => {}
             }
+            delay.fill(&*context.host, &mut group, &mut queue).await;
+            let (began, senders) = (context.host.now(), hedged_files(&group));
+            let _hedge =
+                (delay.should_hedge(&group, began)).then(|| context.bucket.hedge_commits());
             self.step(group).await?;
+            delay.note_write(senders, began, context.host.now());
         }
     }
 

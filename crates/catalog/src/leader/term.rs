@@ -151,7 +151,7 @@ pub async fn lead(
             metadata_db.clone(),
             ids.clone(),
             garbage.clone(),
-            carried_files,
+            carried_files.clone(),
         );
         announce(Arc::new(Leader::new(
             context.clone(),
@@ -186,10 +186,11 @@ pub async fn lead(
         }));
         let stopped = leadership
             .metadata_db_failed
-            .run_until_cancelled(sequencer.run(queue));
+            .run_until_cancelled(sequencer.run(&context, queue));
         let result = stopped.await.unwrap_or(Ok(()));
         leadership.metadata_db_failed.cancel();
         until_writable(&context, &leadership).await;
+        carried_files.until_logged_are_uploaded().await;
         leadership.until_lease_could_be_taken().await;
         result
     };

@@ -124,7 +124,7 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
     let mut copied = copies.last().map_or(stored, |it| it.version);
     // Or it may have refused one of that version's files.
     let logged = LoggedFiles::read(&*metadata_db).await?;
-    if !logged.are_uploaded(&*context.bucket).await? {
+    if !logged.missing(&*context.bucket).await?.is_empty() {
         copied = copied.min(Version(stored.0 - 1));
     }
     let heard = Heard {

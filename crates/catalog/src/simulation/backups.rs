@@ -136,7 +136,7 @@ async fn check_restore(
     copy_store(&target.universe, &copy.universe);
     copy.universe.oracle.lock().evidence.uploads = universe.oracle.lock().evidence.uploads.clone();
     let bucket = SimulatedBucket::new(copy.universe.clone(), OPERATOR);
-    let Ok(state) = backup::inspect(&bucket).await else {
+    let Ok((state, _)) = backup::inspect(&bucket).await else {
         assert_eq!(promised, None, "a finished backup has been spoilt");
         return None;
     };

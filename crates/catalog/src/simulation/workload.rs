@@ -256,7 +256,8 @@ impl Worker {
         let may_carry = self.universe.oracle.lock().carried.is_some();
         let file = may_carry.then(|| CarriedFile {
             content: name.to_string().into(),
-            is_urgent: self.universe.chance(0.7),
+            may_be_logged: self.universe.chance(0.7),
+            is_hedged: name.unique.is_multiple_of(2),
         });
         let file = file.filter(|it| self.catalog.should_carry(it));
         let entry = self.upload_as(name, rows, lineage, file.is_some()).await?;

@@ -14,11 +14,12 @@ use stratum_model::{Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
 
 use super::{
-    anchor::Anchors, damage::Damage, generation, id_segments::IdSegments, replay::Replay,
-    slate::Slate, slate_reader::SlateReader,
+    anchor::Anchors, damage::Damage, generation, hedge::Hedge, id_segments::IdSegments,
+    replay::Replay, slate::Slate, slate_reader::SlateReader,
 };
 use crate::{
     backup::folder as backup_folder,
+    election::LEASE_PATH,
     env::{Bucket, Condition, MetadataDb, Permit, Tag},
     error::{CatalogError, Result},
     leader::{CopyName, DAMAGED_FOLDER, Mark, UNKNOWN_PATH},
@@ -53,17 +54,19 @@ pub struct StoreBucket {
     damage: Arc<Damage>,
     /// What readers of the metadata DB have met.
     read_damage: Arc<Damage>,
-    anchors: Anchors,
+    anchors: Arc<Anchors>,
+    hedge: Arc<Hedge>,
 }
 
 impl StoreBucket {
     pub fn new(store: Store) -> Self {
         let (damage, read_damage) = Default::default();
         Self {
+            hedge: Hedge::new(store.clone()),
             store,
             damage,
             read_damage,
-            anchors: Anchors::default(),
+            anchors: Arc::default(),
         }
     }
 }
@@ -88,16 +91,19 @@ impl Bucket for StoreBucket {
     }
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>> {
-        let found = match self.store.raw().get(&path.into()).await {
-            Err(Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(CatalogError::unavailable)?,
+        let get = || {
+            let (store, path) = (self.store.clone(), path.into());
+            async move {
+                let found = match store.raw().get(&path).await {
+                    Err(Error::NotFound { .. }) => return Ok(None),
+                    found => found?,
+                };
+                let ObjectMeta { e_tag, version, .. } = found.meta.clone();
+                let tag = Tag(store.tag_of(UpdateVersion { e_tag, version }));
+                Ok::<_, Error>(Some((found.bytes().await?, tag)))
+            }
         };
-        let ObjectMeta { e_tag, version, .. } = found.meta.clone();
-        let tag = Tag(self.store.tag_of(UpdateVersion { e_tag, version }));
-        Ok(Some((
-            found.bytes().await.map_err(CatalogError::unavailable)?,
-            tag,
-        )))
+        (self.hedge.send(path == LEASE_PATH, get).await).map_err(CatalogError::unavailable)
     }
 
     async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
@@ -106,12 +112,12 @@ impl Bucket for StoreBucket {
             Condition::Absent => PutMode::Create,
             Condition::Unchanged(Tag(tag)) => PutMode::Update(self.store.version_of(tag)),
         };
-        match self
-            .store
-            .raw()
-            .put_opts(&path.into(), bytes.into(), mode.into())
-            .await
-        {
+        let put = || {
+            let (objects, path) = (self.store.raw(), path.into());
+            let (bytes, mode) = (bytes.clone().into(), mode.clone().into());
+            async move { objects.put_opts(&path, bytes, mode).await }
+        };
+        match self.hedge.send(CopyName::parse(path).is_some(), put).await {
             Ok(put) => Ok(Some(Tag(self.store.tag_of(put.into())))),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(None),
             Err(error) => Err(CatalogError::unavailable(error)),
@@ -119,7 +125,11 @@ impl Bucket for StoreBucket {
     }
 
     async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
-        (self.store.put(object, bytes).await).map_err(CatalogError::unavailable)
+        let put = || {
+            let (store, object, bytes) = (self.store.clone(), object.clone(), bytes.clone());
+            async move { store.put(&object, bytes).await }
+        };
+        (self.hedge.send(true, put).await).map_err(CatalogError::unavailable)
     }
 
     async fn has(&self, object: &ObjectName) -> Result<bool> {
@@ -127,11 +137,17 @@ impl Bucket for StoreBucket {
     }
 
     async fn has_path(&self, path: &str) -> Result<bool> {
-        match self.store.raw().head(&path.into()).await {
-            Ok(_) => Ok(true),
-            Err(Error::NotFound { .. }) => Ok(false),
-            Err(error) => Err(CatalogError::unavailable(error)),
-        }
+        let head = || {
+            let (objects, path) = (self.store.raw(), path.into());
+            async move {
+                match objects.head(&path).await {
+                    Ok(_) => Ok(true),
+                    Err(Error::NotFound { .. }) => Ok(false),
+                    Err(error) => Err(CatalogError::unavailable(error)),
+                }
+            }
+        };
+        self.hedge.send(CopyName::parse(path).is_some(), head).await
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
@@ -200,6 +216,7 @@ impl Bucket for StoreBucket {
     }
 
     async fn remove(&self, path: &str) -> Result<()> {
+        self.hedge.settle().await;
         let deleted = generation::delete(&*self.store.raw(), &path.into()).await;
         deleted.map_err(CatalogError::unavailable)
     }
@@ -226,6 +243,7 @@ impl Bucket for StoreBucket {
             now,
             replay.clone(),
             self.damage.clone(),
+            self.hedge.clone(),
         ));
         tokio::select! {
             biased;
@@ -258,10 +276,18 @@ impl Bucket for StoreBucket {
 
     /// A folder is held open instead.
     async fn check_is_no_copy(&self) -> Result<()> {
+        let check = || {
+            let (anchors, store) = (self.anchors.clone(), self.store.clone());
+            async move { anchors.check(&store).await }
+        };
         match self.folder() {
             Some(_) => Ok(()),
-            None => self.anchors.check(&self.store).await,
+            None => self.hedge.send(true, check).await,
         }
+    }
+
+    fn hedge_commits(&self) -> Arc<()> {
+        self.hedge.turn_on()
     }
 
     async fn renew_anchor(&self, leads: bool) -> Result<()> {

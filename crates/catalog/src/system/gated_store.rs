@@ -25,7 +25,7 @@ use object_store::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{epoch_guard::EpochGuard, prefetch::Prefetch, replay::Replay};
+use super::{epoch_guard::EpochGuard, hedge::Hedge, prefetch::Prefetch, replay::Replay};
 use crate::env::Permit;
 
 pub struct GatedStore {
@@ -38,6 +38,7 @@ pub struct GatedStore {
     pub replay: Arc<Replay>,
     pub is_folder: bool,
     pub epochs: EpochGuard,
+    pub hedge: Arc<Hedge>,
 }
 
 #[async_trait]
@@ -57,8 +58,16 @@ impl ObjectStore for GatedStore {
         if self.is_folder && matches!(options.mode, PutMode::Update(_)) {
             options.mode = PutMode::Overwrite;
         }
-        let put = self.objects.put_opts(path, payload.clone(), options);
-        let put = put.await.map_err(redact)?;
+        let put = || {
+            let (objects, path) = (self.objects.clone(), path.clone());
+            let (payload, options) = (payload.clone(), options.clone());
+            async move { objects.put_opts(&path, payload, options).await }
+        };
+        let put = self
+            .hedge
+            .send(is_of_log(path), put)
+            .await
+            .map_err(redact)?;
         self.epochs.note_write(path, payload).await;
         Ok(put)
     }
@@ -90,7 +99,7 @@ impl ObjectStore for GatedStore {
                 extensions,
             });
         }
-        let is_replay = !options.head && path.parts().any(|part| part.as_ref() == "wal");
+        let is_replay = !options.head && is_of_log(path);
         let prefetched = match self.prefetch.upgrade() {
             Some(prefetch) => prefetch.get(path, &options).await,
             None => None,
@@ -155,6 +164,10 @@ impl ObjectStore for GatedStore {
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
         self.objects.copy_opts(from, to, options).await
     }
+}
+
+fn is_of_log(path: &Path) -> bool {
+    path.parts().any(|part| part.as_ref() == "wal")
 }
 
 /// A kind of error that SlateDB does not retry.

@@ -10,6 +10,7 @@ mod damage;
 mod epoch_guard;
 mod gated_store;
 mod generation;
+mod hedge;
 mod host;
 mod id_segments;
 mod manifest;

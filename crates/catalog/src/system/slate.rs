@@ -25,8 +25,9 @@ use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
-    damage::Damage, gated_store::GatedStore, generation, prefetch::Prefetch, replay::Replay,
-    slate_clock::SlateClock, slate_compactor::SlateCompactor, table_cache, table_scan,
+    damage::Damage, gated_store::GatedStore, generation, hedge::Hedge, prefetch::Prefetch,
+    replay::Replay, slate_clock::SlateClock, slate_compactor::SlateCompactor, table_cache,
+    table_scan,
 };
 use crate::{
     env::{Batch, Horizon, MetadataDb, Permit},
@@ -78,6 +79,7 @@ impl Slate {
         now: Nanos,
         replay: Arc<Replay>,
         damage: Arc<Damage>,
+        hedge: Arc<Hedge>,
     ) -> Result<Self> {
         let (clock, clock_is_set) = (
             Arc::new(SlateClock::starting_at(now)),
@@ -93,6 +95,7 @@ impl Slate {
             replay: replay.clone(),
             is_folder: store.folder().is_some(),
             epochs: Default::default(),
+            hedge,
         });
         if store.folder().is_none() {
             tokio::spawn(tokio::time::timeout(PREFETCH_LIFETIME, async move {

@@ -324,3 +324,22 @@ async fn a_write_whose_flush_is_stuck_is_refused_within_twenty_seconds() {
         "{answer:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_sdk_neither_waits_for_other_requests_nor_hurries_them() {
+    let cluster = Cluster::new().await;
+    let (ingester, clock) = (
+        cluster.ingester(Duration::from_secs(60)),
+        cluster.catalog.clock().unwrap(),
+    );
+    let (quiet, quiet_answer) = cluster.member_at(clock, &[cluster.now]);
+    let (mut fast, fast_answer) =
+        cluster.member_at(clock, &Vec::from_iter(cluster.now - 512..cluster.now));
+    fast.request.urgency = crate::urgency::Urgency::Fastest;
+    ingester.batcher.add(Tenant::default(), quiet);
+    ingester.batcher.add(Tenant::default(), fast);
+    fast_answer.wait().await.unwrap();
+    assert_eq!(cluster.stored().await, (1, 512));
+    quiet_answer.wait().await.unwrap();
+    assert_eq!(cluster.stored().await, (2, 513));
+}

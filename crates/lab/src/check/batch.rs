@@ -107,6 +107,9 @@ pub struct Batch {
     /// Its bodies end in one of [`ENDINGS`].
     #[serde(default)]
     pub has_endings: bool,
+    /// It has one service and host, and is sent as one block, as by an SDK.
+    #[serde(default)]
+    pub has_one_resource: bool,
 }
 
 impl Batch {
@@ -145,6 +148,8 @@ impl Batch {
             };
         }
         let values = label.values(self.signal);
+        let is_fixed = self.has_one_resource && matches!(label, Label::Service | Label::Host);
+        let n = if is_fixed { 0 } else { n };
         values[mix(self.id, n % CLASSES + CLASSES * label as u32) as usize % values.len()]
     }
 

@@ -15,6 +15,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use stratum_catalog::{Catalog, Snapshot};
+use stratum_compact::check_object;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, TimeRange, nanos};
 use stratum_search::{format_time, parse_time};
 use stratum_store::{Store, StoreError};
@@ -65,9 +66,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         max: args.to.map_or(Nanos::MAX, |to| to - 1),
     };
     ensure!(!times.is_empty(), "--from must be before --to");
-    let current = async || Catalog::inspect(&store).await;
-    let snapshot = current().await?;
-    let mut files = live_files(&snapshot, times);
+    let (snapshot, mut files) = current_files(&store, times).await?;
     let bytes = ByteSize(files.iter().map(|file| file.bytes).sum());
     let [data, indexes, rollups, summaries] =
         Kind::ALL.map(|kind| files.iter().filter(|file| file.object.kind == kind).count());
@@ -92,7 +91,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let next = files.get(checked).map(|file| place(file));
         files.clear();
         if !damages.is_empty() || outcome.is_ok() && next.is_some() {
-            files = live_files(&current().await?, times);
+            files = current_files(&store, times).await?.1;
             forget_replaced(&mut damages, &files);
         }
         found += damages.len();
@@ -112,6 +111,23 @@ fn place(file: &Entry) -> (Nanos, ObjectName) {
 
 fn resuming_at(time: Nanos) -> String {
     format_time(time.max(0))
+}
+
+/// The current snapshot, and the files that the bucket must have for it. Any others are checked here.
+async fn current_files(
+    store: &Store,
+    times: TimeRange,
+) -> anyhow::Result<(Snapshot, Vec<Arc<Entry>>)> {
+    let (snapshot, only_logged) = Catalog::inspect(store).await?;
+    let mut files = live_files(&snapshot, times);
+    for file in files.extract_if(.., |it| only_logged.contains_key(&it.object)) {
+        check_object(&file, &only_logged[&file.object])?;
+        println!(
+            "{} is sound, and so far only in catalog/. A leader will upload it.",
+            file.object
+        );
+    }
+    Ok((snapshot, files))
 }
 
 /// In the order of their places.

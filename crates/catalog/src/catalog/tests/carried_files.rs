@@ -11,7 +11,8 @@ const CONTENT: &str = "the rows";
 async fn carry(catalog: &Catalog, entry: &Entry) -> crate::Result<CommitOutcome> {
     let file = CarriedFile {
         content: CONTENT.into(),
-        is_urgent: true,
+        may_be_logged: true,
+        is_hedged: true,
     };
     let commit = catalog.commit_unless(entry.clone(), Some(file), Arc::default(), true, || false);
     commit.await
@@ -43,8 +44,8 @@ async fn cut_short() -> (Store, Catalog, Entry) {
 #[tokio::test(start_paused = true)]
 async fn the_next_leader_uploads_a_file_that_only_the_log_has() {
     let (store, _, entry) = cut_short().await;
-    let error = Catalog::inspect(&store).await.unwrap_err().to_string();
-    assert!(error.contains("Start a node"), "{error}");
+    let (_, only_logged) = Catalog::inspect(&store).await.unwrap();
+    assert_eq!(only_logged, [(entry.object.clone(), CONTENT.into())].into());
     let next = Catalog::for_tests(store.clone()).await;
     assert_eq!(live(&next).await.len(), 2);
     assert!(has(&store, &entry).await);
@@ -75,4 +76,51 @@ async fn an_upload_that_is_too_slow_for_the_leader_is_left_to_its_ingester() {
     );
     faults.fail_under(None);
     assert!(has(&Store::from_object_store(faults), &entry).await);
+}
+
+/// A catalog whose next carried file will be logged.
+async fn ready_to_log() -> (Arc<FaultyStore>, Catalog) {
+    let (faults, catalog) = over_a_faulty_bucket(1 << 20).await;
+    carry(&catalog, &entry(&catalog, 0)).await.unwrap();
+    (faults, catalog)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_logged_file_that_is_lost_after_its_ack_is_not_taken_for_one_on_its_way() {
+    let (faults, catalog) = ready_to_log().await;
+    let (store, entry) = (Store::from_object_store(faults), entry(&catalog, 0));
+    carry(&catalog, &entry).await.unwrap();
+    catalog.shutdown().await;
+    store.delete(&[entry.object]).await.unwrap();
+    assert!(Catalog::inspect(&store).await.unwrap().1.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_go_on_while_the_bucket_refuses_a_logged_file() {
+    let (faults, catalog) = ready_to_log().await;
+    faults.fail_under(Some(("data/", Fault::Error)));
+    carry(&catalog, &entry(&catalog, 0)).await.unwrap_err();
+    for _ in 0..60 {
+        assert_eq!(live(&catalog).await.len(), 1);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    faults.fail_under(None);
+    carry(&catalog, &entry(&catalog, 0)).await.unwrap();
+    assert_eq!(live(&catalog).await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hedged_commit_waits_for_no_single_request() {
+    let (faults, catalog) = ready_to_log().await;
+    for hanging in 0..12 {
+        let prompt = std::iter::repeat_n(Fault::Delay(Duration::from_millis(20)), hanging);
+        faults.inject(prompt.chain([Fault::Hang]));
+        let entry = entry(&catalog, 0);
+        let commit = tokio::time::timeout(Duration::from_millis(100), carry(&catalog, &entry));
+        assert!(
+            matches!(commit.await, Ok(Ok(CommitOutcome::Committed(_)))),
+            "{hanging}"
+        );
+    }
+    assert_eq!(live(&catalog).await.len(), 13);
 }

@@ -33,6 +33,7 @@ async fn open(store: &Store, now: Nanos) -> Slate {
         now,
         Arc::default(),
         Arc::default(),
+        Hedge::new(store.clone()),
     );
     slate.await.unwrap()
 }
@@ -200,7 +201,14 @@ async fn an_opening_that_is_fenced_during_its_replay_fails() {
         flush_tables(&later, 1).await;
     };
     let (opened, ()) = tokio::join!(
-        Slate::open(store.clone(), permit, NOW, replay, damage),
+        Slate::open(
+            store.clone(),
+            permit,
+            NOW,
+            replay,
+            damage,
+            Hedge::new(store.clone())
+        ),
         overtake
     );
     let error = opened.err().expect("it is open, though it is fenced");

@@ -32,6 +32,7 @@ fn batch(id: u32, signal: Signal) -> Batch {
         start_ns,
         step_ns: TICK_NS,
         has_endings: false,
+        has_one_resource: false,
     }
 }
 

@@ -29,11 +29,12 @@ pub fn export(batch: &Batch) -> Export {
 
 pub fn blocks(batch: &Batch) -> Vec<Block> {
     let sent = batch.records + batch.unstorable;
+    let blocks = if batch.has_one_resource { 1 } else { CLASSES };
     let block = |class| Block {
         batch: *batch,
-        numbers: (class..sent).step_by(CLASSES as usize).collect(),
+        numbers: (class..sent).step_by(blocks as usize).collect(),
     };
-    (0..CLASSES.min(sent)).map(block).collect()
+    (0..blocks.min(sent)).map(block).collect()
 }
 
 /// With the keys of each map in a random order.

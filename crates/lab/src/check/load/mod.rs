@@ -42,6 +42,7 @@ impl Load {
         let writes_per_second = records_per_second / writers::RECORDS_MEAN;
         self.repeat(writes_per_second, 1, Self::write_something);
         self.repeat(ROUNDS_PER_SECOND, 2, Self::read_something);
+        self.repeat(1.0, 40, Self::write_as_sdk);
         if self.settings.scenario == Scenario::Retries {
             self.repeat(1.5, 12, Self::regroup_blocks);
             self.repeat(1.5, 13, Self::cut_blocks);

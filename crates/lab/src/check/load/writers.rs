@@ -15,6 +15,7 @@ use crate::check::history::{Attempt, Event, Outcome, Transport};
 use crate::client::Export;
 
 const SIZES: [u32; 6] = [1, 13, 100, 500, 1000, 2000];
+const SDK_BATCH_RECORDS: u32 = 512;
 /// Of new records in one turn of [`Load::write_something`], roughly.
 pub const RECORDS_MEAN: f64 = 540.0;
 /// How long a patient writer retries.
@@ -45,6 +46,17 @@ impl Load {
                 self.settle(&batch, LOOKOUT_S);
             }
             _ => self.deliver(&self.make(records, rng), rng).await,
+        }
+    }
+
+    /// Full batches one after another, as from a fast SDK. Their files travel in hedged commits.
+    pub(super) async fn write_as_sdk(self: Arc<Self>, mut rng: SmallRng) {
+        for _ in 0..rng.random_range(1..=4) {
+            let batch = self.register(Batch {
+                has_one_resource: true,
+                ..self.plain(SDK_BATCH_RECORDS)
+            });
+            self.deliver(&batch, &mut rng).await;
         }
     }
 
@@ -224,6 +236,7 @@ impl Load {
                 - step_ns * i64::from(records),
             step_ns,
             has_endings: self.has_endings(),
+            has_one_resource: false,
         })
     }
 
@@ -241,6 +254,7 @@ impl Load {
             start_ns,
             step_ns: TICK_NS,
             has_endings: self.has_endings(),
+            has_one_resource: false,
         }
     }
 

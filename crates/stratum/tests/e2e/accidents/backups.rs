@@ -11,7 +11,7 @@ use serde_json::json;
 use stratum_lab::{
     client::{Export, Fleet},
     cluster::{Cluster, Store},
-    s3::{self, Faults},
+    s3::{self, Faults, Outage},
 };
 use tokio::process::Command;
 
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::bed::{BINARY, Bed, eventually, forgetful_node, node};
 use crate::operation::starting::check_refusal;
-use crate::records::{CENSUS, attributes, census_of, log, logs_of, now};
+use crate::records::{CENSUS, attributes, census_of, log, logs_of, now, numbered};
 
 const UNMERGING: &str = "ingest,query,catalog";
 const WRITERS: usize = 3;
@@ -384,5 +384,43 @@ async fn a_target_in_the_store_or_with_other_files_is_refused() {
         let (code, said) = try_to_back_up(&source, to.to_str().unwrap(), &bed).await;
         assert!(code == 1 && said.contains(words), "{said}");
         assert!(!to.join("cluster").exists());
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_only_the_last_commit_holds_is_verified_and_backed_up() {
+    let mut bed = Bed::start([forgetful_node(UNMERGING)]).await;
+    let no_data_files = Faults {
+        outage: Some(Outage::Quota),
+        path_contains: ".parquet".into(),
+        ..Faults::default()
+    };
+    let mut sent = Vec::new();
+    // A file goes into its commit only just after a prompt upload, which a busy machine may prevent.
+    loop {
+        let first = 200 * sent.len() as u64;
+        sent.extend([first, first + 200].map(|it| numbered(now(), it..it + 200)));
+        bed.store(&sent[sent.len() - 2]).await;
+        bed.bucket.set_faults(&no_data_files).await.unwrap();
+        bed.client(0).send(&sent[sent.len() - 1]).await.unwrap_err();
+        bed.cluster.nodes[0].kill();
+        bed.bucket.set_faults(&Faults::default()).await.unwrap();
+        let (code, said) = run(&bed, "verify", &[]).await;
+        assert_eq!(code, 0, "{said}");
+        if said.contains("only in catalog/") {
+            break;
+        }
+        bed.cluster.nodes[0].start().unwrap();
+        bed.cluster.nodes[0].wait_ready().await.unwrap();
+        bed.store(&sent[sent.len() - 1]).await;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    back_up(&bed.cluster, dir.path().to_str().unwrap(), &bed).await;
+    let restored = folder_cluster(dir.path(), UNMERGING, 1).await;
+    let fleet = restored.fleet("ingest");
+    for export in sent.iter().rev() {
+        let rows = json!(fleet.sql(CENSUS).await.unwrap().rows);
+        assert_eq!(rows, census_of(200 * sent.len() as u64));
+        fleet.send(export).await.unwrap();
     }
 }
