@@ -101,6 +101,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         setback: None,
         group_bytes: 0,
         nested_keys: Default::default(),
+        late: None,
         oldest_input: Default::default(),
         footer: Default::default(),
     })

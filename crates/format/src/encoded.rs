@@ -1,8 +1,10 @@
 //! An object that is ready to upload, and the reading back of one that is wholly in memory.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use stratum_model::{
-    Entry, Extent, Kind, NestedKeys, ObjectName, Part, ServiceRange, Signal, TimeRanges,
+    Entry, Extent, Kind, LateRows, NestedKeys, ObjectName, Part, ServiceRange, Signal, TimeRanges,
 };
 use stratum_wire::Message;
 
@@ -16,6 +18,7 @@ pub struct EncodedFile {
     pub(crate) rows: u64,
     pub(crate) group_bytes: u32,
     pub times: TimeRanges,
+    pub(crate) late: Option<Arc<LateRows>>,
     pub(crate) services: ServiceRange,
     pub(crate) nested_keys: NestedKeys,
     pub(crate) part: Part,
@@ -36,6 +39,7 @@ impl EncodedFile {
             nested_keys: self.nested_keys.clone(),
             part: self.part,
             merges: 0,
+            late: self.late.clone(),
             oldest_input: Default::default(),
             covered: false,
             summarized: false,
@@ -90,6 +94,7 @@ impl Blocks {
             signal,
             rows,
             times,
+            late: None,
             group_bytes: 0,
             nested_keys: Default::default(),
             services: ServiceRange::default(),

@@ -374,8 +374,10 @@ impl Flusher {
         let is_degraded = self.pressure.calls_for_degraded_flush(Instant::now());
         metrics::counter!("stratum_ingest_degraded_files_total").increment(is_degraded.into());
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as Nanos;
-        // An earlier release would refuse to merge a file with the columns that this fills.
-        let began = (self.catalog.level() >= Level::ARRIVAL_ORDER).then_some(now);
+        // An earlier release would refuse to merge a file with the columns that this fills, and would
+        // not find its late rows.
+        let level = Level::ARRIVAL_ORDER.max(Level::LATE_ROWS_APART);
+        let began = (self.catalog.level() >= level).then_some(now);
         let job = move || {
             let rows: Vec<_> = requests
                 .into_iter()

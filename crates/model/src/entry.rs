@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use stratum_wire::{message, oneof};
 
-use crate::{Extent, Kind, NestedKeys, ObjectName, Signal, TimeRanges, Version, token};
+use crate::{Extent, Kind, NestedKeys, ObjectName, Signal, TimeRange, TimeRanges, Version, token};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -16,6 +16,8 @@ pub struct Entry {
     /// For data: the bytes of text in its largest row group, once decoded. 0 if that is not known.
     pub group_bytes: u32,
     pub times: TimeRanges,
+    /// For flushed data: its late rows, if they lie apart from the others.
+    pub late: Option<Arc<LateRows>>,
     /// For data.
     pub services: ServiceRange,
     /// For data.
@@ -61,6 +63,7 @@ message!(Entry {
     51 group_bytes,
     20 token_version,
     60 nested_keys,
+    66 late,
     67 oldest_input,
 });
 
@@ -91,6 +94,18 @@ impl Entry {
         extents.all(|extent| extent.range().end <= self.bytes)
     }
 }
+
+/// The last row groups of a flushed file, which hold the rows that were old when they arrived. A query
+/// that ends before the newest seconds needs no others, and gets these with the footer in one small read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LateRows {
+    pub rows: u64,
+    /// Holds all their chunks and filters.
+    pub extent: Extent,
+    /// Holds the times of all the file's other rows.
+    pub others: TimeRange,
+}
+message!(LateRows { 1 rows, 2 extent, 3 others });
 
 /// Records that jobs which read an object have run out of memory, failed or been killed. It is in the
 /// entry so that every compactor takes smaller jobs from then on, whichever of them restart.

@@ -433,6 +433,8 @@ impl Pruner {
             })
             .map(|((group, segment), ranges)| (group, segment, ranges))
             .collect();
+        // Late rows come after those of every service.
+        segments.sort_by_key(|(group, ..)| *group);
         if !self.passes_named_services
             && let Some(verdicts) = filter.judge_services(
                 segments.iter().map(|(_, segment, _)| segment.service),

@@ -77,6 +77,7 @@ mod tests {
             rows: 1,
             group_bytes: 0,
             nested_keys: Default::default(),
+            late: None,
             oldest_input: Default::default(),
             times: TimeRange::at(catalog.clock().unwrap().now - days * DAY).into(),
             services: Default::default(),

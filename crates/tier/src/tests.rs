@@ -24,6 +24,7 @@ pub fn entry(kind: Kind, unique: u64, time: Nanos, bytes: u64) -> Entry {
         times: TimeRange::at(time).into(),
         services: Default::default(),
         nested_keys: Default::default(),
+        late: None,
         oldest_input: Default::default(),
         part: Part::WHOLE,
         merges: 0,

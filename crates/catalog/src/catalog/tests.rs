@@ -62,6 +62,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         setback: None,
         group_bytes: 0,
         nested_keys: Default::default(),
+        late: None,
         oldest_input: Default::default(),
         token_version: stratum_model::token::VERSION,
         footer: Default::default(),

@@ -43,6 +43,7 @@ pub(super) fn entry(file: &str) -> Arc<Entry> {
         setback: None,
         group_bytes: 0,
         nested_keys: Default::default(),
+        late: None,
         oldest_input: Default::default(),
         footer: Extent::of(0, rows),
     })

@@ -480,6 +480,7 @@ impl Worker {
             setback: None,
             group_bytes: 0,
             nested_keys: Default::default(),
+            late: None,
             oldest_input: Default::default(),
             footer: Extent::of(0, format!("{rows:?}").as_bytes()),
         };

@@ -28,6 +28,8 @@ impl Level {
     pub const COMMITS_WITH_DATA: Self = Self(1);
     /// Data files keep the order of logs of one time, in columns of their own.
     pub const ARRIVAL_ORDER: Self = Self(1);
+    /// A flushed file has its late rows in row groups of their own, after those of all its services.
+    pub const LATE_ROWS_APART: Self = Self(1);
     /// A small file may travel inside its commit, and the last version may hold it in the bucket's stead.
     pub const CARRIED_FILES: Self = Self(1);
     /// Most ids expire before their rows, and the entry of a merged file says how old its rows are.

@@ -43,6 +43,7 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         setback: None,
         group_bytes: 0,
         nested_keys: Default::default(),
+        late: None,
         oldest_input: Default::default(),
         token_version: stratum_model::token::VERSION,
         footer: Default::default(),

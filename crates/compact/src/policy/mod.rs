@@ -299,6 +299,7 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         setback: None,
         group_bytes: 0,
         nested_keys: Default::default(),
+        late: None,
         oldest_input: Default::default(),
         footer: Default::default(),
     }

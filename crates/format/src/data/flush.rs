@@ -1,6 +1,10 @@
 //! Makes a data file from the rows of requests.
+//!
+//! Some rows are minutes old when they arrive. Among the others they would be in every row group, and
+//! each query about the last hour would read all of every flushed file. So they get row groups of their
+//! own, at the end ([`stratum_model::LateRows`]). journal/late-rows.md has the numbers.
 
-use stratum_model::{Lineage, Nanos, Signal};
+use stratum_model::{Lineage, Nanos, SECOND, Signal};
 
 use super::{
     key_counts::KeyCounts,
@@ -10,15 +14,21 @@ use super::{
 };
 use crate::{
     EncodedFile, Fixed, FormatError, Rows,
-    rows::{Source, arrival_keys, sorted},
+    rows::{RowRef, Source, arrival_keys, sorted},
 };
+
+/// An older row is late. Exporters batch for less, and a search that ends before the rows that have no
+/// summary ends further back than this and the life of a flushed file together.
+const LATE_AFTER: Nanos = 8 * SECOND;
+/// Fewer other rows are read with the late ones at less cost than that of another row group.
+const TIMELY_ROWS_MIN: usize = 1024;
 
 /// One sorted file of all of `batches`, which must be of one signal and hold at least one row.
 ///
 /// A flush that `is_degraded` does less work, and leaves out the bloom filters. The file's first
 /// merge makes up for that.
 ///
-/// Logs of equal times keep their order if the flush says when it `began`.
+/// Logs of equal times keep their order, and late rows lie apart, if the flush says when it `began`.
 pub fn encode_flush(
     batches: &[Rows],
     lineage: &Lineage,
@@ -65,7 +75,7 @@ pub(super) fn encode(
             })
         })
         .collect();
-    let places = sorted(
+    let mut places = sorted(
         &batches
             .iter()
             .map(|rows| (rows.table(), 0..rows.len()))
@@ -79,9 +89,18 @@ pub(super) fn encode(
     let sources: Vec<_> = sources.iter().collect();
 
     let mut writer = FileWriter::new(schema, purpose);
-    let mut rest = &places[..];
-    while !rest.is_empty() {
-        rest = writer.append(&sources, rest)?;
+    let append = |writer: &mut FileWriter, mut rest: &[RowRef]| {
+        while !rest.is_empty() {
+            rest = writer.append(&sources, rest)?;
+        }
+        Ok::<_, FormatError>(())
+    };
+    let mut late = began.map_or_else(Vec::new, |began| take_late(&mut places, began));
+    append(&mut writer, &places)?;
+    if !late.is_empty() {
+        writer.begin_late_rows()?;
+        append(&mut writer, &late)?;
+        places.append(&mut late);
     }
     let mut firsts = vec![0];
     for (batch, rows) in batches.iter().enumerate() {
@@ -91,4 +110,14 @@ pub(super) fn encode(
     let of_ids = places.iter().filter(|_| !lineage.ids.is_empty());
     let positions = of_ids.map(|place| firsts[place.source as usize] + place.row);
     writer.finish(&lineage::seal(lineage, places.len() as u64, positions)?)
+}
+
+/// None if it is not worth setting them apart.
+fn take_late(places: &mut Vec<RowRef>, began: Nanos) -> Vec<RowRef> {
+    let is_late = |place: &RowRef| place.time < began.saturating_sub(LATE_AFTER);
+    let mut timely = places.iter().filter(|it| !is_late(it));
+    match timely.nth(TIMELY_ROWS_MIN - 1) {
+        Some(_) => places.extract_if(.., |it| is_late(it)).collect(),
+        None => Vec::new(),
+    }
 }

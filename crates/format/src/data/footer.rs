@@ -8,8 +8,8 @@ use std::{
 use ahash::AHashSet;
 use bytes::Bytes;
 use stratum_model::{
-    Entry, Extent, Kind, NestedKeys, ObjectName, Part, ServiceRange, Signal, TimeRange, TimeRanges,
-    checksum,
+    Entry, Extent, Kind, LateRows, NestedKeys, ObjectName, Part, ServiceRange, Signal, TimeRange,
+    TimeRanges, checksum,
 };
 use stratum_wire::{enumeration, message};
 
@@ -39,7 +39,10 @@ pub(super) struct Contents {
     /// In order.
     pub services: Names,
     pub filters: Filters,
+    /// In the order of their services, which starts again with the late ones.
     pub groups: Vec<Group>,
+    /// So many of the last hold [`LateRows`].
+    pub late_groups: usize,
     pub lineage: Extent,
     /// The weight of its largest row group. 0 in older files.
     pub group_bytes: u32,
@@ -59,6 +62,7 @@ message!(Contents {
     50 group_bytes,
     20 token_version,
     60 nested_keys,
+    66 late_groups,
 });
 
 /// What is known of one attribute map's keys.
@@ -200,6 +204,11 @@ impl Footer {
         &self.contents.groups
     }
 
+    /// The numbers of the row groups that hold [`LateRows`]. They are the last.
+    pub fn late_groups(&self) -> Range<usize> {
+        self.groups().len() - self.contents.late_groups..self.groups().len()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let group_bytes =
             |group: &Group| 192 + size_of_val(&group.chunks[..]) + size_of_val(&group.segments[..]);
@@ -218,6 +227,7 @@ impl Footer {
         self.segments_in(0..u32::MAX, severities)
     }
 
+    /// In the order of the file. Those of a later service may come before its late rows.
     pub fn segments_of(
         &self,
         service: &str,
@@ -238,22 +248,14 @@ impl Footer {
         severities: Severities,
     ) -> impl Iterator<Item = (usize, Segment<'_>)> {
         let Range { start, end } = services;
-        let groups = if services.is_empty() {
-            &[]
-        } else {
-            self.groups()
-        };
-        let first = groups.partition_point(|group| {
-            group
-                .segments
-                .last()
-                .is_some_and(|last| last.service < start)
+        let runs = [0..self.late_groups().start, self.late_groups()];
+        let runs = runs.into_iter().filter(move |_| start < end);
+        let within = runs.flat_map(move |run| {
+            let groups = &self.groups()[run.clone()];
+            let is_before = |it: &Group| it.segments.last().is_some_and(|it| it.service < start);
+            let from_first = run.zip(groups).skip(groups.partition_point(is_before));
+            from_first.take_while(move |(_, group)| group.segments[0].service < end)
         });
-        let within = groups
-            .iter()
-            .enumerate()
-            .skip(first)
-            .take_while(move |(_, group)| group.segments[0].service < end);
         within.flat_map(move |(number, group)| {
             let position = |service| {
                 group
@@ -417,6 +419,7 @@ impl Contents {
         let first = services.next().unwrap_or_default();
         let times = self.groups.iter().flat_map(|group| group.times.ranges());
         EncodedFile {
+            late: self.late_rows(&bytes).map(Arc::new),
             bytes,
             kind: Kind::Data,
             signal: self.signal,
@@ -430,6 +433,19 @@ impl Contents {
         }
     }
 
+    fn late_rows(&self, whole: &[u8]) -> Option<LateRows> {
+        let (others, late) =
+            (self.groups).split_at(self.groups.len().checked_sub(self.late_groups)?);
+        let ranges = late.iter().flat_map(Group::extents).map(|it| it.range());
+        let range = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+        let bytes = whole.get(range.start as usize..range.end as usize)?;
+        Some(LateRows {
+            rows: late.iter().map(|group| u64::from(group.rows)).sum(),
+            extent: Extent::of(range.start, bytes),
+            others: (others.iter().map(|it| it.times.hull())).reduce(TimeRange::hull)?,
+        })
+    }
+
     /// Everything that readers later index by without looking.
     fn check(&self, entry: &Entry) -> Result<(), Damage> {
         Damage::check(self.signal == entry.signal, "it holds the other signal")?;
@@ -437,6 +453,10 @@ impl Contents {
         Damage::check(
             rows == entry.rows,
             "its rows are not those that the catalog lists",
+        )?;
+        Damage::check(
+            self.late_groups <= self.groups.len(),
+            "it lacks its late rows",
         )?;
         for group in &self.groups {
             Damage::check(

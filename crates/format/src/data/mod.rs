@@ -1,6 +1,6 @@
 //! Data files: plain Parquet, sorted by service and time with errors apart, in row groups small
 //! enough to be fetched whole. The row groups of one service may overlap in time, because merges copy
-//! full ones as they are (`copy`).
+//! full ones as they are (`copy`). In a flushed file the order may start again, for its late rows (`flush`).
 //!
 //! Between the last row group and Parquet's footer lies our own [`Footer`]. Other readers never see
 //! it, and we never read theirs: ours is a tenth of the size, and carries a checksum for every

@@ -209,6 +209,41 @@ fn a_merge_leaves_no_trace_of_a_degraded_flush() {
 }
 
 #[test]
+fn late_rows_lie_apart_beside_the_footer_and_a_merge_leaves_no_trace_of_that() {
+    let (sent, batches) = random_batches(5, 30_000);
+    let flush = |began| stored(&encode_flush(&batches, &Lineage::default(), false, began).unwrap());
+    let (together, apart) = (flush(None), flush(Some(HOUR + 8 * SECOND)));
+    let again = stored(&without_repeats(&apart.0, &apart.1, &[]).unwrap());
+    for (entry, bytes) in [&apart, &again] {
+        let (late, footer) = (
+            entry.late.clone().unwrap(),
+            verify_checksums(entry, bytes).unwrap(),
+        );
+        assert_eq!(
+            late.rows,
+            sent.iter().filter(|it| it.1.start < HOUR).count() as u64
+        );
+        assert!(late.others.min >= HOUR);
+        assert_eq!(late.extent.range().end, entry.footer.offset);
+        assert_eq!(describe(&entry.object, bytes).unwrap().entry, **entry);
+
+        let all = Severities::of(Signal::Spans);
+        let rows = |(group, segment): (usize, Segment)| (group, segment.rows);
+        for service in (0..9).map(|it| format!("service-{it}")) {
+            let own = footer.segments(all).filter(|it| it.1.service == service);
+            assert!(
+                footer
+                    .segments_of(&service, all)
+                    .map(rows)
+                    .eq(own.map(rows))
+            );
+        }
+    }
+    let merged = |file| data_of(merge_files(&[file], &hourly(0, u64::MAX)).unwrap());
+    assert_eq!(merged(together), merged(apart));
+}
+
+#[test]
 fn a_merge_keeps_every_unexpired_row_once_in_its_window() {
     let (sent, inputs): (Vec<_>, Vec<_>) = [1, 90, 20_000, 60_000]
         .map(|rows| random_file(rows, rows))

@@ -71,11 +71,14 @@ pub(super) struct FileWriter {
     open_segments: Vec<StoredSegment>,
     filters: Filters,
     groups: Vec<Group>,
+    /// The number of the first that holds late rows.
+    first_late_group: Option<usize>,
     /// By group and leaf. They get their places in the file at the end.
     chunks: Vec<Vec<EncodedChunk>>,
     chunk_bytes: u64,
     /// By group. They are written together at the end, to be read together.
     blooms: Vec<Option<Vec<u8>>>,
+    /// As they came, so one may be here again for its late rows.
     services: Names,
     /// Of the last of those, so far.
     service_rows: usize,
@@ -111,6 +114,7 @@ impl FileWriter {
             open_group: GroupBuilder::new(&schema.layout, filters),
             filters,
             groups: Vec::new(),
+            first_late_group: None,
             blooms: Vec::new(),
             services: Names::default(),
             key_counts: KeyCounts::default(),
@@ -326,25 +330,68 @@ impl FileWriter {
         Ok(())
     }
 
+    /// The rows from here on are late, and their order starts again. There must be some before and after.
+    pub fn begin_late_rows(&mut self) -> Result<(), FormatError> {
+        self.close_group()?;
+        self.first_late_group = Some(self.groups.len());
+        Ok(())
+    }
+
+    /// Numbers the services in order, and says how many row groups hold late rows. Where a flushed file
+    /// is written again a group at a time, those are known by their order starting again.
+    fn sort_services(&mut self) -> Result<usize, FormatError> {
+        let name = |segment: &StoredSegment| self.services.get(segment.service);
+        let starts_again = |&group: &usize| {
+            self.groups[group].segments.first().map(name)
+                < self.groups[group - 1].segments.last().map(name)
+        };
+        let starts = (1..self.groups.len()).filter(starts_again);
+        let first_late = match Vec::from_iter(starts.chain(self.first_late_group))[..] {
+            [] => return Ok(0),
+            [only] => only,
+            [found, told] if found == told => told,
+            _ => return Err(FormatError::Encode("rows are out of order".into())),
+        };
+        let mut sorted = Names::default();
+        for name in BTreeSet::from_iter(self.services.iter()) {
+            sorted.push(name);
+        }
+        for segment in self.groups.iter_mut().flat_map(|it| &mut it.segments) {
+            let number = sorted.find(self.services.get(segment.service));
+            segment.service = number.expect("it has them all");
+        }
+        self.services = sorted;
+        Ok(self.groups.len() - first_late)
+    }
+
     /// There must be at least one row.
     pub fn finish(mut self, lineage: &[u8]) -> Result<EncodedFile, FormatError> {
         if !self.open_segments.is_empty() {
             self.close_group()?;
         }
+        let late_groups = self.sort_services()?;
         let [resource_keys, attribute_keys] = AttributeMap::ALL.map(|map| self.keys(map));
         // Room that is never touched costs nothing, and each chunk is freed once it is copied.
         let mut bytes = Vec::with_capacity(self.chunk_bytes as usize * 5 / 4);
         let mut file = Container::new(&self.schema, &mut bytes)?;
-        let mut encoded = self.chunks.into_iter();
-        for stripe in stripes(self.schema.layout.signal, &mut self.groups) {
-            let placed = file.write_stripe(encoded.by_ref().take(stripe.len()).collect())?;
-            for (group, chunks) in stripe.iter_mut().zip(placed) {
-                group.chunks = chunks;
+        let (mut encoded, mut blooms) = (self.chunks.into_iter(), self.blooms.into_iter());
+        let mut write = |file: &mut Container, groups: &mut [Group]| {
+            for stripe in stripes(self.schema.layout.signal, groups) {
+                let placed = file.write_stripe(encoded.by_ref().take(stripe.len()).collect())?;
+                for (group, chunks) in stripe.iter_mut().zip(placed) {
+                    group.chunks = chunks;
+                }
             }
-        }
-        for (group, bloom) in self.groups.iter_mut().zip(self.blooms) {
-            group.filter = bloom.map(|bloom| file.write(&bloom)).transpose()?;
-        }
+            for (group, bloom) in groups.iter_mut().zip(&mut blooms) {
+                group.filter = bloom.map(|bloom| file.write(&bloom)).transpose()?;
+            }
+            Ok::<_, FormatError>(())
+        };
+        let first_late = self.groups.len() - late_groups;
+        write(&mut file, &mut self.groups[..first_late])?;
+        let lineage = file.write(lineage)?;
+        // Next to the footer, to be read with it.
+        write(&mut file, &mut self.groups[first_late..])?;
         let contents = Contents {
             signal: self.schema.layout.signal,
             columns: self.schema.paths.clone(),
@@ -354,7 +401,8 @@ impl FileWriter {
             filters: self.filters,
             token_version: stratum_model::token::VERSION,
             groups: self.groups,
-            lineage: file.write(lineage)?,
+            late_groups,
+            lineage,
             group_bytes: self.group_bytes,
             nested_keys: self.schema.nested_keys.clone(),
         };

@@ -122,6 +122,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         setback: None,
         group_bytes: 0,
         nested_keys: Default::default(),
+        late: None,
         oldest_input: Default::default(),
         token_version: stratum_model::token::VERSION,
         footer: Default::default(),

@@ -37,6 +37,8 @@ pub struct Fixture {
     pub records: Vec<Record>,
     /// How the next files are flushed.
     pub is_degraded: bool,
+    /// Whether about half of their rows are late.
+    pub has_late_rows: bool,
     /// Whether their random records have lists, maps and events.
     pub nests: bool,
     /// Whether the next entries say nothing of their lists and maps, as those of older releases.
@@ -106,6 +108,7 @@ impl Fixture {
             random: SmallRng::seed_from_u64(seed),
             records: Vec::new(),
             is_degraded: false,
+            has_late_rows: false,
             nests: false,
             forgets_nested_keys: false,
             summarizes: false,
@@ -159,12 +162,17 @@ impl Fixture {
                 Record::Span(_, span) => builder.push_span(span),
             }
         }
+        let began = records.first().filter(|_| self.has_late_rows);
+        let began = began.map(|record| match record {
+            Record::Log(_, log) => log.time,
+            Record::Span(_, span) => span.start,
+        });
         self.records.extend(records);
         let file = encode_flush(
             &[builder.finish()],
             &Default::default(),
             self.is_degraded,
-            None,
+            began,
         )
         .unwrap();
         let object = self.catalog.new_object(&Tenant::default(), Kind::Data);

@@ -302,7 +302,8 @@ pub async fn compare(fixture: &Fixture, plain: &SessionContext, sql: &str) -> bo
 pub async fn check(mut fixture: Fixture) {
     for signal in Signal::ALL {
         fixture.flush(signal, 50_000, 0..120, IDS).await;
-        for _ in 0..12 {
+        for file in 0..12 {
+            fixture.has_late_rows = file % 3 > 0;
             let start = fixture.random.random_range(-30..200);
             let minutes = start..start + fixture.random.random_range(1..40);
             let rows = *[1, 40, 3000].choose(&mut fixture.random).unwrap();

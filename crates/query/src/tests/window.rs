@@ -156,6 +156,7 @@ async fn answers_from_fickle_homes_equal_full_scans_through_merges() {
         let peers = [fixture.peer(&[Sound]).await, fixture.peer(fickle).await];
         fixture.fan_out_with(&peers, with_window(1 << 30));
         for (signal, file) in itertools::iproduct!(Signal::ALL, 0..12) {
+            fixture.has_late_rows = file % 2 == 0;
             // One is larger than a block.
             let rows = [70_000, 1, 40].get(file as usize).unwrap_or(&2000);
             fixture.flush(signal, *rows, 10 * file..200, IDS).await;
