@@ -300,7 +300,7 @@ impl CpuPermit {
 }
 
 /// Unlike tokio's `yield_now`, it is ready again at once, and so keeps the thread if it is the most urgent.
-async fn requeue() {
+pub(crate) async fn requeue() {
     let mut has_yielded = false;
     poll_fn(|context| {
         if std::mem::replace(&mut has_yielded, true) {

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use futures::{
     Stream, StreamExt, TryFutureExt, TryStreamExt,
     future::Either,
@@ -24,7 +25,7 @@ use crate::{
     pruner::{Candidate, Pruner},
     small_files::FileBatch,
     top_k::TopK,
-    waves::in_waves,
+    waves::{in_waves, last_wave},
 };
 use crate::{error::Result, producer::produce};
 
@@ -56,24 +57,32 @@ impl Scan {
         produce(&self.query, |results| async move {
             let scan = scan.runtime_filtered().await?;
             let top_k = scan.top.map(|top| Arc::new(TopK::new(top)));
-            let mut morsels = Morsels {
-                scatter: output.scatter(&scan, &results),
-                planner: Arc::new(Planner {
-                    scan: scan.clone(),
-                    top_k: top_k.clone(),
-                    output,
-                }),
-                results,
-                fetched_bytes: 0,
-                started_bytes: 0,
-                tasks: JoinSet::new(),
-            };
+            let mut morsels = Morsels::new(&scan, top_k.clone(), output, results);
             let mut pruner = Pruner::new(scan);
             let newest = pruner.take_newest();
             match top_k {
                 Some(top_k) => in_waves(pruner, newest, &top_k, &mut morsels).await,
                 None => all_at_once(&Arc::new(pruner), newest, &mut morsels).await,
             }
+        })
+    }
+
+    /// Reads only `files`, which need not be its snapshot's, and the rows that `top_k` has been left with.
+    pub(crate) fn read_files(
+        &self,
+        files: Vec<Arc<Entry>>,
+        top_k: Option<Arc<TopK>>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        let scan = self.clone();
+        produce(&self.query, |results| async move {
+            let mut morsels = Morsels::new(&scan, top_k.clone(), scan.batcher.clone(), results);
+            let pruner = Pruner::new(scan);
+            if let Some(top_k) = top_k {
+                return last_wave(&pruner, files, &top_k, &mut morsels).await;
+            }
+            let candidates = open_all(&pruner, files, true).try_concat().await?;
+            morsels.start_all(candidates, Step::Whole).await?;
+            morsels.finish().await
         })
     }
 }
@@ -242,6 +251,26 @@ pub(crate) struct Morsels<O: Reducer> {
 }
 
 impl<O: Reducer> Morsels<O> {
+    fn new(
+        scan: &Scan,
+        top_k: Option<Arc<TopK>>,
+        output: Arc<O>,
+        results: mpsc::Sender<O::Item>,
+    ) -> Self {
+        Self {
+            scatter: output.scatter(scan, &results),
+            planner: Arc::new(Planner {
+                scan: scan.clone(),
+                top_k,
+                output,
+            }),
+            results,
+            fetched_bytes: 0,
+            started_bytes: 0,
+            tasks: JoinSet::new(),
+        }
+    }
+
     /// Reads them whole if that costs little more than finding their first rows.
     pub async fn start_wave(&mut self, wave: Vec<Candidate>) -> Result<()> {
         match self.planner.is_worth_two_reads(&wave) {

@@ -75,8 +75,29 @@ impl Scan {
     /// - For groups, they have the keys and partial states of [`crate::state_schema`]. A group may
     ///   come many times, and each time stands for other rows: at least one.
     pub fn partial_results(&self) -> BoxStream<'static, Result<RecordBatch>> {
+        let sources = self.sources();
+        (self.with_stand_ins(&sources)).unwrap_or_else(|| self.read_from(sources))
+    }
+
+    /// The same, from the snapshot's own files and counts.
+    pub(crate) fn read_snapshot(&self) -> BoxStream<'static, Result<RecordBatch>> {
+        self.read_from(self.sources())
+    }
+
+    /// The same scan, of only those of its times that are among these.
+    pub(crate) fn within(&self, times: TimeRange) -> Self {
+        let mut scan = self.clone();
+        Arc::make_mut(&mut scan.request).times = self.request.times.intersection(times);
+        Arc::make_mut(&mut scan.filter).window = self.filter.window.intersection(times);
+        scan
+    }
+
+    fn sources(&self) -> Sources {
         let cells_in = |times| cells_in(self, times);
-        let sources = Sources::choose(&self.request, self.filter.severities, cells_in);
+        Sources::choose(&self.request, self.filter.severities, cells_in)
+    }
+
+    fn read_from(&self, sources: Sources) -> BoxStream<'static, Result<RecordBatch>> {
         match (sources.rollups, sources.summaries, &*self.batcher) {
             (Some(plan), _, Batcher::Groups(aggregation)) => {
                 let from_rollups = RollupScan::new(self, aggregation, plan).run();

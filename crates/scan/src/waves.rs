@@ -62,8 +62,18 @@ pub(crate) async fn in_waves<O: Reducer>(
         Box::pin(find_first_rows(pruner.clone(), newest, top_k, morsels)),
     )
     .await?;
-    if !left.is_empty() {
-        let mut wave = open_all(&pruner, left, true).try_concat().await?;
+    last_wave(&pruner, left, top_k, morsels).await
+}
+
+/// Searches `files`, and then reads whole all the rows that still lead.
+pub(crate) async fn last_wave<O: Reducer>(
+    pruner: &Pruner,
+    files: Vec<Arc<Entry>>,
+    top_k: &TopK,
+    morsels: &mut Morsels<O>,
+) -> Result<()> {
+    if !files.is_empty() {
+        let mut wave = open_all(pruner, files, true).try_concat().await?;
         let beaten = wave.extract_if(.., |it| top_k.top.promise_of_group(it) < top_k.bar());
         (pruner.scan.query).count_as_ruled_out(beaten.map(|it| u64::from(it.row_count())).sum());
         morsels.start_wave(wave).await?;

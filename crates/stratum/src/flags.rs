@@ -100,12 +100,14 @@ pub struct Flags {
         default_value = "16MiB"
     )]
     pub fan_out_above: ByteSize,
-    /// The query nodes index the newest files in memory, once those have this many rows for a query [default: never]
-    // It spares queries most of their reads of the newest rows. It is off because, where cores are short, they
-    // wait behind its builds for longer than they would scan. Give 250000 if the query nodes stay under half
-    // busy. See journal/window.md.
-    #[arg(long, env = "STRATUM_WINDOW_ABOVE", value_name = "ROWS")]
-    pub window_above: Option<u64>,
+    /// The query nodes index the newest files in memory, once those have this many rows for a query.
+    #[arg(
+        long,
+        env = "STRATUM_WINDOW_ABOVE",
+        value_name = "ROWS",
+        default_value_t = 250_000
+    )]
+    pub window_above: u64,
     /// SQL that joins or groups more rows than this runs on all the query nodes.
     #[arg(
         long,

@@ -417,7 +417,7 @@ impl Server {
             } else {
                 0
             },
-            window_above_rows: self.flags.window_above.unwrap_or(u64::MAX),
+            window_above_rows: self.flags.window_above,
             tier,
             spill_dir: dir,
             fan_out_above_bytes: self.flags.fan_out_above.as_u64() as usize,

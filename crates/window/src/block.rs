@@ -8,15 +8,13 @@ use arrow::{
 };
 use bytes::Bytes;
 use stratum_format::{Bloom, Column, Fixed, Footer, FormatError, GroupReader, Storage};
-use stratum_model::{Entry, Extent, TimeRanges};
+use stratum_model::{Extent, TimeRanges};
 use stratum_summary::DurationBucket;
 
 use crate::{Charge, Dictionaries, Field, Order, Usage, Words, sentences::Sentences};
 
 /// So a row's number, and the number of a value or of NULL, fit 16 bits.
 const ROWS_MAX: u32 = u16::MAX as u32;
-/// Every query waits for the newest flushed file, so several cores must be able to share its building.
-const FLUSHED_ROWS_MAX: u32 = 20_000;
 /// What a part costs beside its rows.
 const PART_OVERHEAD_BYTES: usize = 512;
 
@@ -43,7 +41,7 @@ pub struct Durations {
     pub buckets: Option<Vec<DurationBucket>>,
 }
 
-/// It never changes. A clone shares its parts, and a [`PartBuilder`] makes one that has more.
+/// A clone shares its parts, which never change.
 #[derive(Clone)]
 pub struct Block {
     footer: Arc<Footer>,
@@ -69,6 +67,17 @@ pub struct PartBuilder<'a> {
     sentences: Option<Sentences>,
 }
 
+/// What a [`PartBuilder`] has made, for [`Block::add`].
+pub struct BuiltPart(Built, Charge);
+
+enum Built {
+    IdFilters(Arc<[Option<Bloom>]>),
+    Order(Order),
+    Field(Column, Field),
+    Durations(Durations),
+    Words(Option<Arc<Words>>),
+}
+
 impl Part {
     /// The one that has each row's value of a column. `None` for bodies, ids and whole maps.
     pub fn of(column: &Column) -> Option<Self> {
@@ -85,18 +94,15 @@ impl Part {
 }
 
 impl Block {
-    /// Those of a file, with no parts. They hold its footer, which counts towards `usage`.
-    pub fn all_of(file: &Entry, footer: &Arc<Footer>, usage: &Usage) -> Vec<Self> {
-        let rows_max = if file.covered {
-            ROWS_MAX
-        } else {
-            FLUSHED_ROWS_MAX
-        };
+    /// Those of a file, with no parts. Late rows have their own. They hold its footer, which counts
+    /// towards `usage`.
+    pub fn all_of(footer: &Arc<Footer>, usage: &Usage) -> Vec<Self> {
         let charge = Arc::new(usage.charge(PART_OVERHEAD_BYTES + footer.memory_bytes()));
         let (mut blocks, mut rows) = (Vec::<Self>::new(), 0);
         for (number, group) in footer.groups().iter().enumerate() {
             rows += group.rows;
-            if let Some(last) = blocks.last_mut().filter(|_| rows <= rows_max) {
+            let fits = rows <= ROWS_MAX && number != footer.late_groups().start;
+            if let Some(last) = blocks.last_mut().filter(|_| fits) {
                 last.groups.end += 1;
                 continue;
             }
@@ -113,6 +119,18 @@ impl Block {
             });
         }
         blocks
+    }
+
+    /// Takes a part that was built of this block, or of a clone.
+    pub fn add(&mut self, BuiltPart(part, charge): BuiltPart) {
+        match part {
+            Built::IdFilters(filters) => self.id_filters = Some(filters),
+            Built::Order(order) => self.order = Some(order.into()),
+            Built::Field(column, field) => self.fields.push((column, field.into())),
+            Built::Durations(durations) => self.durations = Some(durations.into()),
+            Built::Words(words) => self.words = Some(words),
+        }
+        self.charges.push(charge.into());
     }
 
     /// The numbers of its row groups.
@@ -239,17 +257,19 @@ impl<'a> PartBuilder<'a> {
         Ok(true)
     }
 
-    /// The block with the part, after the last step.
-    pub fn finish(mut self, dictionaries: &Dictionaries) -> Block {
-        let (old, mut block) = (self.block, self.block.clone());
-        let bytes = match self.part {
+    /// After the last step.
+    pub fn finish(mut self, dictionaries: &Dictionaries) -> BuiltPart {
+        let block = self.block;
+        let (bytes, built) = match self.part {
             Part::IdFilters => {
-                let filters = old
+                let filters = block
                     .groups()
-                    .map(|it| Some(self.bytes(old.footer.filter(it)?)));
-                block.id_filters =
-                    Some(filters.clone().map(|it| Some(Bloom::decode(it?))).collect());
-                filters.flatten().map(Bytes::len).sum()
+                    .map(|it| Some(self.bytes(block.footer.filter(it)?)));
+                let decoded = filters.clone().map(|it| Some(Bloom::decode(it?))).collect();
+                (
+                    filters.flatten().map(Bytes::len).sum(),
+                    Built::IdFilters(decoded),
+                )
             }
             Part::Order => {
                 let times = self
@@ -257,29 +277,28 @@ impl<'a> PartBuilder<'a> {
                     .iter()
                     .map(AsArray::as_primitive::<TimestampNanosecondType>);
                 let order = Order::new(times.flat_map(|it| it.values()).copied());
-                block.order.insert(order.into()).memory_bytes()
+                (order.memory_bytes(), Built::Order(order))
             }
             Part::Field(column) => {
-                let field = Arc::new(Field::new(column, &self.columns, old.order(), dictionaries));
-                block.fields.push((column.clone(), field.clone()));
-                field.memory_bytes()
+                let field = Field::new(column, &self.columns, block.order(), dictionaries);
+                (field.memory_bytes(), Built::Field(column.clone(), field))
             }
-            Part::Durations => {
-                block.durations = Some(Durations::new(&self.columns, old.order()).into());
-                old.row_count() * (size_of::<i64>() + size_of::<DurationBucket>())
-            }
+            Part::Durations => (
+                block.row_count() * (size_of::<i64>() + size_of::<DurationBucket>()),
+                Built::Durations(Durations::new(&self.columns, block.order())),
+            ),
             Part::Words => {
-                let words = self
-                    .sentences
-                    .take()
-                    .and_then(|it| Words::new(it, old.order()));
-                let words = block.words.insert(words.map(Arc::new)).as_deref();
-                words.map_or(0, Words::memory_bytes)
+                let words = (self.sentences.take()).and_then(|it| Words::new(it, block.order()));
+                (
+                    words.as_ref().map_or(0, Words::memory_bytes),
+                    Built::Words(words.map(Arc::new)),
+                )
             }
         };
-        let charge = dictionaries.usage.charge(PART_OVERHEAD_BYTES + bytes);
-        block.charges.push(charge.into());
-        block
+        BuiltPart(
+            built,
+            dictionaries.usage.charge(PART_OVERHEAD_BYTES + bytes),
+        )
     }
 
     fn bytes(&self, extent: Extent) -> &'a Bytes {

@@ -30,7 +30,7 @@ mod usage;
 mod words;
 
 pub use self::{
-    block::{Block, Durations, Part, PartBuilder},
+    block::{Block, BuiltPart, Durations, Part, PartBuilder},
     dictionary::{Dictionaries, Dictionary},
     field::{CodeSet, Field},
     order::Order,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stratum_model::{Entry, Version};
+use stratum_model::{Entry, Signal, Tenant, TimeRange, Version};
 
 use super::Catalog;
 use crate::state::{Position, Snapshot};
@@ -20,5 +20,17 @@ impl Catalog {
         let records = state.records_from(Position::after(version));
         let live = records.filter(|record| record.removed.is_none());
         Some((state.version(), live.map(|it| it.entry.clone()).collect()))
+    }
+
+    /// Files that have exactly the rows of `times` that the snapshot's covered files have: as far as can be,
+    /// the flushed ones in which those arrived. They last as long as the snapshot's own.
+    pub fn before_merges(
+        &self,
+        snapshot: &Snapshot,
+        tenant: &Tenant,
+        signal: Signal,
+        times: TimeRange,
+    ) -> Vec<Arc<Entry>> {
+        snapshot.before_merges((tenant, signal), times, &self.link.context.settings)
     }
 }

@@ -8,10 +8,11 @@ use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use stratum_dedup::IdExpiry;
-use stratum_model::{Kind, Nanos, SnapshotNumber, TimeRange, Version, nanos};
+use stratum_model::{Nanos, SnapshotNumber, TimeRange, Version, nanos};
 use stratum_wire::message;
 
 use super::{
+    before_merges::is_arrival,
     cluster_clock::ClusterClock,
     file_index::{FileIndex, Totals},
     level::Level,
@@ -103,6 +104,10 @@ impl State {
         self.records.range(first..).map(|(_, record)| record)
     }
 
+    pub fn records_backwards(&self) -> impl Iterator<Item = &Record> {
+        self.records.values().rev()
+    }
+
     /// Adds a record, or replaces a live one with its removal.
     pub fn apply(&mut self, record: Record) {
         if record.removed.is_none() {
@@ -153,6 +158,7 @@ impl State {
             expired_before: self.head.timeline.expired_before(version),
             dropped_before: self.head.timeline.dropped_before(),
             file_index,
+            history: Some(self.clone()),
             is_stale: false,
         }
     }
@@ -166,10 +172,7 @@ impl State {
     pub fn arrivals(&self, after: Version, version: Version) -> Snapshot {
         let mut file_index = FileIndex::default();
         for record in self.records_from(Position::after(after)) {
-            let is_flushed = record.entry.object.kind == Kind::Data && record.entry.merges == 0;
-            // An entry with a setback describes a file that arrived earlier.
-            let is_flushed = is_flushed && record.entry.setback.is_none();
-            if is_flushed && after < record.added && record.added <= version {
+            if is_arrival(&record.entry) && after < record.added && record.added <= version {
                 file_index.insert(record.position_while_live(), &record.entry);
             }
         }
@@ -179,6 +182,7 @@ impl State {
             expired_before: Nanos::MIN,
             dropped_before: self.head.timeline.dropped_before(),
             file_index,
+            history: None,
             is_stale: false,
         }
     }

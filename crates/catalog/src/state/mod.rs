@@ -1,5 +1,6 @@
 //! The catalog at one version, as plain data in memory: no I/O, no clocks.
 
+mod before_merges;
 mod cluster_clock;
 mod delayed;
 mod feed;

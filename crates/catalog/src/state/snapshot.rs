@@ -6,6 +6,7 @@ use stratum_model::{Entry, Kind, Nanos, Signal, SnapshotNumber, Tenant, TimeRang
 
 use super::{
     file_index::{FileIndex, Fingerprint, Stage, Totals, day_of},
+    history::State,
     partition::Partition,
     record::Position,
 };
@@ -19,6 +20,8 @@ pub struct Snapshot {
     pub(super) expired_before: Nanos,
     pub(super) dropped_before: Nanos,
     pub(super) file_index: FileIndex,
+    /// That of which it is a version. `None` if it has only some of a version's files.
+    pub(super) history: Option<State>,
     pub(super) is_stale: bool,
 }
 
@@ -31,6 +34,7 @@ impl Snapshot {
             expired_before: Nanos::MIN,
             dropped_before: Nanos::MIN,
             file_index: FileIndex::default(),
+            history: None,
             is_stale: false,
         }
     }

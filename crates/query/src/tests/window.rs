@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
-use stratum_model::{Kind, MINUTE, SECOND, Signal, TimeRange};
+use stratum_model::{DAY, Kind, MINUTE, SECOND, Signal, TimeRange};
 use tokio::task::JoinSet;
 
 use super::{
@@ -112,8 +112,15 @@ fn query(fixture: &mut Fixture) -> String {
     queries.choose(&mut fixture.random).unwrap().clone()
 }
 
+/// For an odd seed its times are ahead of the clock, and so recent however slowly the test runs.
+async fn new_fixture(seed: u64) -> Fixture {
+    let mut fixture = Fixture::new(seed).await;
+    fixture.start += (seed % 2) as i64 * 3 * DAY;
+    fixture
+}
+
 async fn flushed_logs() -> Fixture {
-    let mut fixture = Fixture::new(1).await;
+    let mut fixture = new_fixture(1).await;
     for minute in 0..60 {
         fixture
             .flush(Signal::Logs, 300, minute..minute + 1, IDS)
@@ -137,11 +144,11 @@ async fn cost(fixture: &Fixture, sql: &str) -> (usize, u64) {
 #[tokio::test(flavor = "multi_thread")]
 async fn any_answer_equals_a_full_scan_however_little_the_window_holds() {
     let check = |(seed, window_bytes)| async move {
-        let mut fixture = Fixture::new(seed).await;
+        let mut fixture = new_fixture(seed).await;
         fixture.fan_out_with([], with_window(window_bytes));
         check(fixture).await;
     };
-    JoinSet::from_iter([(70, 1 << 30), (71, 1 << 20)].map(check))
+    JoinSet::from_iter([(70, 1 << 30), (71, 1 << 20), (72, 1 << 20), (73, 1 << 30)].map(check))
         .join_all()
         .await;
 }
@@ -149,7 +156,7 @@ async fn any_answer_equals_a_full_scan_however_little_the_window_holds() {
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_fickle_homes_equal_full_scans_through_merges() {
     for_each_seed(|seed| async move {
-        let mut fixture = Fixture::new(seed + 7_000).await;
+        let mut fixture = new_fixture(seed + 7_000).await;
         let fickle = &[
             Sound, Sound, IsBusy, Sound, IsMisled, Sound, Sound, Sound, EndsEarly,
         ];
@@ -223,9 +230,60 @@ async fn a_recent_edge_of_summarized_files_comes_from_the_window() {
     let edge = fixture.time(times.min + 13 * SECOND + 5 - fixture.start);
     let sql = COUNT.replace("WHERE", &format!("WHERE time >= {edge} AND"));
     assert!(compare(&fixture, &fixture.plain(), &sql).await);
-    // A query does not wait long for such a file's blocks.
-    let built = async { while cost(&fixture, &sql).await.0 != 1 {} };
-    (tokio::time::timeout(Duration::from_mins(5), built).await).expect("it is never in the window");
+    assert_eq!(cost(&fixture, &sql).await.0, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushed_files_stand_in_for_merged_ones_unless_a_swap_took_rows_away() {
+    let mut fixture = flushed_logs().await;
+    fixture.fan_out_with([], with_window(1 << 30));
+    let sql = format!(
+        "SELECT count(DISTINCT host), count(*) FROM logs WHERE time >= {}",
+        fixture.time(0)
+    );
+    let expected = fixture.lines(&sql).await;
+    let files = async || fixture.entries(Signal::Logs, Kind::Data).await;
+    for inputs in [20, 2] {
+        for some in files().await.chunks(inputs) {
+            fixture.merge(some.to_vec(), false).await;
+        }
+        assert_eq!(cost(&fixture, &sql).await, (60, 0));
+        assert_eq!(fixture.lines(&sql).await, expected);
+    }
+
+    let last = files().await.pop().unwrap();
+    fixture.catalog.swap(vec![last], Vec::new()).await.unwrap();
+    assert!(fixture.lines(&sql).await[0].ends_with(" | 12000"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_rows_take_one_small_read_of_each_flushed_file() {
+    let mut fixture = new_fixture(2).await;
+    fixture.has_late_rows = true;
+    for _ in 0..5 {
+        let minute = |row| fixture.start + if row % 200 == 9 { 0 } else { 30 * MINUTE };
+        let times = Vec::from_iter((0..6000).map(|row| TimeRange::window(minute(row), SECOND)));
+        let records = times
+            .into_iter()
+            .map(|it| record(&mut fixture.random, Signal::Logs, it, IDS));
+        let records = records.collect();
+        fixture.commit(Signal::Logs, records).await;
+    }
+    fixture.fan_out_with([], with_window(1 << 30));
+    let sql = COUNT.replace(
+        "WHERE",
+        &format!("WHERE time < {} AND", fixture.time(MINUTE)),
+    );
+    let stats = fixture.sql(&sql).await.unwrap().stats;
+    assert!(
+        stats.requests <= 5 && stats.bytes_read < stats.bytes_total / 10,
+        "{stats:?}"
+    );
+    assert_eq!(
+        cost(&fixture, &sql.replace("service", "host")).await,
+        (5, 0)
+    );
+    assert!(compare(&fixture, &fixture.plain(), &sql).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

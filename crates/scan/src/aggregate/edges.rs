@@ -24,7 +24,7 @@ use futures::{
 };
 use itertools::{Itertools, izip};
 use stratum_format::{Column, Fixed, Severity};
-use stratum_model::{Entry, TimeRange};
+use stratum_model::TimeRange;
 use stratum_plan::{
     Counter, Measure, Output, Predicate, ScanRequest, Share,
     summaries::{Located, Place, SummaryPlan},
@@ -54,9 +54,7 @@ impl Scan {
             return Vec::new();
         }
         let is_worth_it = |&edge: &TimeRange| {
-            !edge.is_empty()
-                && !self.query.resources.window.is_recent(edge)
-                && self.summarized_rows_in(period_of(edge)) >= PERIOD_ROWS_MIN
+            !edge.is_empty() && self.summarized_rows_in(period_of(edge)) >= PERIOD_ROWS_MIN
         };
         let edges = self.request.times.without(plan.counted).into_iter();
         edges.filter(is_worth_it).collect()
@@ -64,21 +62,12 @@ impl Scan {
 
     /// As if each file's rows were spread evenly over its times.
     fn summarized_rows_in(&self, times: TimeRange) -> f64 {
-        let length = |times: TimeRange| (times.max as f64 - times.min as f64 + 1.0).max(0.0);
-        let rows = |file: &Arc<Entry>| {
-            let ranges = file.times.ranges().iter();
-            let within: f64 = ranges
-                .clone()
-                .map(|it| length(it.intersection(times)))
-                .sum();
-            file.rows as f64 * within / ranges.copied().map(length).sum::<f64>()
-        };
         let (query, signal) = (&self.query, self.filter.signal);
         let partitions = query.snapshot.partitions(&query.tenant, signal, times);
         let files = partitions
             .filter(|it| it.summarized)
             .flat_map(|it| it.files_in(times));
-        files.map(rows).sum()
+        files.map(|file| file.rows_in(times)).sum()
     }
 
     /// The states of the summarized rows of an edge.

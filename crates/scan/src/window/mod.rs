@@ -1,33 +1,38 @@
-//! The window: the newest files, which the query nodes hold between them as indexed blocks in memory
-//! (`stratum_window`).
+//! The window: the newest rows, which the query nodes hold as indexed blocks in memory (`stratum_window`).
 //!
-//! Rows get their summaries after half a minute. Until then every query would scan them, and since
+//! Rows get their summaries after some tens of seconds. Until then every query would scan them, and since
 //! each flush carries a few late rows, so would every query about the last hour.
 //!
-//! 1. A scan sets aside those of its files that have no summary or hold the last minute, if blocks can
-//!    answer its request (`plan`).
-//! 2. It sends the request to those files' homes, in one call to each (`ask`).
-//! 3. A home builds what its blocks lack, once for all who wait (`cache`). Mostly they lack nothing,
-//!    since what queries have needed lately is built as files arrive (`follow`).
+//! 1. A scan sets aside its flushed files, and the small ones that have no summary, if blocks can answer
+//!    its request (`plan`). For the merged files of the last minute it takes the flushed ones that they
+//!    were made of (`recent`).
+//! 2. Late rows are few, and every node holds them all. For the others the request goes to each file's
+//!    home, in one call to each (`ask`).
+//! 3. A node gets the blocks (`obtain`), and builds what they lack, once for all who wait (`build`). Mostly
+//!    they lack nothing, since what queries have needed lately (`demand`) is built as files arrive (`follow`).
 //! 4. It selects the matching rows (`selector`), and answers with their partial states, with the numbers
 //!    of the first few, or with the files that may have an id (`read`).
 //!
-//! Invariant: blocks stand for files of the query's own snapshot, and a home answers for all of a file
-//! or leaves all of it. What is left, for whatever reason, is scanned. So a home's state costs only
-//! time. Tested in `query/src/tests/window.rs`.
+//! Invariant: the asking node names the files, and a node answers for all of a file or leaves all of it.
+//! What is left, for whatever reason, is scanned. So what a node holds costs only time. Tested in
+//! `query/src/tests/window.rs`.
 
 mod ask;
+mod build;
 mod cache;
+mod demand;
 mod follow;
 mod gathered;
+mod obtain;
 mod plan;
 mod priority;
 mod read;
+mod recent;
 mod selector;
 
+use self::priority::Priority;
 pub(crate) use self::{ask::WindowShare, gathered::Gathered};
 pub use self::{
     cache::Window,
     read::{FoundRow, WindowFile, WindowRead},
 };
-use self::{follow::Newest, priority::Priority};

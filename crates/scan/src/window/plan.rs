@@ -5,7 +5,7 @@ use stratum_model::Entry;
 use stratum_plan::{Output, Predicate, Scalar};
 use stratum_window::Part;
 
-use super::{Priority, selector::phrase_of};
+use super::{priority::is_small, selector::phrase_of};
 use crate::Scan;
 
 /// For more, a home's answer would be long, and reading the rows would be most of the cost anyway.
@@ -70,7 +70,7 @@ impl WindowPlan {
     pub fn suits(&self, file: &Entry) -> bool {
         match self.job {
             Job::Prune => !file.covered,
-            _ => !self.is_for_index || Priority::of(file) == Priority::Late,
+            _ => !self.is_for_index || !file.covered || is_small(file),
         }
     }
 }

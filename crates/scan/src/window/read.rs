@@ -3,15 +3,13 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::array::RecordBatch;
-use futures::future::join_all;
 use itertools::Itertools;
 use stratum_model::{Entry, TimeRange};
-use stratum_window::{Block, Dictionaries};
-use tokio::{task::JoinSet, time::Instant};
+use stratum_window::Block;
+use tokio::task::JoinSet;
 
 use super::{
-    Gathered, Priority,
-    cache::{Opened, Slot, Wanted},
+    Gathered,
     plan::{Job, WindowPlan},
     selector::Selector,
 };
@@ -34,8 +32,10 @@ pub struct WindowFile {
     pub file: Arc<Entry>,
     /// The times that are wanted of it: in order, and apart.
     pub windows: Vec<TimeRange>,
+    /// Whether it stands in for the files that it has been merged into.
+    pub is_replaced: bool,
 }
-stratum_wire::message!(WindowFile { 1 file, 2 windows });
+stratum_wire::message!(WindowFile { 1 file, 2 windows, 3 is_replaced });
 
 /// What a home made of some files. They are known by their places among those.
 #[derive(Default)]
@@ -72,24 +72,18 @@ impl Scan {
         };
         let plan = WindowPlan::of(self).filter(|_| files.iter().all(is_own));
         let plan = plan.ok_or_else(|| QueryError::Internal("blocks cannot answer".to_owned()))?;
-        let table = (query.tenant.clone(), self.request.signal);
-        let entries = files.iter().map(|it| &*it.file);
-        let dictionaries = (query.resources.window).note_demand(table, entries, &plan.parts);
-
-        let services = self.filter.services();
-        let blocks = |file| self.blocks_of(file, &plan, services.as_deref(), &dictionaries);
-        let blocks = join_all(files.iter().map(blocks).collect_vec()).await;
+        let blocks = self.obtain_blocks(&plan, &files).await?;
         let (mut read, mut held) = (WindowRead::default(), Vec::new());
         for (file, blocks) in blocks.into_iter().enumerate() {
             match blocks {
                 Some(blocks) if blocks.is_empty() => {}
-                Some(blocks) if plan.job != Job::Prune => {
+                Some(blocks) => {
                     let rows = blocks.iter().cartesian_product(&files[file].windows);
                     let rows = rows.map(|(it, &times)| (it.clone(), it.order().rows_in(times)));
                     let rows = rows.filter(|(_, rows)| !rows.is_empty()).collect();
                     held.push(FileRows { file, rows });
                 }
-                _ => read.left.push(file),
+                None => read.left.push(file),
             }
         }
         if held.is_empty() {
@@ -115,42 +109,6 @@ impl Scan {
             read.left.append(&mut more.left);
         }
         Ok(read)
-    }
-
-    /// Those that may have a matching row. `None` if they cannot be had.
-    async fn blocks_of(
-        &self,
-        WindowFile { file, windows }: &WindowFile,
-        plan: &WindowPlan,
-        services: Option<&[String]>,
-        dictionaries: &Arc<Dictionaries>,
-    ) -> Option<Vec<Arc<Block>>> {
-        let (resources, filter) = (&self.query.resources, &self.filter);
-        let resident = (resources.window).resident(file, dictionaries, Instant::now())?;
-        let Opened { footer, slots } = resident.open(resources, &self.query.reads).await.ok()?;
-        let groups = services.map(|names| {
-            let names = names.iter().filter(|it| file.services.may_contain(it));
-            let segments = names.flat_map(|it| footer.segments_of(it, filter.severities));
-            segments.map(|(group, _)| group).dedup().collect_vec()
-        });
-        let may_match = |slot: &&Arc<Slot>| {
-            windows.iter().any(|&times| slot.times.overlaps(times))
-                && (groups.as_ref()).is_none_or(|all| all.iter().any(|it| slot.groups.contains(it)))
-        };
-        let wanted = Wanted {
-            resources,
-            parts: &plan.parts,
-            priority: Priority::of(file),
-            reads: &self.query.reads,
-        };
-        let slots = slots.iter().filter(may_match).collect_vec();
-        let mut blocks = resident.blocks(&slots, &wanted).await?;
-        if plan.job == Job::Prune {
-            let may_match =
-                |(group, it): (_, &Option<_>)| filter.may_match_bloom(footer, group, it.as_ref());
-            blocks.retain(|block| block.groups().zip(block.id_filters()).any(may_match));
-        }
-        Some(blocks)
     }
 
     /// A file's matching rows within `times`. `None` if its blocks cannot tell.
