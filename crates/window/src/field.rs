@@ -85,6 +85,19 @@ impl Field {
         *self.codes.get(row).unwrap_or_else(|| &self.distinct[0])
     }
 
+    /// The codes that occur, in order.
+    pub fn distinct(&self) -> &[u16] {
+        &self.distinct
+    }
+
+    /// Those of `rows` that have this code.
+    pub fn equal_to(&self, code: u16, rows: Range<usize>) -> Selection {
+        match self.is_constant() {
+            true => Selection::all_if(self.distinct == [code]),
+            false => equal_to_any(&self.codes[rows], &[code]).into(),
+        }
+    }
+
     /// Those of `rows` whose codes are in `set`.
     pub fn select(&self, set: &CodeSet, rows: Range<usize>) -> Selection {
         if self.is_constant() {

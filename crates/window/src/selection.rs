@@ -22,6 +22,14 @@ impl Selection {
         if passes { Self::All } else { Self::None }
     }
 
+    /// Of only `rows`, which are then numbered from 0.
+    pub fn slice(&self, rows: Range<usize>) -> Self {
+        match self {
+            Self::Some(bits) => Self::Some(bits.slice(rows.start, rows.len())),
+            all_or_none => all_or_none.clone(),
+        }
+    }
+
     /// How many of `rows` it has.
     pub fn count_in(&self, rows: Range<usize>) -> usize {
         match self {

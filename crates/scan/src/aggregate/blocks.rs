@@ -67,6 +67,8 @@ struct Tally {
     /// A direct-mapped cache of `cells`: some codes, the run of rows that had them, and their cell.
     recent: Box<[(u64, u32, u32); RECENT_CELLS]>,
     runs: u32,
+    /// The bucket and the dictionaries of the last run. The next one goes on with it if it has the same.
+    last_run: Option<(Nanos, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -189,6 +191,7 @@ impl Tally {
             cells: Cells::default(),
             recent: Box::new([(0, 0, 0); RECENT_CELLS]),
             runs: 0,
+            last_run: None,
         })
     }
 
@@ -223,6 +226,18 @@ impl Tally {
                     let cell = self.cells.number(key) as usize;
                     self.cells.rows[cell] += rows.count_in(first..end) as i64;
                 }
+                [field]
+                    if !self.has_percentiles
+                        && let Some(counts) = rows.count_by(field, first..end) =>
+                {
+                    for (code, count) in counts.filter(|it| it.1 > 0) {
+                        let cell = self.cells.number(Key {
+                            codes: code.into(),
+                            ..key
+                        });
+                        self.cells.rows[cell as usize] += count as i64;
+                    }
+                }
                 [field] => self.add_run(rows, first..end, key, |row| field.code(row).into()),
                 _ => self.add_run(rows, first..end, key, |row| codes_of(&fields, row)),
             }
@@ -237,7 +252,8 @@ impl Tally {
         key: Key,
         codes_of: impl Fn(usize) -> u64,
     ) {
-        self.runs += 1;
+        let this_run = (key.time, key.dictionaries);
+        self.runs += u32::from(self.last_run.replace(this_run) != Some(this_run));
         let (cells, recent, this_run) = (&mut self.cells, &mut *self.recent, self.runs);
         let mut cell_of = |cells: &mut Cells, row| {
             let codes = codes_of(row);

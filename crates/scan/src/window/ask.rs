@@ -32,15 +32,18 @@ pub(crate) struct WindowShare {
 }
 
 /// What the window made of some files.
+#[derive(Default)]
 pub(super) struct Answer {
-    /// Each with whether it was answered for.
-    files: Vec<(Arc<Entry>, bool)>,
+    /// How many it has answered for, and their rows.
+    files: usize,
+    pub rows: u64,
     pub states: Vec<RecordBatch>,
-    /// In the order of the files, and of their rows.
-    found: Vec<FoundRow>,
+    pub found: Vec<Found>,
     /// Those that must be scanned after all.
     pub left: Vec<Arc<Entry>>,
 }
+
+type Found = (Arc<Entry>, FoundRow);
 
 impl WindowShare {
     pub fn has(&self, file: &Entry) -> bool {
@@ -51,12 +54,11 @@ impl WindowShare {
 }
 
 impl Answer {
-    pub fn answered(&self) -> impl Iterator<Item = &Entry> {
-        self.files.iter().filter(|it| it.1).map(|it| &*it.0)
-    }
-
-    pub fn scores(&self) -> impl Iterator<Item = i64> {
-        self.found.iter().map(|row| row.score)
+    pub fn append(&mut self, mut other: Self) {
+        (self.files, self.rows) = (self.files + other.files, self.rows + other.rows);
+        self.states.append(&mut other.states);
+        self.found.append(&mut other.found);
+        self.left.append(&mut other.left);
     }
 }
 
@@ -101,41 +103,39 @@ impl Scan {
     /// those that must be scanned after all.
     pub(crate) async fn ask_window(
         &self,
-        mut files: Vec<Arc<Entry>>,
+        files: Vec<Arc<Entry>>,
         states: Option<&mpsc::Sender<RecordBatch>>,
         top_k: Option<&TopK>,
     ) -> Result<Vec<Arc<Entry>>> {
-        let table = (self.query.tenant.clone(), self.request.signal);
-        let are_here = !self.query.resources.window.has_many_late_rows(&table);
-        let late = Vec::from_iter(files.extract_if(.., |it| are_here && self.wants_few_rows(it)));
-        let mut answers: [_; 2] = try_join(self.ask_here(late), self.ask_homes(files, false))
-            .await?
-            .into();
-        for answer in &mut answers {
-            self.count_as_answered(answer);
-            for batch in answer.states.drain(..) {
-                let _ = states.ok_or_else(senseless)?.send(batch).await;
-            }
+        let answer = self.ask(files).await?;
+        self.count_as_answered(&answer);
+        for batch in answer.states {
+            let _ = states.ok_or_else(senseless)?.send(batch).await;
         }
-        if let Some(top_k) = top_k {
-            top_k.offer(answers.iter().flat_map(Answer::scores));
-            self.keep_found_rows(&answers, top_k).await?;
+        if !answer.found.is_empty() {
+            (self.offer_found_rows(answer.found, top_k.ok_or_else(senseless)?)).await?;
         }
-        Ok(answers.into_iter().flat_map(|it| it.left).collect())
+        Ok(answer.left)
     }
 
     pub(super) fn count_as_answered(&self, answer: &Answer) {
-        self.counters.files_in_window.add(answer.answered().count());
-        (self.query).count_as_searched(answer.answered().map(|it| it.rows).sum());
+        self.counters.files_in_window.add(answer.files);
+        self.query.count_as_searched(answer.rows);
     }
 
-    async fn ask_here(&self, files: Vec<Arc<Entry>>) -> Result<Answer> {
-        let ask = |asked: Vec<_>| {
+    /// About files of its snapshot.
+    pub(super) async fn ask(&self, mut files: Vec<Arc<Entry>>) -> Result<Answer> {
+        let table = (self.query.tenant.clone(), self.request.signal);
+        let are_here = !self.query.resources.window.has_many_late_rows(&table);
+        let late = Vec::from_iter(files.extract_if(.., |it| are_here && self.wants_few_rows(it)));
+        let here = self.gather(late, false, |asked| {
             let places = Vec::from_iter(0..asked.len());
             let read = stream::once(self.read_window(asked));
             read.filter_map(move |read| ready(read.ok().map(|it| (places.clone(), it))))
-        };
-        self.ask(files, false, ask).await
+        });
+        let (mut answer, of_homes) = try_join(here, self.ask_homes(files, false)).await?;
+        answer.append(of_homes);
+        Ok(answer)
     }
 
     /// The files `are_replaced` if they stand in for the snapshot's.
@@ -145,69 +145,59 @@ impl Scan {
         are_replaced: bool,
     ) -> Result<Answer> {
         let cluster = self.query.resources.cluster.clone();
-        (self.ask(files, are_replaced, |asked| {
-            cluster.ask_homes(self.clone(), asked)
-        }))
-        .await
+        let ask = |asked| cluster.ask_homes(self.clone(), asked);
+        self.gather(files, are_replaced, ask).await
     }
 
-    async fn ask<S: Stream<Item = (Vec<usize>, WindowRead)>>(
+    async fn gather<S: Stream<Item = (Vec<usize>, WindowRead)>>(
         &self,
         files: Vec<Arc<Entry>>,
         is_replaced: bool,
         ask: impl FnOnce(Vec<WindowFile>) -> S,
     ) -> Result<Answer> {
+        let (mut answer, mut is_left) = (Answer::default(), vec![true; files.len()]);
+        if files.is_empty() {
+            return Ok(answer);
+        }
         let asked = Vec::from_iter(files.iter().map(|file| WindowFile {
             file: file.clone(),
             windows: Vec::from_iter(self.windows(file).into_iter().filter(|it| !it.is_empty())),
             is_replaced,
         }));
-        let mut files = Vec::from_iter(files.into_iter().map(|file| (file, false)));
         // A partial answer needs time to learn which files the bucket does not deliver.
         let (now, end) = (Instant::now(), self.query.deadline);
         let give_up = self.query.partial_at.map_or(end, |_| now + (end - now) / 4);
-        let reads = stream::iter((!asked.is_empty()).then(|| ask(asked))).flatten();
-        let mut reads = Box::pin(reads.take_until(sleep_until(give_up)));
-
-        let (mut states, mut found) = (Vec::new(), Vec::new());
+        let mut reads = Box::pin(ask(asked).take_until(sleep_until(give_up)));
         while let Some((places, mut read)) = reads.next().await {
             let place = |file: usize| places.get(file).copied().ok_or_else(senseless);
-            places.iter().for_each(|&file| files[file].1 = true);
+            places.iter().for_each(|&file| is_left[file] = false);
             for file in read.left {
-                files[place(file)?].1 = false;
+                is_left[place(file)?] = true;
             }
             for row in read.found {
-                let file = place(row.file)?;
-                found.push(FoundRow { file, ..row });
+                answer.found.push((files[place(row.file)?].clone(), row));
             }
-            states.append(&mut read.states);
+            answer.states.append(&mut read.states);
         }
-        found.sort_unstable_by_key(|it| (it.file, it.group, it.row));
-        let left = files
-            .iter()
-            .filter(|it| !it.1)
-            .map(|it| it.0.clone())
-            .collect();
-        Ok(Answer {
-            files,
-            states,
-            found,
-            left,
-        })
+        for (file, is_left) in files.into_iter().zip(is_left) {
+            match is_left {
+                true => answer.left.push(file),
+                false => (answer.files, answer.rows) = (answer.files + 1, answer.rows + file.rows),
+            }
+        }
+        Ok(answer)
     }
 
-    /// Leaves those that reach the bar with `top_k`, to be read whole. It has been offered their scores.
-    pub(super) async fn keep_found_rows(&self, answers: &[Answer], top_k: &TopK) -> Result<()> {
-        let (bar, mut each) = (top_k.bar(), Vec::new());
-        for answer in answers {
-            for rows in answer.found.chunk_by(|a, b| a.file == b.file) {
-                let leading = Vec::from_iter(rows.iter().filter(|row| row.score >= bar));
-                if !leading.is_empty() {
-                    each.push(self.keep_rows_of(&answer.files[rows[0].file].0, leading, top_k));
-                }
-            }
-        }
-        try_join_all(each).await.map(drop)
+    /// Leaves those that then reach the bar with `top_k`, to be read whole.
+    pub(super) async fn offer_found_rows(&self, mut found: Vec<Found>, top_k: &TopK) -> Result<()> {
+        top_k.offer(found.iter().map(|(_, row)| row.score));
+        let bar = top_k.bar();
+        found.retain(|(_, row)| row.score >= bar);
+        found.sort_unstable_by_key(|(file, it)| (Arc::as_ptr(file).addr(), it.group, it.row));
+        let by_file = found.chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0));
+        let each = by_file
+            .map(|it| self.keep_rows_of(&it[0].0, it.iter().map(|it| &it.1).collect(), top_k));
+        try_join_all(each.collect_vec()).await.map(drop)
     }
 
     async fn keep_rows_of(

@@ -7,9 +7,13 @@ use arrow::{
     compute::{filter, take},
 };
 use stratum_format::{Column, Fixed};
-use stratum_window::{Block, Selection};
+use stratum_window::{Block, Field, Selection};
 
 use crate::{Columns, Result};
+
+/// Visiting a row costs as much as comparing so many with a code.
+const COMPARED_PER_VISIT: usize = 16;
+const COMPARED_ROWS_MIN: usize = 512;
 
 /// Those of a range of rows that are selected.
 pub(crate) struct Gathered<'a> {
@@ -28,6 +32,25 @@ impl Gathered<'_> {
 
     pub fn count_in(&self, rows: Range<usize>) -> usize {
         self.selection.count_in(self.relative(rows))
+    }
+
+    /// How many selected `rows` have each code. `None` if they are sooner visited than compared with each.
+    pub fn count_by(
+        &self,
+        field: &Field,
+        rows: Range<usize>,
+    ) -> Option<impl Iterator<Item = (u16, usize)>> {
+        let compared = field.distinct().len() * rows.len();
+        if rows.len() < COMPARED_ROWS_MIN
+            || compared > COMPARED_PER_VISIT * self.count_in(rows.clone())
+        {
+            return None;
+        }
+        let selected = self.selection.slice(self.relative(rows.clone()));
+        Some(field.distinct().iter().map(move |&code| {
+            let with_code = field.equal_to(code, rows.clone()) & selected.clone();
+            (code, with_code.count_in(0..rows.len()))
+        }))
     }
 
     /// The first selected row from `row` on.

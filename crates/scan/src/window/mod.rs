@@ -5,7 +5,7 @@
 //!
 //! 1. A scan sets aside its flushed files, and the small ones that have no summary, if blocks can answer
 //!    its request (`plan`). For the merged files of the last minute it takes the flushed ones that they
-//!    were made of (`recent`).
+//!    were made of (`recent`, `first_rows`).
 //! 2. Late rows are few, and every node holds them all. For the others the request goes to each file's
 //!    home, in one call to each (`ask`).
 //! 3. A node gets the blocks (`obtain`), and builds what they lack, once for all who wait (`build`). Mostly
@@ -21,6 +21,7 @@ mod ask;
 mod build;
 mod cache;
 mod demand;
+mod first_rows;
 mod follow;
 mod gathered;
 mod obtain;
