@@ -78,14 +78,13 @@ impl Entry {
 
     /// A guess, as if its rows were spread evenly over its times.
     pub fn rows_in(&self, times: TimeRange) -> f64 {
-        let length = |times: TimeRange| (times.max as f64 - times.min as f64 + 1.0).max(0.0);
-        let share = |ranges: &[TimeRange]| {
-            let within: f64 = ranges.iter().map(|it| length(it.intersection(times))).sum();
-            within / ranges.iter().copied().map(length).sum::<f64>()
-        };
-        let late = self.late.as_deref();
-        let (rows, of_others) = late.map_or((self.rows, 0.0), |it| (it.rows, share(&[it.others])));
-        rows as f64 * share(self.times.ranges()) + self.rows.saturating_sub(rows) as f64 * of_others
+        let spread = |rows: u64, over: &TimeRanges| rows as f64 * over.share_in(times);
+        match self.late.as_deref() {
+            Some(&LateRows { rows, others, .. }) => {
+                spread(rows, &self.times) + spread(self.rows.saturating_sub(rows), &others.into())
+            }
+            None => spread(self.rows, &self.times),
+        }
     }
 
     /// What has yet to be derived again from this data file.

@@ -202,6 +202,13 @@ impl TimeRanges {
             .fold(TimeRange::EMPTY, |hull, range| hull.hull(*range))
     }
 
+    /// The share of their length that is within `times`.
+    pub fn share_in(&self, times: TimeRange) -> f64 {
+        let length = |times: TimeRange| (times.max as f64 - times.min as f64 + 1.0).max(0.0);
+        let within: f64 = self.0.iter().map(|it| length(it.intersection(times))).sum();
+        within / self.0.iter().copied().map(length).sum::<f64>()
+    }
+
     pub fn overlaps(&self, other: TimeRange) -> bool {
         self.0.iter().any(|range| range.overlaps(other))
     }

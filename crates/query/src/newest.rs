@@ -4,7 +4,7 @@
 //! 170,000 rows a second those are millions, and most of what any search costs. A search that ends
 //! "now" and may be rounded ends before them instead, unless they are few.
 
-use stratum_model::{Nanos, SECOND, TimeRange, TimeRanges};
+use stratum_model::{Nanos, SECOND, TimeRange};
 
 /// What summaries count by.
 const PERIOD: Nanos = 10 * SECOND;
@@ -19,23 +19,14 @@ pub(crate) fn earliest_end(now: Nanos) -> Nanos {
 }
 
 /// The last start of a period before which few of the newest rows are not summarized. `None` if all
-/// of those are few. `unsummarized` has the times and the rows of their files.
-pub(crate) fn cheap_end(now: Nanos, unsummarized: &[(&TimeRanges, u64)]) -> Option<Nanos> {
+/// of those are few. `rows_in` guesses how many there are within some times.
+pub(crate) fn cheap_end(now: Nanos, rows_in: impl Fn(TimeRange) -> f64) -> Option<Nanos> {
     let earliest = earliest_end(now);
-    let length = |times: TimeRange| (times.max as f64 - times.min as f64 + 1.0).max(0.0);
-    let rows_before = |end: Nanos| -> f64 {
-        let wanted = TimeRange {
+    let rows_before = |end: Nanos| {
+        rows_in(TimeRange {
             min: earliest,
             max: end - 1,
-        };
-        let share = |&(times, rows): &(&TimeRanges, u64)| {
-            // A few late rows make ranges of their own, and say nothing of where the others are.
-            let ranges = times.ranges().iter().copied();
-            let all: f64 = ranges.clone().map(length).sum();
-            let within: f64 = ranges.map(|it| length(it.intersection(wanted))).sum();
-            rows as f64 * within / all
-        };
-        unsummarized.iter().map(share).sum()
+        })
     };
     let mut ends = (earliest..=now).step_by(PERIOD as usize);
     let is_cheap = |end: &Nanos| rows_before(*end) <= CHEAP_ROWS;
@@ -44,13 +35,15 @@ pub(crate) fn cheap_end(now: Nanos, unsummarized: &[(&TimeRanges, u64)]) -> Opti
 
 #[cfg(test)]
 mod tests {
+    use stratum_model::TimeRanges;
+
     use super::*;
 
     /// So many thousands of rows have come since a second, and it is now 103.
     fn check(since: i64, thousands: u64, expected: Option<i64>) {
         let (min, max) = (since * SECOND, 103 * SECOND);
         let times = TimeRanges::covering([TimeRange { min, max }]);
-        let end = cheap_end(max, &[(&times, thousands * 1000)]);
+        let end = cheap_end(max, |it| (thousands * 1000) as f64 * times.share_in(it));
         assert_eq!(end, expected.map(|it| it * SECOND), "{since} {thousands}");
     }
 

@@ -40,8 +40,8 @@ pub(crate) async fn follow(
             for (tenant, signal) in iproduct!(&tenants, Signal::ALL) {
                 let times = TimeRange::since(clock.now - newest::AGE_MAX);
                 let files = Vec::from_iter(snapshot.unsummarized(tenant, signal, times));
-                let files = Vec::from_iter(files.iter().map(|file| (&file.times, file.rows)));
-                interest.set_cheap_end(tenant, signal, newest::cheap_end(clock.now, &files));
+                let rows_in = |times| files.iter().map(|file| file.rows_in(times)).sum();
+                interest.set_cheap_end(tenant, signal, newest::cheap_end(clock.now, rows_in));
             }
             while opening.try_join_next().is_some() {}
             let (homes, times) = (peers.homes(), TimeRange::since(clock.now - NEWEST));

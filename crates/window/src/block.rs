@@ -11,7 +11,7 @@ use stratum_format::{Bloom, Column, Fixed, Footer, FormatError, GroupReader, Sto
 use stratum_model::{Extent, TimeRanges};
 use stratum_summary::DurationBucket;
 
-use crate::{Charge, Dictionaries, Field, Order, Usage, Words, sentences::Sentences};
+use crate::{Charge, Dictionaries, Field, Order, Tokens, Usage, Words, sentences::Sentences};
 
 /// So a row's number, and the number of a value or of NULL, fit 16 bits.
 const ROWS_MAX: u32 = u16::MAX as u32;
@@ -30,7 +30,7 @@ pub enum Part {
     /// See [`Durations`].
     Durations,
     /// See [`Words`].
-    Words,
+    Words(Tokens),
 }
 
 /// The durations of spans.
@@ -50,8 +50,8 @@ pub struct Block {
     order: Option<Arc<Order>>,
     fields: Vec<(Column, Arc<Field>)>,
     durations: Option<Arc<Durations>>,
-    /// Holds `None` if the bodies were too long to index.
-    words: Option<Option<Arc<Words>>>,
+    /// By their tokens. One holds `None` if the bodies were too long to index.
+    words: [Option<Option<Arc<Words>>>; 2],
     charges: Vec<Arc<Charge>>,
 }
 
@@ -75,7 +75,7 @@ enum Built {
     Order(Order),
     Field(Column, Field),
     Durations(Durations),
-    Words(Option<Arc<Words>>),
+    Words(Tokens, Option<Arc<Words>>),
 }
 
 impl Part {
@@ -114,7 +114,7 @@ impl Block {
                 order: None,
                 fields: Vec::new(),
                 durations: None,
-                words: None,
+                words: [None, None],
                 charges: vec![charge.clone()],
             });
         }
@@ -128,7 +128,7 @@ impl Block {
             Built::Order(order) => self.order = Some(order.into()),
             Built::Field(column, field) => self.fields.push((column, field.into())),
             Built::Durations(durations) => self.durations = Some(durations.into()),
-            Built::Words(words) => self.words = Some(words),
+            Built::Words(tokens, words) => self.words[tokens as usize] = Some(words),
         }
         self.charges.push(charge.into());
     }
@@ -166,7 +166,7 @@ impl Block {
             Part::Order => self.order.is_some(),
             Part::Field(column) => self.fields.iter().any(|it| it.0 == *column),
             Part::Durations => self.durations.is_some(),
-            Part::Words => self.words.is_some(),
+            Part::Words(tokens) => self.words[*tokens as usize].is_some(),
         }
     }
 
@@ -192,8 +192,11 @@ impl Block {
     }
 
     /// [`Part::Words`]. `None` if the bodies were too long to index.
-    pub fn words(&self) -> Option<&Words> {
-        self.words.as_ref().expect("it was built").as_deref()
+    pub fn words(&self, tokens: Tokens) -> Option<&Words> {
+        self.words[tokens as usize]
+            .as_ref()
+            .expect("it was built")
+            .as_deref()
     }
 
     /// What must be fetched to build `parts`, in the order of the file.
@@ -217,8 +220,8 @@ impl Block {
             Part::Field(column) => return Some(column.clone()),
             Part::Order => Fixed::Time,
             Part::Durations => Fixed::Duration,
-            Part::Words if self.footer.has_templates(group) => Fixed::Template,
-            Part::Words => Fixed::Body,
+            Part::Words(Tokens::Unmasked) if self.footer.has_templates(group) => Fixed::Template,
+            Part::Words(_) => Fixed::Body,
         }))
     }
 }
@@ -250,8 +253,10 @@ impl<'a> PartBuilder<'a> {
         reader.supply(extents.map(|extent| (extent, self.bytes(extent).clone())));
         let stored = reader.read(&column)?;
         match self.part {
-            Part::Words => (self.sentences.get_or_insert_default())
-                .append(&stored, footer.has_templates(group)),
+            Part::Words(tokens) => (self
+                .sentences
+                .get_or_insert_with(|| Sentences::new(*tokens)))
+            .append(&stored, column == Column::Fixed(Fixed::Template)),
             _ => self.columns.push(stored),
         }
         Ok(true)
@@ -287,11 +292,11 @@ impl<'a> PartBuilder<'a> {
                 block.row_count() * (size_of::<i64>() + size_of::<DurationBucket>()),
                 Built::Durations(Durations::new(&self.columns, block.order())),
             ),
-            Part::Words => {
+            Part::Words(tokens) => {
                 let words = (self.sentences.take()).and_then(|it| Words::new(it, block.order()));
                 (
                     words.as_ref().map_or(0, Words::memory_bytes),
-                    Built::Words(words.map(Arc::new)),
+                    Built::Words(*tokens, words.map(Arc::new)),
                 )
             }
         };

@@ -35,6 +35,7 @@ pub use self::{
     field::{CodeSet, Field},
     order::Order,
     selection::Selection,
+    sentences::Tokens,
     usage::{Charge, Usage},
     words::Words,
 };

@@ -11,10 +11,10 @@ use std::ops::Range;
 use arrow::array::ArrayRef;
 use stratum_format::{
     template::{CODE_BYTES_MAX, CODES_IN_A_ROW_MAX, SLOT, may_open_slot, precedes_codes},
-    tokens::{for_each_window, lower_case},
+    tokens::{Window, for_each_window, lower_case},
 };
 use stratum_model::token::normalize;
-use stratum_summary::Interner;
+use stratum_summary::{Interner, Phrase};
 
 use crate::field::number_texts;
 
@@ -40,6 +40,19 @@ static FIRST_BYTES: [u128; SHORT_BYTES_MAX] = {
 };
 const RECENT_BITS: u32 = 13;
 
+/// Ports, codes, sizes and durations are no longer, and ids are.
+const NUMBER_BYTES_MAX: u32 = 6;
+
+/// Which tokens a sentence keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Tokens {
+    /// Those that its template does.
+    #[default]
+    Unmasked,
+    /// Short numbers too. Few sentences are then alike, so it takes twice the memory.
+    WithNumbers,
+}
+
 /// Those of a block's rows, in the order of the file.
 #[derive(Default)]
 pub(crate) struct Sentences {
@@ -51,6 +64,7 @@ pub(crate) struct Sentences {
 
 #[derive(Default)]
 struct Cutter {
+    tokens: Tokens,
     vocabulary: Interner<u8>,
     long_separators: Interner<u8>,
     recent: Recent,
@@ -68,7 +82,36 @@ struct Known {
     precedes_codes: bool,
 }
 
+impl Tokens {
+    /// The fewest that tell which bodies have the phrase.
+    pub fn needed_for(phrase: &Phrase) -> Option<Self> {
+        let keeps_all = |tokens: &Self| {
+            let mut masked = 0;
+            for_each_window(phrase.text(), |window| masked |= tokens.masked(window));
+            masked == 0 || !phrase.may_be_masked()
+        };
+        [Self::Unmasked, Self::WithNumbers]
+            .into_iter()
+            .find(keeps_all)
+    }
+
+    /// Those that are left out, unless they are codes.
+    #[inline(always)]
+    fn masked(self, window: &Window) -> u64 {
+        match self {
+            Self::Unmasked => may_open_slot(window),
+            Self::WithNumbers => may_open_slot(window) & window.at_least(NUMBER_BYTES_MAX + 1),
+        }
+    }
+}
+
 impl Sentences {
+    pub fn new(tokens: Tokens) -> Self {
+        let mut sentences = Self::default();
+        sentences.cutter.tokens = tokens;
+        sentences
+    }
+
     /// Takes a row group's bodies, or its templates if it `has_templates`.
     pub fn append(&mut self, stored: &ArrayRef, has_templates: bool) {
         number_texts(stored, &mut self.of_rows, |text| {
@@ -97,6 +140,7 @@ impl Cutter {
     /// The sentence of a normalized text.
     fn cut(&mut self, normal: &[u8]) -> &[u32] {
         let Self {
+            tokens,
             vocabulary,
             long_separators,
             recent,
@@ -111,7 +155,7 @@ impl Cutter {
         sentence.clear();
         let (mut last_end, mut is_broken, mut codes_left) = (0, true, 0usize);
         for_each_window(&padded[..normal.len()], |window| {
-            let masked = may_open_slot(window);
+            let masked = tokens.masked(window);
             let may_be_codes = masked & !window.at_least(CODE_BYTES_MAX as u32 + 1);
             let mut ahead = window.at_least(1);
             let mut wanted = ahead & !masked;

@@ -30,7 +30,7 @@ const PAGE_BITS: u32 = 5;
 const PAGES_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS - PAGE_BITS - 1);
 const SEPARATOR_MASK: u32 = (1 << SEPARATOR_BITS) - 1;
 
-/// Tells which rows have a phrase that no template could hide.
+/// Tells which rows have a phrase.
 pub struct Words {
     /// In lower case.
     vocabulary: Interner<u8>,
@@ -87,11 +87,9 @@ impl Words {
         }
     }
 
-    /// Those of `rows` whose bodies have the phrase. `None` if the index cannot tell.
+    /// Those of `rows` whose bodies have a phrase, for which it has the [tokens](crate::Tokens::needed_for).
+    /// `None` if it cannot tell.
     pub fn select(&self, phrase: &Phrase, rows: Range<usize>) -> Option<Selection> {
-        if phrase.may_be_masked() {
-            return None;
-        }
         let (mut words, mut is_absent) = (Vec::new(), false);
         for_each_word(phrase.text(), |separator, word| {
             let code = separator_code(separator, || self.long_separators.find(separator));
@@ -192,10 +190,11 @@ mod tests {
     use stratum_model::token::Needle;
 
     use super::*;
+    use crate::Tokens;
 
-    fn words_of(bodies: &[Option<String>]) -> Words {
+    fn words_of(bodies: &[Option<String>], tokens: Tokens) -> Words {
         let stored: ArrayRef = Arc::new(StringViewArray::from_iter(bodies.iter().cloned()));
-        let mut sentences = Sentences::default();
+        let mut sentences = Sentences::new(tokens);
         sentences.append(&stored, false);
         Words::new(sentences, &Order::new(0..bodies.len() as i64)).unwrap()
     }
@@ -219,21 +218,27 @@ mod tests {
             bounds in (0..40usize, 0..40usize),
         ) {
             let [start, end] = [bounds.0 / 3, bounds.0 / 3 + bounds.1].map(|it| it.min(bodies.len()));
-            let (words, phrase) = (words_of(&bodies), Phrase::new(&needle).unwrap());
+            let phrase = Phrase::new(&needle).unwrap();
+            let tokens = Tokens::needed_for(&phrase);
+            prop_assert!(phrase.may_be_masked() || tokens == Some(Tokens::Unmasked));
+            let words = words_of(&bodies, tokens.unwrap_or_default());
             let with_body = (start..end).filter(|&row| bodies[row].is_some());
             prop_assert_eq!(listed(words.with_body(start..end), start..end), Vec::from_iter(with_body.clone()));
 
             let needle = Needle::new(&needle).unwrap();
             let expected = with_body.filter(|&row| needle.is_in(bodies[row].as_ref().unwrap(), &mut Vec::new()));
-            let found = words.select(&phrase, start..end).map(|it| listed(it, start..end));
-            prop_assert_eq!(found, (!phrase.may_be_masked()).then(|| expected.collect()));
+            let found = tokens.and_then(|_| words.select(&phrase, start..end)).map(|it| listed(it, start..end));
+            prop_assert_eq!(found, tokens.map(|_| expected.collect()));
         }
     }
 
     #[test]
     fn it_cannot_tell_apart_the_separators_that_have_no_code() {
         let body = |dashes| format!("x{}y", "-".repeat(dashes));
-        let words = words_of(&Vec::from_iter((1..=1000).map(|it| Some(body(it)))));
+        let words = words_of(
+            &Vec::from_iter((1..=1000).map(|it| Some(body(it)))),
+            Tokens::Unmasked,
+        );
         let select = |dashes| words.select(&Phrase::new(&body(dashes)).unwrap(), 0..1000);
         assert_eq!(select(7).map(|it| listed(it, 0..1000)), Some(vec![6]));
         assert!(select(999).is_none());

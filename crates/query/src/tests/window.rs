@@ -45,6 +45,7 @@ fn predicate(fixture: &mut Fixture, signal: Signal, depth: u32) -> String {
         "RÉUSSI",
         "ok",
         "read_timeout",
+        "42",
     ];
     let [word, next] = [(); 2].map(|()| pick(fixture, &words));
     let mut tests = vec![

@@ -9,7 +9,8 @@ use futures::{
     stream,
 };
 use itertools::Itertools;
-use stratum_model::{Entry, Nanos};
+use stratum_model::{Entry, Nanos, TimeRange, TimeRanges};
+use stratum_plan::Share;
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
@@ -17,11 +18,14 @@ use tokio::{
 
 use super::{
     FoundRow, WindowFile, WindowRead,
-    plan::WindowPlan,
+    plan::{Job, WindowPlan},
     priority::{few_rows, is_small},
     recent::RECENT,
 };
 use crate::{QueryError, Result, Scan, pruner::Candidate, top_k::TopK};
+
+/// A long scan has so many times more rows that are summarized than rows that are not.
+const LONG_SCAN_FACTOR: f64 = 32.0;
 
 /// Tells the files of its snapshot that a scan puts to the window.
 pub(crate) struct WindowShare {
@@ -29,6 +33,8 @@ pub(crate) struct WindowShare {
     /// A large merged file that ends before this is of a backlog. Later ones have stand-ins (`recent`), and
     /// a scan that meets them wants few of their rows.
     backlog_end: Nanos,
+    /// Its times, if only late rows are worth it.
+    only_late: Option<TimeRange>,
 }
 
 /// What the window made of some files.
@@ -49,6 +55,9 @@ impl WindowShare {
     pub fn has(&self, file: &Entry) -> bool {
         !file.summarized
             && (!file.covered || is_small(file) || file.times.hull().max < self.backlog_end)
+            && self
+                .only_late
+                .is_none_or(|times| few_rows(file, &[times]).is_some())
             && self.plan.suits(file)
     }
 }
@@ -68,6 +77,18 @@ impl Scan {
         self.request.joined_to.is_none() && self.query.resources.window.serves(&self.query.snapshot)
     }
 
+    /// Whether, if it has no counts to go by, it reads so many old rows that blocks would save it little.
+    /// What it asked for would then be built for every new file in vain.
+    pub(super) fn is_long_scan(&self) -> bool {
+        let (query, mut rows) = (&self.query, [0.0; 2]);
+        let times = self.filter.bounds();
+        for partition in (query.snapshot).partitions(&query.tenant, self.request.signal, times) {
+            let share = TimeRanges::from(partition.times).share_in(times);
+            rows[usize::from(partition.summarized)] += partition.rows as f64 * share;
+        }
+        rows[1] > LONG_SCAN_FACTOR * rows[0] && !self.filter.is_for_index()
+    }
+
     /// Its share for the window, and the files of that share. `None` if those that `may_match` are
     /// better scanned.
     pub(crate) fn window_share(
@@ -75,8 +96,11 @@ impl Scan {
         may_match: impl Fn(&Entry) -> bool,
     ) -> Option<(WindowShare, Vec<Arc<Entry>>)> {
         let (query, window) = (&self.query, &self.query.resources.window);
+        let plan = self.may_use_window().then(|| WindowPlan::of(self))??;
+        let reads_all = plan.job == Job::Aggregate && matches!(self.share, Share::All);
         let share = WindowShare {
-            plan: self.may_use_window().then(|| WindowPlan::of(self))??,
+            plan,
+            only_late: (reads_all && self.is_long_scan()).then_some(self.filter.window),
             backlog_end: window.catalog.clock().ok()?.now - RECENT,
         };
         let (signal, times) = (self.request.signal, self.filter.bounds());

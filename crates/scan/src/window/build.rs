@@ -57,7 +57,7 @@ pub(super) struct Slot {
     pub times: TimeRanges,
     block: Mutex<Arc<Block>>,
     /// By [`lane_of`] their parts.
-    builds: [SharedWork; 3],
+    builds: [SharedWork; 4],
 }
 
 /// What is wanted of a file's blocks, and at whose cost.
@@ -84,7 +84,7 @@ fn lane_of(part: &Part) -> usize {
     match part {
         Part::IdFilters => 0,
         Part::Order | Part::Field(_) | Part::Durations => 1,
-        Part::Words => 2,
+        Part::Words(tokens) => 2 + *tokens as usize,
     }
 }
 
@@ -274,7 +274,7 @@ impl Resident {
         let block = slot.block.lock().clone();
         let parts = Vec::from_iter(wanted.parts.iter().filter(|it| !block.has(it)).cloned());
         let (extents, rows) = (block.extents(&parts), block.row_count());
-        let has_words = parts.contains(&Part::Words);
+        let has_words = matches!(parts[..], [Part::Words(_)]);
         let working_bytes = match has_words {
             true if rows < ROWS_TO_YIELD => rows * WORKING_BYTES_PER_BODY,
             true => self.entry.group_bytes as usize + rows * WORKING_BYTES_PER_BODY,

@@ -15,8 +15,10 @@ use tokio::time::Instant;
 
 use super::{Priority, Window};
 
-/// A part is built for new files for this long after a query last needed it.
-const DEMAND_LASTS: Duration = Duration::from_mins(2);
+/// After a query last needed a part, it is built for as long again as it has been needed, within these
+/// bounds. Those that cost next to nothing get the longest.
+const DEMAND_LASTS_MIN: Duration = Duration::from_secs(30);
+const DEMAND_LASTS_MAX: Duration = Duration::from_mins(2);
 /// Building costs as much as ten scans, so one query, or one page's, is no reason to start.
 const DEMAND_MIN: Duration = Duration::from_secs(1);
 /// Beyond this many, a part is built only where that is cheap, for the queries that need it.
@@ -51,8 +53,19 @@ impl Table {
     }
 }
 
+fn is_cheap(priority: Priority, part: &Part) -> bool {
+    priority == Priority::Late || *part == Part::IdFilters
+}
+
 fn is_lasting(priority: Priority, part: &Part, [first, last]: [Instant; 2]) -> bool {
-    priority == Priority::Late || *part == Part::IdFilters || last - first >= DEMAND_MIN
+    is_cheap(priority, part) || last - first >= DEMAND_MIN
+}
+
+fn end_of_demand(priority: Priority, part: &Part, [first, last]: [Instant; 2]) -> Instant {
+    match is_cheap(priority, part) {
+        true => last + DEMAND_LASTS_MAX,
+        false => last + (last - first).clamp(DEMAND_LASTS_MIN, DEMAND_LASTS_MAX),
+    }
 }
 
 impl Window {
@@ -118,8 +131,13 @@ impl Demand {
     pub fn current(&mut self) -> AHashMap<TableName, Table> {
         let now = Instant::now();
         self.tables.retain(|_, table| {
-            (table.parts.iter_mut())
-                .for_each(|parts| parts.retain(|_, [_, last]| now - *last < DEMAND_LASTS));
+            for (parts, priority) in table
+                .parts
+                .iter_mut()
+                .zip([Priority::Late, Priority::Flushed])
+            {
+                parts.retain(|part, needed| now < end_of_demand(priority, part, *needed));
+            }
             table.parts.iter().any(|parts| !parts.is_empty())
         });
         if self.tables.is_empty() {

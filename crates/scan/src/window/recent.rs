@@ -72,7 +72,7 @@ impl Scan {
             .or(sources.summaries.as_ref().map(|plan| plan.counted));
         let edges = counted.map_or([TimeRange::EMPTY, times], |it| times.without(it));
         let [mut start, mut end] = edges.map(|edge| self.if_recent(edge, now));
-        if sources.rollups.is_none() {
+        if sources.rollups.is_none() && (counted.is_some() || !self.is_long_scan()) {
             end = end.hull(self.unsummarized_end(now));
         }
         let mut middle = times.without(end)[0];
