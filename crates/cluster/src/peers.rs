@@ -19,12 +19,17 @@ const CALLS_MAX: usize = 1024;
 
 /// This node's view of the others, which all of its scans share.
 pub struct QueryPeers {
-    peers: Peers,
+    /// For small queries, and for large ones. A connection is served by the threads that opened it.
+    lanes: [Lane; 2],
     /// A scan stays on this node until it has this much to read.
     pub(crate) above_bytes: usize,
     /// The least that a peer is waited for.
     pub(crate) timeout: Duration,
     members: Mutex<Members>,
+}
+
+struct Lane {
+    peers: Peers,
     calls: Semaphore,
 }
 
@@ -62,12 +67,15 @@ impl TaskFailure {
 impl QueryPeers {
     /// It knows of no other node until it is [`Self::set`].
     pub fn new(peers: &Peers, above_bytes: usize, timeout: Duration) -> Self {
-        Self {
+        let lane = |()| Lane {
             peers: peers.with_own_connections(),
+            calls: Semaphore::new(CALLS_MAX),
+        };
+        Self {
+            lanes: [(); 2].map(lane),
             above_bytes,
             timeout,
             members: Mutex::default(),
-            calls: Semaphore::new(CALLS_MAX),
         }
     }
 
@@ -119,14 +127,17 @@ impl QueryPeers {
         memory: &MemoryReservation,
     ) -> Result<TaskReply, TaskFailure> {
         let _waiting = query.account.waits.begin(Wait::Peers);
-        let reply = self.exchange(peer, task, memory).await?;
+        let lane = &self.lanes[usize::from(query.account.is_large())];
+        let reply = lane.exchange(peer, task, memory).await?;
         query.reads.add(reply.requests, reply.bytes_read);
         if let Some(spent) = &reply.spent {
             query.on_peers.lock().add(spent);
         }
         Ok(reply)
     }
+}
 
+impl Lane {
     async fn exchange(
         &self,
         peer: &str,

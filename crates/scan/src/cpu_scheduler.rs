@@ -24,7 +24,7 @@ use std::{
 };
 
 use stratum_memory::{Governor, Meter};
-use stratum_store::{Wait, Waits};
+use stratum_store::{Reads, Wait, Waits};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -78,6 +78,8 @@ pub struct Account {
     expected_nanos: AtomicU64,
     is_watched: AtomicBool,
     is_background: AtomicBool,
+    /// Its reads share this.
+    is_large: Arc<AtomicBool>,
     /// Where its time goes.
     pub waits: Arc<Waits>,
     /// One for each core. They bound the morsels that are half decoded.
@@ -138,6 +140,7 @@ impl CpuScheduler {
             expected_nanos: AtomicU64::new(0),
             is_watched: false.into(),
             is_background: false.into(),
+            is_large: Arc::new(self.large.is_zero().into()),
             waits,
             permits: Arc::new(Semaphore::new(self.cores)),
         })
@@ -163,18 +166,32 @@ impl Account {
     /// Its answer so far has been shown.
     pub fn note_preview(&self) {
         self.is_watched.store(true, Relaxed);
+        self.note_growth();
     }
 
     /// It has planned this much more work.
     pub fn expect_more(&self, work: Duration) {
         self.expected_nanos
             .fetch_add(work.as_nanos() as u64, Relaxed);
+        self.note_growth();
     }
 
     /// For a peer's query, which has this [`Self::size`] there.
     pub fn expect_in_all(&self, size: Duration) {
         self.expected_nanos
             .fetch_max(size.as_nanos() as u64, Relaxed);
+        self.note_growth();
+    }
+
+    fn note_growth(&self) {
+        if self.size() >= self.scheduler.large {
+            self.is_large.store(true, Relaxed);
+        }
+    }
+
+    /// New counts, for reads that have its standing.
+    pub fn reads(&self) -> Reads {
+        Reads::of_query(self.waits.clone(), self.is_large.clone())
     }
 
     pub(crate) fn rank(&self) -> u32 {
@@ -185,7 +202,7 @@ impl Account {
 
     /// Whether it gets only what other queries leave.
     pub fn is_large(&self) -> bool {
-        self.size() >= self.scheduler.large
+        self.is_large.load(Relaxed)
     }
 
     /// The more, the sooner its tasks run: its age, halved for each rank.
@@ -275,6 +292,7 @@ impl Account {
         let (outcome, used) = long_poll::timed(&self.scheduler, poll);
         self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
         self.waits.note_poll(used);
+        self.note_growth();
         outcome
     }
 

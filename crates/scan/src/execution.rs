@@ -132,7 +132,7 @@ impl Execution {
             resources,
             tenant,
             snapshot,
-            reads: Reads::charging(account.waits.clone()),
+            reads: account.reads(),
             on_peers: Mutex::default(),
             deadline,
             partial_at,
@@ -150,7 +150,7 @@ impl Execution {
 
     /// Before it has begun.
     pub fn charge_to(&mut self, account: Arc<Account>) {
-        self.reads = Reads::charging(account.waits.clone());
+        self.reads = account.reads();
         self.account = account;
     }
 

@@ -20,7 +20,7 @@ const TINY_BYTES_MAX: u64 = 64 << 10;
 /// What a place in the cache costs.
 const OVERHEAD_BYTES: usize = 192;
 /// A dense index has gigabytes of footers of smaller parts, each seldom asked for twice. They are
-/// the first to go.
+/// the first to go, with those that large queries have opened.
 const KEPT_PEERS_MAX: u64 = 16;
 
 /// Whether this is a flushed file of a few hundred rows, of which there may be very many.
@@ -255,8 +255,11 @@ impl FooterCache {
             value: value.clone(),
         };
         let is_minor = entry.object.kind == Kind::Index && entry.part.peers() > KEPT_PEERS_MAX;
-        let properties =
-            CacheProperties::default().with_hint(if is_minor { Hint::Low } else { Hint::Normal });
+        let hint = match is_minor || reads.is_large() {
+            true => Hint::Low,
+            false => Hint::Normal,
+        };
+        let properties = CacheProperties::default().with_hint(hint);
         self.pool::<T>().insert_with_properties(
             (entry.object.unique, TypeId::of::<T>()),
             parsed,

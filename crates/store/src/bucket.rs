@@ -59,7 +59,7 @@ pub(crate) struct Bucket {
     pub backend: Backend,
     pub throttle: Arc<Throttle>,
     pub budget: Arc<Budget>,
-    pub losses: Losses,
+    pub losses: Arc<Losses>,
     gets_in_flight: Semaphore,
     outage: Outage,
     thrifty: Hedger,
@@ -78,8 +78,18 @@ impl Bucket {
             links: [Link::of_small_uploads(), Link::default()].map(Mutex::new),
             throttle: Arc::default(),
             budget: Arc::default(),
-            losses: Losses::default(),
+            losses: Arc::default(),
             backend,
+        }
+    }
+
+    /// The same bucket, over the same link, through other connections.
+    pub fn beside(&self, backend: Backend) -> Self {
+        Self {
+            throttle: self.throttle.clone(),
+            budget: self.budget.clone(),
+            losses: self.losses.clone(),
+            ..Self::new(backend)
         }
     }
 

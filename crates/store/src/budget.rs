@@ -17,6 +17,7 @@ use std::{
 use parking_lot::Mutex;
 use stratum_model::ObjectName;
 use tokio::{
+    runtime::Handle,
     sync::oneshot,
     time::{Instant, sleep, timeout},
 };
@@ -45,7 +46,8 @@ const LIFTED_AFTER: Duration = Duration::from_secs(10);
 const BURST: Duration = Duration::from_millis(100);
 const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(crate) struct Budget(Mutex<State>);
+/// With the runtime that it was made on. That of a waiter may be starved.
+pub(crate) struct Budget(Mutex<State>, Option<Handle>);
 
 struct State {
     sample: Sample,
@@ -74,12 +76,13 @@ struct Limit {
 
 impl Default for Budget {
     fn default() -> Self {
-        Self(Mutex::new(State {
+        let state = State {
             sample: Sample::new(Instant::now()),
             limit: None,
             waiting: BTreeMap::new(),
             arrivals: 0,
-        }))
+        };
+        Self(state.into(), Handle::try_current().ok())
     }
 }
 
@@ -92,11 +95,12 @@ impl Budget {
                 if state.take_token() {
                     return Ok(());
                 }
-                tokio::spawn(self.clone().release());
+                let runtime = self.1.clone().unwrap_or_else(Handle::current);
+                runtime.spawn(self.clone().release());
             }
             let (sender, turn) = oneshot::channel();
             state.arrivals += 1;
-            let key = (fourfolds(reads.appetite()), reads.arrival(), state.arrivals);
+            let key = (fourfolds(reads), reads.arrival(), state.arrivals);
             state.waiting.insert(key, sender);
             turn
         };

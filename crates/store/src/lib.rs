@@ -71,7 +71,8 @@ pub use bucket::Stat;
 #[derive(Clone)]
 pub struct Store {
     bucket: Arc<Bucket>,
-    reader: Arc<Reader>,
+    /// For small queries, and for large ones. They may be the same.
+    readers: [Arc<Reader>; 2],
     cache: Option<Cache>,
 }
 
@@ -113,11 +114,26 @@ impl Store {
 
     fn new(backend: Backend) -> Self {
         let bucket = Arc::new(Bucket::new(backend));
+        let reader = Arc::new(Reader::new(bucket.clone()));
         Self {
-            reader: Arc::new(Reader::new(bucket.clone())),
+            readers: [reader.clone(), reader],
             bucket,
             cache: None,
         }
+    }
+
+    /// Has the GETs of large queries run on the current runtime, over connections of their own. `url` must
+    /// be this store's. No small query then waits for one of those, so that runtime may be starved.
+    pub fn with_large_reads_apart(self, url: &str, idle_connections_max: usize) -> Result<Self> {
+        let bucket = (self.bucket).beside(Backend::open(url, idle_connections_max)?);
+        Ok(Self {
+            readers: [self.readers[0].clone(), Reader::new(bucket.into()).into()],
+            ..self
+        })
+    }
+
+    fn reader(&self, reads: &Reads) -> &Arc<Reader> {
+        &self.readers[usize::from(reads.is_large())]
     }
 
     /// A disk that cannot be used is logged and done without.
@@ -131,14 +147,17 @@ impl Store {
     /// Reads then ask the `tier` before the bucket.
     pub fn with_tier(self, tier: Arc<dyn Tier>) -> Self {
         Self {
-            reader: Arc::new(self.reader.with_tier(tier)),
+            readers: self.readers.map(|it| it.with_tier(tier.clone()).into()),
             ..self
         }
     }
 
     /// Whether the object is best read by its first home.
     pub fn is_in_tier(&self, object: &ObjectName) -> bool {
-        self.reader.tier.as_ref().is_some_and(|it| it.holds(object))
+        self.readers[0]
+            .tier
+            .as_ref()
+            .is_some_and(|it| it.holds(object))
     }
 
     /// The objects under the prefix, for the catalog and other control objects. Requests are not
@@ -218,7 +237,7 @@ impl Store {
         extents: &[Extent],
         reads: &Reads,
     ) -> Result<Vec<Bytes>> {
-        self.reader
+        self.reader(reads)
             .read(
                 object,
                 ObjectKey::of(object),
@@ -249,7 +268,7 @@ impl Store {
             },
         );
         let whole = match self
-            .reader
+            .reader(reads)
             .read(object, key, &[all], Some(cache), reads)
             .await
         {
@@ -276,7 +295,7 @@ impl Store {
         extents: &[Extent],
         reads: &Reads,
     ) -> Result<Vec<Bytes>> {
-        self.reader
+        self.reader(reads)
             .read(object, ObjectKey::of(object), extents, None, reads)
             .await
     }
@@ -306,7 +325,7 @@ impl Store {
             },
         );
         Ok(self
-            .reader
+            .reader(reads)
             .read(object, key, &[part], None, reads)
             .await?
             .remove(0))

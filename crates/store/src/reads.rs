@@ -27,6 +27,7 @@ struct Priority {
     asked_bytes: AtomicU64,
     /// What it is known to need in all.
     expected_bytes: AtomicU64,
+    is_large: Arc<AtomicBool>,
     arrival: u64,
 }
 
@@ -36,19 +37,24 @@ impl Default for Priority {
         Self {
             asked_bytes: AtomicU64::new(0),
             expected_bytes: AtomicU64::new(0),
+            is_large: Arc::default(),
             arrival: ARRIVALS.fetch_add(1, Relaxed),
         }
     }
 }
 
 impl Reads {
-    /// For the query that has these `waits`.
-    pub fn charging(waits: Arc<Waits>) -> Self {
+    /// For the query that has these `waits`. Once it `is_large`, it gets only what others leave.
+    pub fn of_query(waits: Arc<Waits>, is_large: Arc<AtomicBool>) -> Self {
         let counts = Counts {
             waits,
             ..Counts::default()
         };
-        Self(counts.into(), Arc::default())
+        let priority = Priority {
+            is_large,
+            ..Priority::default()
+        };
+        Self(counts.into(), priority.into())
     }
 
     /// For reads that no snapshot covers. An object that they find missing may have been rightly deleted,
@@ -64,6 +70,12 @@ impl Reads {
     /// Nobody waits for its GETs, however few they are.
     pub fn hedge_sparingly(&self) {
         self.0.hedges_sparingly.store(true, Relaxed);
+    }
+
+    /// It gets the processor and the network after any query.
+    pub fn rank_last(&self) {
+        self.1.is_large.store(true, Relaxed);
+        self.expect_more(u64::MAX / 2);
     }
 
     pub(crate) fn is_pinned(&self) -> bool {
@@ -102,16 +114,19 @@ impl Reads {
         self.1.expected_bytes.fetch_add(bytes, Relaxed);
     }
 
-    /// Returns its new appetite.
-    pub(crate) fn ask(&self, bytes: u64) -> u64 {
+    pub(crate) fn ask(&self, bytes: u64) {
         self.1.asked_bytes.fetch_add(bytes, Relaxed);
-        self.appetite()
     }
 
     /// The bytes that it has asked for, or is known to be about to.
     pub fn appetite(&self) -> u64 {
         let asked = self.1.asked_bytes.load(Relaxed);
         asked.max(self.1.expected_bytes.load(Relaxed))
+    }
+
+    /// Whether its query gets only what others leave.
+    pub fn is_large(&self) -> bool {
+        self.1.is_large.load(Relaxed)
     }
 
     pub(crate) fn arrival(&self) -> u64 {

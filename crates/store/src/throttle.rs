@@ -16,6 +16,8 @@ use crate::reads::Reads;
 /// More than most everyday queries read. A query drops a rank here, and again at every fourfold of
 /// it.
 const FREE_BYTES: u64 = 8 << 20;
+/// From this rank on, queries keep within the window.
+const LARGE_RANK_MIN: u32 = 3;
 /// Fills a link of 2 Gbit/s, and hardly any queue.
 const WINDOW_BYTES_MIN: f64 = 24e6;
 const WINDOW_BYTES_MAX: f64 = 512e6;
@@ -55,23 +57,25 @@ pub(crate) struct Rank {
 impl Rank {
     /// Counts the read against its query. `None` if that has read little, and need not wait.
     pub fn of(reads: &Reads, bytes: u64) -> Option<Self> {
+        reads.ask(bytes);
         Some(Self {
-            fourfolds: fourfolds(reads.ask(bytes))?,
+            fourfolds: fourfolds(reads)?,
             query: reads.arrival(),
             bytes,
         })
     }
 }
 
-/// The rank of a query that has asked for this much. `None`, which sorts first, if that is little.
-pub(crate) fn fourfolds(bytes: u64) -> Option<u32> {
-    Some((bytes / FREE_BYTES).checked_ilog2()? / 2)
+/// The rank of a query, by its appetite. `None`, which sorts first, if that is little.
+pub(crate) fn fourfolds(reads: &Reads) -> Option<u32> {
+    let doublings = (reads.appetite() / FREE_BYTES).checked_ilog2();
+    (doublings.map(|it| it / 2)).max(reads.is_large().then_some(LARGE_RANK_MIN))
 }
 
 /// Room cannot be taken back, so a query that reads little may go beyond the window that the largest
 /// keep full. It soon ends, and the sooner if a page of rows, of up to 100 MB, takes one round.
 fn windows_for(fourfolds: u32) -> f64 {
-    [8.0, 6.0, 2.0, 1.0][fourfolds.min(3) as usize]
+    [8.0, 6.0, 2.0, 1.0][fourfolds.min(LARGE_RANK_MIN) as usize]
 }
 
 impl Throttle {

@@ -48,6 +48,7 @@ pub struct Runtimes {
     queries: Runtime,
     large_queries: Option<Runtime>,
     transfers: Runtime,
+    large_transfers: Option<Runtime>,
 }
 
 /// Where the work runs that is kept apart from writes. All but the catalog's has a lower priority.
@@ -63,6 +64,8 @@ pub struct Background {
     /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among
     /// the queries' own long work they would time out.
     pub transfers: Handle,
+    /// Those of large queries, at their priority. It is there if `large_queries` is.
+    pub large_transfers: Option<Handle>,
 }
 
 impl Runtimes {
@@ -87,12 +90,20 @@ impl Runtimes {
             builder.thread_stack_size(QUERY_STACK_BYTES);
             builder
         });
-        large_queries.on_thread_start(move || {
-            machine::lower_priority(niceness + NICENESS_OF_LARGE_QUERIES);
-            machine::run_only_when_idle();
+        let [mut transfers, mut large_transfers] = ["transfer", "large-transfer"].map(|name| {
+            let mut builder = builder(name, (cores / 2).max(2), niceness);
+            builder.thread_keep_alive(READER_IDLE_TIME);
+            builder
         });
+        for builder in [&mut large_queries, &mut large_transfers] {
+            builder.on_thread_start(move || {
+                machine::lower_priority(niceness + NICENESS_OF_LARGE_QUERIES);
+                machine::run_only_when_idle();
+            });
+        }
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
         let large_queries = has_room.then(|| large_queries.build());
+        let large_transfers = has_room.then(|| large_transfers.build());
         Ok(Self {
             // Two at least, so that one long poll cannot hold up an ack or a lease.
             io: builder("io", cores.max(2), 0).build()?,
@@ -100,21 +111,19 @@ impl Runtimes {
             ingest: builder("ingest", 1, niceness_of_ingest(machine::niceness())).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
-            transfers: builder("transfer", (cores / 2).max(2), niceness)
-                .thread_keep_alive(READER_IDLE_TIME)
-                .build()?,
+            transfers: transfers.build()?,
+            large_transfers: large_transfers.transpose()?,
         })
     }
 
     pub fn background(&self) -> Background {
+        let handle = |runtime: &Runtime| runtime.handle().clone();
         Background {
             catalog: self.catalog.handle().clone(),
             ingest: self.ingest.handle().clone(),
             queries: self.queries.handle().clone(),
-            large_queries: self
-                .large_queries
-                .as_ref()
-                .map(|runtime| runtime.handle().clone()),
+            large_queries: self.large_queries.as_ref().map(handle),
+            large_transfers: self.large_transfers.as_ref().map(handle),
             transfers: self.transfers.handle().clone(),
         }
     }
@@ -168,6 +177,7 @@ mod tests {
             ingest,
             queries,
             large_queries: None,
+            large_transfers: None,
             transfers,
         }
         .abandon();

@@ -365,7 +365,7 @@ impl Server {
         let bytes = disk.saturating_sub(CACHE_DISK_BYTES_MIN.max(disk / 3));
         let Background {
             transfers,
-            large_queries,
+            large_transfers,
             ..
         } = &self.background;
         (bytes >= TIER_BYTES_MIN && store.folder().is_none()).then(|| TierConfig {
@@ -375,7 +375,7 @@ impl Server {
                 .min(self.memory_bytes / BYTES_PER_TIER_OBJECT),
             buffer_bytes: (self.memory_bytes / 128).min(256 << 20) as u32,
             transfers: transfers.clone(),
-            warming: large_queries.as_ref().unwrap_or(transfers).clone(),
+            warming: large_transfers.as_ref().unwrap_or(transfers).clone(),
         })
     }
 
@@ -400,11 +400,16 @@ impl Server {
         // The cache reads its disk on the runtime that opened it, which starts a thread for each
         // read under way. Among the threads of writes those would be given rows to encode, and each
         // would keep the allocator's pages for that.
-        let store = self
+        let mut store = self
             .background
             .transfers
             .spawn(store.clone().with_cache(cache))
             .await??;
+        if let Some(runtime) = &self.background.large_transfers {
+            let _runtime = runtime.enter();
+            let idle_connections_max = affordable_idle_connections(self.memory_bytes);
+            store = store.with_large_reads_apart(&self.flags.store, idle_connections_max)?;
+        }
         let config = stratum_query::Config {
             memory_bytes: shares.query as usize,
             governor: self.governor.clone(),

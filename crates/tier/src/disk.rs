@@ -145,8 +145,7 @@ impl Disk {
             reads.hedge_sparingly();
         }
         if urgency == Urgency::Warming {
-            // So that it gets the network after any query.
-            reads.expect_more(u64::MAX / 2);
+            reads.rank_last();
         }
         let _turn = lane.objects.acquire().await;
         let kibibytes = (self.room.charge(entry) >> 10) as u32;
