@@ -63,6 +63,7 @@ pub(crate) struct Bucket {
     gets_in_flight: Semaphore,
     outage: Outage,
     thrifty: Hedger,
+    moderate: Hedger,
     eager: Hedger,
     /// As small uploads find it, and as large ones do.
     links: [Mutex<Link>; 2],
@@ -74,6 +75,7 @@ impl Bucket {
             gets_in_flight: Semaphore::new(backend.gets_in_flight_max),
             outage: Outage::default(),
             thrifty: Hedger::new(Policy::THRIFTY),
+            moderate: Hedger::new(Policy::MODERATE),
             eager: Hedger::new(Policy::EAGER),
             links: [Link::of_small_uploads(), Link::default()].map(Mutex::new),
             throttle: Arc::default(),
@@ -284,10 +286,16 @@ impl Bucket {
         }
         let in_flight = self.backend.gets_in_flight_max - self.gets_in_flight.available_permits();
         // Only queries have an appetite.
-        let is_light = (1..LIGHT_QUERY_BYTES_MAX).contains(&reads.appetite());
-        let is_eager =
-            is_light && !reads.hedges_sparingly() && in_flight <= EAGER_GETS_IN_FLIGHT_MAX;
-        Some(if is_eager { &self.eager } else { &self.thrifty })
+        let appetite = reads.appetite();
+        Some(
+            if appetite == 0 || reads.is_large() || reads.hedges_sparingly() {
+                &self.thrifty
+            } else if appetite < LIGHT_QUERY_BYTES_MAX && in_flight <= EAGER_GETS_IN_FLIGHT_MAX {
+                &self.eager
+            } else {
+                &self.moderate
+            },
+        )
     }
 
     pub async fn head(&self, object: &ObjectName) -> Result<Stat> {

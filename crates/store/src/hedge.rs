@@ -3,7 +3,8 @@
 //! A query waits for the slowest of its dozens of GETs, so it meets the bucket's 99th percentile
 //! nearly every time, and again in each round. Repeating the slowest few in a hundred cuts that tail
 //! off. A query that reads little is worth more: its GETs are repeated as soon as they are slower than
-//! most. journal/query-waits.md has what each policy gains and costs.
+//! most. A round of hundreds of GETs cannot afford that, and repeats the slowest fifth.
+//! journal/query-waits.md has what each policy gains and costs.
 
 use std::time::Duration;
 
@@ -11,9 +12,6 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-/// Repeats that can be saved up. When the whole bucket is slow they run out, rather than doubling
-/// its load.
-const SAVED_MAX: f64 = 100.0;
 /// How far one GET moves the threshold. It settles within some hundreds.
 const STEP: f64 = 0.03;
 const THRESHOLD_FIRST: Duration = Duration::from_millis(100);
@@ -25,10 +23,13 @@ const FIRST_REPEATED: f64 = 20.0;
 pub(crate) struct Policy {
     /// The share of GETs that are late enough to repeat.
     late_share: f64,
-    /// Of one GET, each a threshold after the last.
-    repeats_max: usize,
+    /// Before each repeat of one GET, in thresholds.
+    pauses: &'static [f64],
     /// Repeats for each GET. It is a little over what the two above need on S3.
     budget_share: f64,
+    /// Repeats that can be saved up. When the whole bucket is slow they run out, rather than doubling
+    /// its load.
+    saved_max: f64,
     /// Below this it is our own scheduling that is being measured, or there is little to gain.
     threshold_min: Duration,
 }
@@ -36,14 +37,23 @@ pub(crate) struct Policy {
 impl Policy {
     pub const THRIFTY: Self = Self {
         late_share: 0.045,
-        repeats_max: 1,
+        pauses: &[1.0],
         budget_share: 0.05,
+        saved_max: 100.0,
         threshold_min: Duration::from_millis(5),
+    };
+    pub const MODERATE: Self = Self {
+        late_share: 0.2,
+        pauses: &[1.0, 0.5, 0.5],
+        budget_share: 0.3,
+        saved_max: 400.0,
+        threshold_min: Duration::from_millis(20),
     };
     pub const EAGER: Self = Self {
         late_share: 0.5,
-        repeats_max: 2,
+        pauses: &[1.0, 1.0],
         budget_share: 0.65,
+        saved_max: 100.0,
         threshold_min: Duration::from_millis(20),
     };
 }
@@ -78,8 +88,8 @@ impl Hedger {
     ) -> (Result<T, E>, FuturesUnordered<F>) {
         let (started, threshold) = (Instant::now(), self.state.lock().threshold);
         let mut requests = FuturesUnordered::from_iter([request()]);
-        for repeat in 0..self.policy.repeats_max {
-            let reply = timeout(threshold, first_reply(&mut requests)).await;
+        for (repeat, &pause) in self.policy.pauses.iter().enumerate() {
+            let reply = timeout(threshold.mul_f64(pause), first_reply(&mut requests)).await;
             if repeat == 0 {
                 self.observe(reply.is_err() || started.elapsed() > threshold);
             }
@@ -98,7 +108,7 @@ impl Hedger {
         let change = STEP * (f64::from(is_late) - policy.late_share);
         let threshold = state.threshold.mul_f64(1.0 + change);
         state.threshold = threshold.clamp(policy.threshold_min, 20 * THRESHOLD_FIRST);
-        state.saved = (state.saved + policy.budget_share).min(SAVED_MAX);
+        state.saved = (state.saved + policy.budget_share).min(policy.saved_max);
     }
 
     /// Returns whether a late GET may be repeated.
@@ -177,6 +187,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_bucket_that_is_slow_throughout_gets_no_more_than_the_budget() {
         assert!(run(Policy::THRIFTY, |_| 5000).await.0 <= 2100);
+        assert!(run(Policy::MODERATE, |_| 5000).await.0 <= 2600);
         assert!(run(Policy::EAGER, |_| 5000).await.0 <= 3300);
     }
 }
