@@ -317,6 +317,14 @@ impl CpuPermit {
     }
 }
 
+/// For a task whose many small steps may all be ready at once: lets more urgent queries go first, if it
+/// has had its thread for a while.
+pub(crate) async fn pause_if_due() {
+    if long_poll::elapsed() >= TIME_SLICE {
+        requeue().await;
+    }
+}
+
 /// Unlike tokio's `yield_now`, it is ready again at once, and so keeps the thread if it is the most urgent.
 pub(crate) async fn requeue() {
     let mut has_yielded = false;

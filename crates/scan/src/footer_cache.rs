@@ -13,7 +13,7 @@ use stratum_model::{Entry, Extent, Kind, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
 use stratum_summary::{Segment, SegmentEntry, SummaryFooter};
 
-use crate::error::Result;
+use crate::{cpu_scheduler::pause_if_due, error::Result};
 
 /// A GET of this much costs about what the smallest does.
 const TINY_BYTES_MAX: u64 = 64 << 10;
@@ -239,11 +239,13 @@ impl FooterCache {
         decode: impl FnOnce(&Entry, &[u8]) -> Result<T, FormatError>,
         memory_bytes: impl FnOnce(&T) -> usize,
     ) -> Result<Arc<T>> {
+        pause_if_due().await;
         if let Some(held) = self.held(entry) {
             return Ok(held);
         }
         // Boxed, or every caller's future would carry room for it.
         let bytes = Box::pin(self.fetch(entry, extent, reads)).await?;
+        pause_if_due().await;
         // Those who shared the read need not all parse it.
         if let Some(held) = self.held(entry) {
             return Ok(held);

@@ -62,6 +62,14 @@ pub(crate) fn timed<T>(scheduler: &Arc<CpuScheduler>, poll: impl FnOnce() -> T) 
     (poll(), cpu_time().saturating_sub(started))
 }
 
+/// Since this thread's poll began, or last had a turn. Zero outside a query's tasks.
+pub(crate) fn elapsed() -> Duration {
+    CURRENT.with_borrow(|poll| {
+        poll.as_ref()
+            .map_or(Duration::ZERO, |it| it.since.0.elapsed())
+    })
+}
+
 /// Returns at once, unless this thread's poll has used a time slice. It then waits for its next turn,
 /// or until `check` fails.
 pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result<()> {
