@@ -1,4 +1,5 @@
-//! Reads extents: from memory, from the cache's disk, from a GET already under way, or from a new
+//! Reads extents: from memory, from this node's copy in the tier, from the cache's disk,
+//! from a GET already under way, or from a new
 //! one. That asks the tier first, and the bucket too if the tier is late.
 //!
 //! A GET runs in a task of its own, which all its readers own together. It goes on while any of
@@ -161,6 +162,10 @@ impl Read<'_> {
         if indices.is_empty() {
             return Ok(Vec::new());
         }
+        if let Some(found) = self.read_own_copy(&indices) {
+            count("tier", found.len());
+            return Ok(indices.into_iter().zip(found).collect());
+        }
         let Some(rank) = Rank::of(self.reads, self.load_of(&indices)) else {
             return self.fetch_now(indices).await;
         };
@@ -189,6 +194,13 @@ impl Read<'_> {
             read.fetch_now(indices).await
         };
         self.reader.in_task(in_turn).await
+    }
+
+    /// On the caller's thread, and so at its priority. The page cache has these, so ours need not.
+    fn read_own_copy(&self, indices: &[usize]) -> Option<Vec<Bytes>> {
+        let tier = self.reader.tier.as_ref()?;
+        let extents = Vec::from_iter(indices.iter().map(|&index| self.extents[index]));
+        (tier.read_at_once(self.object, &extents)).filter(|it| are_sound(self.key, &extents, it))
     }
 
     async fn fetch_now(&self, indices: Vec<usize>) -> Result<Vec<(usize, Bytes)>> {
@@ -326,14 +338,11 @@ impl Get {
     }
 
     fn accept_from_tier(&self, found: Vec<Bytes>) -> Option<Delivery> {
-        if found.len() != self.extents.len() {
-            return None;
-        }
-        let keyed = self.extents.iter().map(|&it| self.key.at(it)).zip(&found);
-        if !keyed.clone().all(|(key, bytes)| key.matches(bytes)) {
+        if !are_sound(self.key, &self.extents, &found) {
             return None;
         }
         if let Some(cache) = &self.cache {
+            let keyed = self.extents.iter().map(|&it| self.key.at(it)).zip(&found);
             keyed.for_each(|(key, bytes)| cache.insert_in_memory(key, bytes.clone()));
         }
         Some(Delivery {
@@ -414,6 +423,11 @@ impl Drop for Get {
             in_flight.remove(&self.key.at(extent));
         }
     }
+}
+
+fn are_sound(object: ObjectKey, extents: &[Extent], found: &[Bytes]) -> bool {
+    let mut pairs = extents.iter().zip(found);
+    found.len() == extents.len() && pairs.all(|(&extent, bytes)| object.at(extent).matches(bytes))
 }
 
 fn count(source: &'static str, extents: usize) {

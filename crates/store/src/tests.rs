@@ -233,6 +233,10 @@ async fn only_the_first_read_of_an_outage_waits_and_one_bad_object_is_no_outage(
 struct FixedTier(Duration, Vec<Bytes>);
 
 impl Tier for FixedTier {
+    fn read_at_once(&self, _: &ObjectName, _: &[Extent]) -> Option<Vec<Bytes>> {
+        self.0.is_zero().then(|| self.1.clone())
+    }
+
     fn read(&self, _: &ObjectName, _: &[Extent], _: &Reads) -> Option<TierRead> {
         let bytes = self.1.clone();
         Some(TierRead {
@@ -253,7 +257,9 @@ async fn a_tier_that_is_wrong_or_late_costs_only_time() {
     let (_, wrong) = parts(&object, &[(10, 100), (201, 100)]);
     // The tier's delay and bytes. The GETs, of 100 ms, and the whole wait.
     let cases = [
-        (1, &right[..], 0, 1),
+        (0, &right[..], 0, 0),
+        (0, &wrong, 1, 100),
+        (1, &right, 0, 1),
         (50, &right, 1, 50),
         (5000, &right, 1, 120),
         (1, &wrong, 1, 101),
@@ -324,7 +330,10 @@ async fn readers_share_a_get_that_outlives_the_one_who_started_it() {
     let (first, second) = tokio::join!(biased; impatient, store.read(&name, &extents[1..], &reads));
     assert!(first.is_err());
     assert_eq!(second.unwrap(), expected[1..]);
-    assert_eq!((reads.requests(), store.reader.extents_in_flight()), (1, 0));
+    assert_eq!(
+        (reads.requests(), store.reader(&reads).extents_in_flight()),
+        (1, 0)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -339,7 +348,10 @@ async fn a_get_stops_when_its_last_reader_leaves() {
     .await
     .unwrap_err();
     tokio::time::sleep(Duration::from_secs(60)).await;
-    assert_eq!((reads.requests(), store.reader.extents_in_flight()), (1, 0));
+    assert_eq!(
+        (reads.requests(), store.reader(&reads).extents_in_flight()),
+        (1, 0)
+    );
 }
 
 #[tokio::test]

@@ -10,6 +10,9 @@ use crate::Reads;
 
 /// Is asked for what the cache lacks, before the bucket is.
 pub trait Tier: Send + Sync {
+    /// Only if this node has the copy, and these extents are in its page cache. They are not verified.
+    fn read_at_once(&self, object: &ObjectName, extents: &[Extent]) -> Option<Vec<Bytes>>;
+
     /// `None` if it is not worth asking.
     fn read(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Option<TierRead>;
 

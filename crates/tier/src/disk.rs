@@ -57,6 +57,13 @@ pub(crate) enum Urgency {
     Warming,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Mode {
+    Blocking,
+    /// Fails rather than wait for the disk.
+    IfCached,
+}
+
 /// What may be on its way to the disk at once.
 struct Lane {
     objects: Semaphore,
@@ -196,7 +203,8 @@ impl Disk {
         extents: Vec<Extent>,
     ) -> Option<Vec<Bytes>> {
         local.copy.wait().await;
-        self.reading(move || local.read(&extents)).await?
+        self.reading(move || local.read(&extents, Mode::Blocking))
+            .await?
     }
 
     /// Runs `read` on a thread that may block. A disk that hangs keeps only a few of those.
@@ -218,6 +226,19 @@ fn create_in(dir: &Path, free_bytes_min: u64) -> io::Result<File> {
     tempfile::tempfile_in(dir)
 }
 
+#[cfg(target_os = "linux")]
+fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> Option<()> {
+    use rustix::io::{ReadWriteFlags, preadv2};
+    let (length, buffers) = (bytes.len(), &mut [io::IoSliceMut::new(bytes)]);
+    (preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length)).then_some(())
+}
+
+/// Only Linux has a read that never waits.
+#[cfg(not(target_os = "linux"))]
+fn read_cached(_: &File, _: &mut [u8], _: u64) -> Option<()> {
+    None
+}
+
 async fn on_own_thread<T: Send + 'static>(
     write: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T, FillError> {
@@ -234,13 +255,16 @@ impl Local {
         }
     }
 
-    /// Blocks. `None` if the object is not here yet, or the disk fails.
-    pub fn read(&self, extents: &[Extent]) -> Option<Vec<Bytes>> {
+    /// `None` if the object is not here yet, or the disk fails.
+    pub fn read(&self, extents: &[Extent], mode: Mode) -> Option<Vec<Bytes>> {
         let file = &self.copy.get()?.as_ref()?.file;
         self.last_read.send_replace(*extents.first()?);
         let read = |extent: &Extent| {
             let mut bytes = vec![0; extent.length as usize];
-            file.read_exact_at(&mut bytes, extent.offset).ok()?;
+            match mode {
+                Mode::Blocking => file.read_exact_at(&mut bytes, extent.offset).ok()?,
+                Mode::IfCached => read_cached(file, &mut bytes, extent.offset)?,
+            }
             Some(bytes.into())
         };
         extents.iter().map(read).collect()

@@ -22,6 +22,7 @@ mod tests;
 
 use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use stratum_catalog::Catalog;
@@ -32,7 +33,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    disk::{Disk, Local},
+    disk::{Disk, Local, Mode},
     follower::Follower,
     remote::Remote,
 };
@@ -104,6 +105,13 @@ impl Tier {
 }
 
 impl Shared {
+    fn local(&self, object: &ObjectName) -> Option<Arc<Local>> {
+        match self.place(object)? {
+            Place::Local(local) => Some(local),
+            Place::Remote(_) => None,
+        }
+    }
+
     fn place(&self, object: &ObjectName) -> Option<Place> {
         let listed = || self.places.read().get(object).cloned();
         listed().or_else(|| {
@@ -115,6 +123,10 @@ impl Shared {
 }
 
 impl stratum_store::Tier for Tier {
+    fn read_at_once(&self, object: &ObjectName, extents: &[Extent]) -> Option<Vec<Bytes>> {
+        self.shared.local(object)?.read(extents, Mode::IfCached)
+    }
+
     fn read(&self, object: &ObjectName, extents: &[Extent], reads: &Reads) -> Option<TierRead> {
         Some(match self.shared.place(object)? {
             Place::Local(local) => TierRead {

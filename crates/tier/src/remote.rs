@@ -25,7 +25,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{PATIENCE, Place, Shared};
+use crate::{PATIENCE, Shared, disk::Mode};
 
 const PATH: &str = "/peer/tier";
 const CALLS_MAX: usize = 4;
@@ -36,6 +36,8 @@ const CALL_EXTENTS: usize = 128;
 const CALL_BYTES: u64 = 1 << 20;
 /// What one GET would bring.
 const READ_BYTES_MAX: u64 = 4 << 20;
+/// Copying this much takes about as long as handing the call to another thread.
+const AT_ONCE_BYTES_MAX: u64 = 256 << 10;
 const OVERDUE_AFTER: Duration = PATIENCE.saturating_mul(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a call has failed, as to a node that is dead or of an earlier release.
@@ -177,6 +179,18 @@ impl Caller {
     }
 }
 
+impl Shared {
+    fn answer(&self, reads: &[Read], mode: Mode) -> Reply {
+        let find = |Read { object, extents }: &Read| self.local(object)?.read(extents, mode);
+        let found = reads.iter().map(|read| Found {
+            extents: find(read).unwrap_or_default(),
+        });
+        Reply {
+            found: found.collect(),
+        }
+    }
+}
+
 pub(crate) fn routes(shared: Arc<Shared>) -> Router {
     let buffer_bytes = u64::from(shared.disk.config.buffer_bytes).max(CALL_BYTES + READ_BYTES_MAX);
     let buffers = Arc::new(Semaphore::new(buffer_bytes as usize));
@@ -186,20 +200,16 @@ pub(crate) fn routes(shared: Arc<Shared>) -> Router {
         if bytes > CALL_BYTES + READ_BYTES_MAX {
             return Err(StatusCode::PAYLOAD_TOO_LARGE);
         }
-        let (_buffer, disk) = (
-            buffers.acquire_many(bytes as u32).await,
-            shared.disk.clone(),
-        );
-        let find = move |Read { object, extents }| Found {
-            extents: match shared.place(&object) {
-                Some(Place::Local(local)) => local.read(&extents).unwrap_or_default(),
-                _ => Vec::new(),
-            },
-        };
-        let reply = disk.reading(move || {
-            let found = reads.into_iter().map(find).collect();
-            stratum_wire::encode(&Reply { found })
-        });
+        let _buffer = buffers.acquire_many(bytes as u32).await;
+        if bytes <= AT_ONCE_BYTES_MAX
+            && let reply = shared.answer(&reads, Mode::IfCached)
+            && reply.found.iter().all(|it| !it.extents.is_empty())
+        {
+            return Ok(stratum_wire::encode(&reply));
+        }
+        let disk = shared.disk.clone();
+        let reply =
+            disk.reading(move || stratum_wire::encode(&shared.answer(&reads, Mode::Blocking)));
         reply.await.ok_or(StatusCode::INTERNAL_SERVER_ERROR)
     };
     Router::new().route(PATH, post(answer))

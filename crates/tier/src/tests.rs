@@ -1,7 +1,6 @@
 //! Nodes with a tier each, on one catalog, over real connections.
 
 use axum::{Router, routing::post};
-use bytes::Bytes;
 use stratum_model::{Entry, Kind, Nanos, Part, Signal, TimeRange, Version};
 use tokio::net::TcpListener;
 
