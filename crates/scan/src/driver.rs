@@ -154,6 +154,7 @@ pub(crate) fn open_all(
 /// The candidates of each covered file, as soon as the index has led to it.
 fn open_covered(pruner: &Pruner) -> impl Stream<Item = Result<Vec<Candidate>>> + Unpin {
     let opens_of = |indexed: Pruner| {
+        indexed.scan.query.expect_opens(indexed.files_expected());
         let (partitions, indexed) = (indexed.partitions(), Arc::new(indexed));
         stream::iter(partitions).flat_map(move |partition| {
             let indexed = indexed.clone();

@@ -32,6 +32,10 @@ use crate::{
 
 /// A recursive query may have any number of scans.
 const COUNTED_SCANS_MAX: usize = 64;
+/// A small GET, and the parsing of a footer.
+const CPU_PER_OPEN: Duration = Duration::from_micros(500);
+/// Fewer footers may well be cached.
+const EXPECTED_OPENS_MIN: usize = 256;
 
 /// What all of a node's queries share.
 pub struct Resources {
@@ -204,6 +208,13 @@ impl Execution {
     /// Waits for a core.
     pub async fn cpu_permit(&self) -> CpuPermit {
         self.account.cpu_permit().await
+    }
+
+    /// It is going to open so many more objects. That counts towards its size at once.
+    pub(crate) fn expect_opens(&self, objects: usize) {
+        if objects >= EXPECTED_OPENS_MIN {
+            (self.account).expect_more(CPU_PER_OPEN.saturating_mul(objects as u32));
+        }
     }
 
     /// True once, for its first morsel.

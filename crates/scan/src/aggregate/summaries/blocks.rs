@@ -44,6 +44,7 @@ impl SummaryScan {
         parts: &[Arc<Entry>],
     ) -> Result<(Vec<Object>, Vec<Gap>)> {
         let query = &self.scan.query;
+        query.expect_opens(parts.len());
         let open = |entry: Arc<Entry>| async move {
             let footer = query.resources.footers.summary(&entry, &query.reads).await;
             let footer = footer.inspect_err(|error| self.report(&entry, error))?;
