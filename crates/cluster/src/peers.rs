@@ -1,4 +1,9 @@
 //! The other query nodes, which of them to leave alone for now, and calls to them.
+//!
+//! A late reply does not show that a peer is lost: a scan's task may get no processor there for seconds.
+//! So while a small query's call is late, the peer is sent a probe, which queues for nothing. Only one
+//! that fails to answer that, or breaks off such a call, is left alone by all queries. A large query's
+//! calls show nothing, since its own threads may be starved.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -7,15 +12,21 @@ use parking_lot::Mutex;
 use stratum_net::Peers;
 use stratum_scan::Execution;
 use stratum_store::Wait;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     HERE, Homes,
-    wire::{PATH, Refusal, Task, TaskReply},
+    wire::{PATH, PROBE_PATH, Refusal, Task, TaskReply},
 };
 
 /// Each is a connection.
 const CALLS_MAX: usize = 1024;
+/// By then the catalog has struck a dead or paused node off its list.
+pub(crate) const REST_WHEN_SILENT: Duration = Duration::from_secs(5);
 
 /// This node's view of the others, which all of its scans share.
 pub struct QueryPeers {
@@ -37,6 +48,7 @@ struct Lane {
 struct Members {
     homes: Homes,
     resting_until: HashMap<Arc<str>, Instant>,
+    last_probed: HashMap<Arc<str>, Instant>,
 }
 
 /// Why a task came back undone.
@@ -85,6 +97,7 @@ impl QueryPeers {
         members
             .resting_until
             .retain(|_, until| Instant::now() < *until);
+        (members.last_probed).retain(|_, probed| probed.elapsed() < self.timeout);
         members.homes = Homes::new(own, others);
     }
 
@@ -99,14 +112,6 @@ impl QueryPeers {
         (HERE + 1..homes.count())
             .any(|peer| !self.is_resting(homes.address(peer)))
             .then_some(homes)
-    }
-
-    /// Spares every query on this node from finding out the same thing.
-    pub(crate) fn rest(&self, peer: &Arc<str>, time: Duration) {
-        self.members
-            .lock()
-            .resting_until
-            .insert(peer.clone(), Instant::now() + time);
     }
 
     pub(crate) fn is_resting(&self, peer: &str) -> bool {
@@ -127,13 +132,49 @@ impl QueryPeers {
         memory: &MemoryReservation,
     ) -> Result<TaskReply, TaskFailure> {
         let _waiting = query.account.waits.begin(Wait::Peers);
-        let lane = &self.lanes[usize::from(query.account.is_large())];
-        let reply = lane.exchange(peer, task, memory).await?;
+        let [for_small, for_large] = &self.lanes;
+        let reply = match query.account.is_large() {
+            true => for_large.exchange(peer, task, memory).await,
+            false => tokio::select! {
+                biased;
+                reply = for_small.exchange(peer, task, memory) => reply,
+                failure = self.until_silent(peer, query) => Err(failure),
+            },
+        };
+        if matches!(reply, Err(TaskFailure::Lost(_))) && !query.account.is_large() {
+            let until = Instant::now() + REST_WHEN_SILENT;
+            self.members.lock().resting_until.insert(peer.into(), until);
+        }
+        let reply = reply?;
         query.reads.add(reply.requests, reply.bytes_read);
         if let Some(spent) = &reply.spent {
             query.on_peers.lock().add(spent);
         }
         Ok(reply)
+    }
+
+    /// Returns once the peer has failed a probe, whichever call sent that.
+    async fn until_silent(&self, peer: &str, query: &Execution) -> TaskFailure {
+        let (period, patience) = (self.timeout / 8, self.timeout / 2);
+        loop {
+            sleep(period).await;
+            if self.is_resting(peer) {
+                return TaskFailure::Overdue;
+            }
+            if !query.account.is_large() && self.take_turn_to_probe(peer, period) {
+                let probe = self.lanes[0].peers.post(peer, PROBE_PATH).send();
+                if !matches!(apart(timeout(patience, probe)).await, Ok(Ok(Ok(_)))) {
+                    return TaskFailure::Lost("it does not answer a probe".to_owned());
+                }
+            }
+        }
+    }
+
+    fn take_turn_to_probe(&self, peer: &str, period: Duration) -> bool {
+        let probed = &mut self.members.lock().last_probed;
+        let is_due = probed.get(peer).is_none_or(|it| it.elapsed() >= period);
+        probed.extend(is_due.then(|| (peer.into(), Instant::now())));
+        is_due
     }
 }
 
@@ -147,8 +188,8 @@ impl Lane {
         let _call = self.calls.acquire().await;
         let lost = |error: &dyn std::error::Error| TaskFailure::Lost(error.to_string());
         let request = stratum_wire::encode(task);
-        let response = self.peers.post(peer, PATH).body(request).send().await;
-        let response = response
+        let response = apart(self.peers.post(peer, PATH).body(request).send()).await;
+        let response = (response.map_err(|error| lost(&error))?)
             .and_then(|response| response.error_for_status())
             .map_err(|error| lost(&error))?;
         // Once as it came, and once decoded.
@@ -159,4 +200,11 @@ impl Lane {
         stratum_wire::decode(&response.bytes().await.map_err(|error| lost(&error))?)
             .map_err(|error| lost(&error))
     }
+}
+
+/// Outside the query's own task, whose turn may come too seldom to make a connection in time.
+fn apart<T: Send + 'static>(
+    request: impl Future<Output = T> + Send + 'static,
+) -> AbortOnDropHandle<T> {
+    AbortOnDropHandle::new(tokio::spawn(request))
 }

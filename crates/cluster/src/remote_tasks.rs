@@ -22,7 +22,9 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::wire::{Done, PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield};
+use crate::wire::{
+    Done, PATH, PROBE_PATH, REPLY_BYTES_MAX, Refusal, RuntimeFilter, Task, TaskReply, Yield,
+};
 
 /// The longest request and the largest task fit many times.
 const REQUEST_BYTES_MAX: usize = 16 << 20;
@@ -68,18 +70,6 @@ impl RemoteTasks {
         let remote_tasks = Arc::new(self);
         let answer = async move |request: Bytes| {
             let task: Task = stratum_wire::decode(&request).or(Err(StatusCode::BAD_REQUEST))?;
-            // It asks only whether this node is alive, so it must not queue for a core.
-            if task.splits.is_empty()
-                && task.window_files.is_empty()
-                && task.runtime_filter.is_none()
-            {
-                return Ok(stratum_wire::encode(&TaskReply {
-                    requests: 0,
-                    bytes_read: 0,
-                    spent: None,
-                    outcome: Ok(Done::default()),
-                }));
-            }
             let deadline = Instant::now()
                 .checked_add(task.time_left)
                 .ok_or(StatusCode::BAD_REQUEST)?;
@@ -96,6 +86,7 @@ impl RemoteTasks {
         };
         Router::new()
             .route(PATH, post(answer))
+            .route(PROBE_PATH, post(()))
             .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
     }
 

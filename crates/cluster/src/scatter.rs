@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HERE, Homes, QueryPeers,
-    peers::TaskFailure,
+    peers::{REST_WHEN_SILENT, TaskFailure},
     schedule::Schedule,
     window_calls,
     wire::{Done, Refusal, RuntimeFilter, Task, Yield},
@@ -35,8 +35,6 @@ const TASKS_PER_NODE_MAX: usize = 48;
 const QUEUED_MORSELS_MAX: usize = 16_384;
 const TICK: Duration = Duration::from_millis(50);
 const REST_WHEN_BUSY: Duration = Duration::from_millis(250);
-/// By then the catalog has struck a dead or paused node off its list.
-pub(crate) const REST_WHEN_SILENT: Duration = Duration::from_secs(5);
 
 /// Morsels, each with its weight.
 type Morsels = Vec<(Morsel, usize)>;
@@ -244,7 +242,7 @@ impl Dispatch {
 
     fn land(
         &mut self,
-        Shared { scan, peers, .. }: &Shared,
+        Shared { scan, .. }: &Shared,
         TaskResult { node, sent, undone }: TaskResult,
     ) {
         let outcome = undone
@@ -269,11 +267,13 @@ impl Dispatch {
             TaskFailure::Refused(Refusal::Busy) => {
                 self.busy_until[node] = Instant::now() + REST_WHEN_BUSY
             }
-            TaskFailure::Refused(Refusal::Failed(_)) => self.schedule.dismiss(node),
+            TaskFailure::Refused(Refusal::Failed(_)) | TaskFailure::Overdue => {
+                self.schedule.dismiss(node)
+            }
             TaskFailure::Refused(Refusal::Bulky) | TaskFailure::NoRoom => {
                 (HERE + 1..self.homes.count()).for_each(|node| self.schedule.dismiss(node));
             }
-            TaskFailure::Lost(_) | TaskFailure::Overdue => peers.rest(peer, REST_WHEN_SILENT),
+            TaskFailure::Lost(_) => self.busy_until[node] = Instant::now() + REST_WHEN_SILENT,
         }
     }
 

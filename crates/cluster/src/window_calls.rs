@@ -4,11 +4,11 @@
 //! too. So its blocks are built again only once.
 //!
 //! A home that has just taken over may need seconds to answer, and asking another would only double
-//! that work. So a slow home is waited for, as long as it answers an empty task meanwhile.
+//! that work. So a slow home is waited for, as long as it answers probes meanwhile.
 //!
 //! Invariant: a file is in one call at a time, and so in at most one answer.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{
@@ -16,16 +16,13 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_scan::{Scan, WindowFile, WindowRead};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use crate::{
     HERE, Homes, QueryPeers,
     peers::TaskFailure,
-    scatter::REST_WHEN_SILENT,
     wire::{Refusal, Task},
 };
-
-const PROBE_EVERY: Duration = Duration::from_millis(400);
 
 /// The places of some files among all that were asked about, and what their home made of them.
 pub(crate) type Answers = BoxStream<'static, (Vec<usize>, WindowRead)>;
@@ -83,17 +80,13 @@ impl Calls {
         let outcome = match node {
             HERE => (self.scan.read_window(files).await)
                 .map_err(|error| TaskFailure::Refused(Refusal::of(error))),
-            _ => tokio::select! {
-                outcome = self.call(peer, files) => outcome,
-                failure = self.until_silent(peer) => Err(failure),
-            },
+            _ => self.call(peer, files).await,
         };
         let name = outcome.as_ref().map_or_else(TaskFailure::name, |_| "done");
         metrics::counter!("stratum_window_calls_total", "outcome" => name).increment(1);
         match outcome {
             Ok(read) => stream::iter([(places, read)]).boxed(),
             Err(TaskFailure::Lost(_) | TaskFailure::Overdue) => {
-                self.peers.rest(peer, REST_WHEN_SILENT);
                 lost.push(node);
                 self.ask(places, lost)
             }
@@ -129,17 +122,5 @@ impl Calls {
             found: done.found,
             left: done.left,
         })
-    }
-
-    /// Returns once the peer fails to answer an empty task.
-    async fn until_silent(&self, peer: &str) -> TaskFailure {
-        loop {
-            sleep(PROBE_EVERY).await;
-            match timeout(self.peers.timeout, self.call(peer, Vec::new())).await {
-                Err(_) => return TaskFailure::Overdue,
-                Ok(Err(lost @ TaskFailure::Lost(_))) => return lost,
-                Ok(_) => {}
-            }
-        }
     }
 }

@@ -16,6 +16,8 @@ use stratum_wire::{message, oneof};
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
 pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-5");
 const _: () = assert!(stratum_scan::STATES_VERSION == 5, "the path must name it");
+/// Any reply shows that the node is alive.
+pub const PROBE_PATH: &str = "/peer/alive";
 /// A task that yields more than this is read sooner than its yield is sent.
 pub(crate) const REPLY_BYTES_MAX: usize = 8 << 20;
 

@@ -53,7 +53,7 @@ async fn check(conducts: &'static [Conduct], engine_refuses: bool) {
         fixture.fan_out_to([]);
         let alone = fixture.lines(sql).await;
         let peers = [fixture.peer(conducts).await, fixture.peer(&[Sound]).await];
-        let peer_timeout = if conducts == [IsPaused] {
+        let peer_timeout = if matches!(conducts, [IsPaused | IsStarved]) {
             Duration::from_millis(750)
         } else {
             config().peer_timeout
@@ -102,6 +102,7 @@ checks! {
     a_peer_that_is_killed_loses_no_row: [IsKilled], false;
     a_reply_that_ends_early_does_not_pass_for_whole: [EndsEarly], false;
     a_paused_peer_is_not_waited_for: [IsPaused], false;
+    a_peer_that_is_alive_but_starved_is_not_waited_for: [IsStarved], false;
     a_busy_peer_is_done_without: [IsBusy], false;
     a_peer_refuses_a_request_that_is_too_new_for_it: [IsOlder], true;
     a_peer_reads_only_the_files_of_the_tenant: [IsMisled], true;

@@ -14,7 +14,7 @@ use axum::{
 };
 use futures::stream;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stratum_cluster::wire::{Refusal, RuntimeFilter, Task, TaskReply};
+use stratum_cluster::wire::{PROBE_PATH, Refusal, RuntimeFilter, Task, TaskReply};
 use stratum_store::Store;
 use stratum_wire::{decode, encode};
 use tokio::{net::TcpListener, runtime::Handle};
@@ -33,6 +33,8 @@ pub enum Conduct {
     EndsEarly,
     /// It does the work, and never replies.
     IsPaused,
+    /// It answers probes, but no task.
+    IsStarved,
     IsBusy,
     /// It is sent a request of a version that it does not know.
     IsOlder,
@@ -156,6 +158,12 @@ async fn behave(
     request: Request,
     next: Next,
 ) -> Response {
+    if request.uri().path() == PROBE_PATH {
+        return match conduct {
+            Conduct::IsPaused => std::future::pending().await,
+            _ => next.run(request).await,
+        };
+    }
     let (head, body) = request.into_parts();
     let mut task: Task = decode(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
     match conduct {
@@ -190,7 +198,7 @@ async fn behave(
             Body::from_stream(stream::iter([Ok(half), Err("killed")])).into_response()
         }
         Conduct::EndsEarly => half.into_response(),
-        Conduct::IsPaused => std::future::pending().await,
+        Conduct::IsPaused | Conduct::IsStarved => std::future::pending().await,
         _ => reply.into_response(),
     }
 }
