@@ -9,7 +9,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use parking_lot::RwLock;
 use stratum_catalog::Catalog;
 use stratum_cluster::{HERE, Homes, QueryPeers};
-use stratum_model::{Entry, Nanos, ObjectName, Version};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
 use stratum_net::Peers;
 use tokio::{
     task::spawn_blocking,
@@ -28,6 +28,8 @@ const PLAN_PERIOD: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(250);
 /// How long an object stays after it was last seen in the catalog, for queries that began before.
 const LINGER: Duration = Duration::from_secs(7);
+/// The window finds rows in flushed files for this long after they have been merged.
+const FLUSHED_LINGER: Duration = Duration::from_secs(70);
 
 type Places = RwLock<HashMap<ObjectName, Place>>;
 
@@ -119,7 +121,7 @@ impl Follower {
         let is_member = |address: &_| (0..homes.count()).any(|node| homes.address(node) == address);
         self.remotes.retain(|address, _| is_member(address));
         self.homes = homes;
-        self.known.retain(|_, (_, seen)| seen.elapsed() < LINGER);
+        (self.known).retain(|_, (entry, seen)| seen.elapsed() < linger_of(entry));
         self.admit_newcomers(places);
         for entry in self.placement(now).candidates(&snapshot) {
             self.note(&entry);
@@ -163,5 +165,12 @@ impl Follower {
         let (address, runtime) = (self.homes.address(home), &self.disk.config.transfers);
         let connect = || Remote::start(self.peers.clone(), address.clone(), runtime).into();
         Place::Remote((self.remotes.entry(address.clone()).or_insert_with(connect)).clone())
+    }
+}
+
+fn linger_of(entry: &Entry) -> Duration {
+    match entry.object.kind == Kind::Data && !entry.covered {
+        true => FLUSHED_LINGER,
+        false => LINGER,
     }
 }
