@@ -64,7 +64,7 @@ pub struct Background {
     /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among
     /// the queries' own long work they would time out.
     pub transfers: Handle,
-    /// Those of large queries, at their priority. It is there if `large_queries` is.
+    /// Those of large queries, at a lower priority. It is there if `large_queries` is.
     pub large_transfers: Option<Handle>,
 }
 
@@ -90,20 +90,19 @@ impl Runtimes {
             builder.thread_stack_size(QUERY_STACK_BYTES);
             builder
         });
-        let [mut transfers, mut large_transfers] = ["transfer", "large-transfer"].map(|name| {
-            let mut builder = builder(name, (cores / 2).max(2), niceness);
-            builder.thread_keep_alive(READER_IDLE_TIME);
-            builder
+        large_queries.on_thread_start(move || {
+            machine::lower_priority(niceness + NICENESS_OF_LARGE_QUERIES);
+            machine::run_only_when_idle();
         });
-        for builder in [&mut large_queries, &mut large_transfers] {
-            builder.on_thread_start(move || {
-                machine::lower_priority(niceness + NICENESS_OF_LARGE_QUERIES);
-                machine::run_only_when_idle();
-            });
-        }
+        let transfers = |name, niceness| {
+            let mut builder = builder(name, (cores / 2).max(2), niceness);
+            builder.thread_keep_alive(READER_IDLE_TIME).build()
+        };
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
         let large_queries = has_room.then(|| large_queries.build());
-        let large_transfers = has_room.then(|| large_transfers.build());
+        // Not only when idle: they share locks with other transfers, and could hold one for a second.
+        let large_transfers =
+            has_room.then(|| transfers("large-transfer", niceness + NICENESS_OF_LARGE_QUERIES));
         Ok(Self {
             // Two at least, so that one long poll cannot hold up an ack or a lease.
             io: builder("io", cores.max(2), 0).build()?,
@@ -111,7 +110,7 @@ impl Runtimes {
             ingest: builder("ingest", 1, niceness_of_ingest(machine::niceness())).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
-            transfers: transfers.build()?,
+            transfers: transfers("transfer", niceness)?,
             large_transfers: large_transfers.transpose()?,
         })
     }
