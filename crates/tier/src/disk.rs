@@ -13,7 +13,7 @@ use stratum_catalog::Catalog;
 use stratum_model::{Entry, Extent};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, SetOnce, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, SetOnce, mpsc, watch},
     task::spawn_blocking,
     time::{Instant, sleep},
 };
@@ -49,6 +49,7 @@ pub(crate) struct Disk {
     /// By [`Urgency`].
     lanes: [Lane; 2],
     readers: Arc<Semaphore>,
+    closing: Closing,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,10 +81,15 @@ pub(crate) struct Local {
     _filling: AbortOnDropHandle<()>,
 }
 
+/// It is closed on a thread of its own, since that waits for any of its pages that are being written.
 struct LocalFile {
-    file: File,
-    room: OwnedSemaphorePermit,
+    /// With the room that it takes. `None` only while it is dropped.
+    file: Option<(File, OwnedSemaphorePermit)>,
+    closing: Closing,
 }
+
+/// The room that its files still take bounds it.
+type Closing = mpsc::UnboundedSender<(File, OwnedSemaphorePermit)>;
 
 enum FillError {
     Bucket(StoreError),
@@ -97,7 +103,10 @@ impl Disk {
             objects: Semaphore::new((bytes / PART_CHARGE_MIN) as usize),
             bytes: Semaphore::new(bytes as usize).into(),
         };
+        let (closing, to_close) = mpsc::unbounded_channel();
+        config.transfers.spawn(close_each(to_close));
         Arc::new(Self {
+            closing,
             room: Room {
                 bytes: config.bytes,
                 objects_max: config.objects_max,
@@ -163,7 +172,7 @@ impl Disk {
         );
         let (bytes, spared) = (entry.bytes, self.config.bytes.min(SPARED_BYTES_MAX));
         let file = on_own_thread(move || create_in(&dir, bytes + spared)).await?;
-        let copy = Arc::new(LocalFile::new(file, room));
+        let copy = Arc::new(LocalFile::new(file, room, self.closing.clone()));
 
         let part_bytes = (entry.bytes.div_ceil(PARTS)).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
         let fetch_part = |offset: u64| {
@@ -184,7 +193,7 @@ impl Disk {
                 };
                 on_own_thread(move || {
                     let _buffer = buffer;
-                    copy.file.write_all_at(&part, offset)
+                    copy.file().write_all_at(&part, offset)
                 })
                 .await
             }
@@ -257,7 +266,7 @@ impl Local {
 
     /// `None` if the object is not here yet, or the disk fails.
     pub fn read(&self, extents: &[Extent], mode: Mode) -> Option<Vec<Bytes>> {
-        let file = &self.copy.get()?.as_ref()?.file;
+        let file = self.copy.get()?.as_ref()?.file();
         self.last_read.send_replace(*extents.first()?);
         let read = |extent: &Extent| {
             let mut bytes = vec![0; extent.length as usize];
@@ -272,14 +281,27 @@ impl Local {
 }
 
 impl LocalFile {
-    fn new(file: File, room: OwnedSemaphorePermit) -> Self {
+    fn new(file: File, room: OwnedSemaphorePermit, closing: Closing) -> Self {
         metrics::gauge!("stratum_tier_bytes").increment((room.num_permits() << 10) as f64);
-        Self { file, room }
+        let file = Some((file, room));
+        Self { file, closing }
+    }
+
+    fn file(&self) -> &File {
+        &self.file.as_ref().expect("it has not been dropped").0
     }
 }
 
 impl Drop for LocalFile {
     fn drop(&mut self) {
-        metrics::gauge!("stratum_tier_bytes").decrement((self.room.num_permits() << 10) as f64);
+        self.file.take().map(|file| self.closing.send(file));
+    }
+}
+
+/// Ends when the disk and all its files have been dropped.
+async fn close_each(mut files: mpsc::UnboundedReceiver<(File, OwnedSemaphorePermit)>) {
+    while let Some((file, room)) = files.recv().await {
+        spawn_blocking(|| drop(file)).await.ok();
+        metrics::gauge!("stratum_tier_bytes").decrement((room.num_permits() << 10) as f64);
     }
 }

@@ -57,7 +57,7 @@ pub struct Config {
     pub buffer_bytes: u32,
     /// Where it runs, and whose blocking threads read and write the disk.
     pub transfers: Handle,
-    /// Threads that run only when queries leave a core idle, for objects that are not new.
+    /// Threads of a low priority, for objects that are not new.
     pub warming: Handle,
 }
 
