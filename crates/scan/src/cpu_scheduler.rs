@@ -76,6 +76,7 @@ pub struct Account {
     meter: Meter,
     used_nanos: AtomicU64,
     expected_nanos: AtomicU64,
+    owes_preview: AtomicBool,
     is_watched: AtomicBool,
     is_background: AtomicBool,
     /// Its reads share this.
@@ -138,6 +139,7 @@ impl CpuScheduler {
             meter: self.meter(),
             used_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
+            owes_preview: false.into(),
             is_watched: false.into(),
             is_background: false.into(),
             is_large: Arc::new(self.large.is_zero().into()),
@@ -163,8 +165,14 @@ impl Account {
         }
     }
 
+    /// Whoever asked is waiting for an answer so far.
+    pub fn expect_preview(&self) {
+        self.owes_preview.store(true, Relaxed);
+    }
+
     /// Its answer so far has been shown.
     pub fn note_preview(&self) {
+        self.owes_preview.store(false, Relaxed);
         self.is_watched.store(true, Relaxed);
         self.note_growth();
     }
@@ -195,9 +203,7 @@ impl Account {
     }
 
     pub(crate) fn rank(&self) -> u32 {
-        (self.size().as_micros() / FIRST_RANK.as_micros())
-            .checked_ilog2()
-            .map_or(0, |doublings| 1 + doublings)
+        rank_of(self.size())
     }
 
     /// Whether it gets only what other queries leave.
@@ -207,7 +213,12 @@ impl Account {
 
     /// The more, the sooner its tasks run: its age, halved for each rank.
     pub(crate) fn urgency(&self, now: Instant) -> u64 {
-        let halvings = self.rank().saturating_sub(EVERYDAY_RANK_MAX);
+        // A first answer takes little, however much is to follow.
+        let rank = match self.is_large() && self.owes_preview.load(Relaxed) {
+            true => rank_of(self.used()),
+            false => self.rank(),
+        };
+        let halvings = rank.saturating_sub(EVERYDAY_RANK_MAX);
         (self.age_at(now) + AGE_AT_START).as_nanos() as u64 >> halvings
     }
 
@@ -305,6 +316,11 @@ impl Account {
             _permit: permit.expect("it is never closed"),
         }
     }
+}
+
+fn rank_of(size: Duration) -> u32 {
+    let doublings = (size.as_micros() / FIRST_RANK.as_micros()).checked_ilog2();
+    doublings.map_or(0, |doublings| 1 + doublings)
 }
 
 impl CpuPermit {
