@@ -24,7 +24,7 @@ use std::{
 };
 
 use stratum_memory::{Governor, Meter};
-use stratum_store::{Reads, Wait, Waits};
+use stratum_store::{Reads, Standing, Wait, Waits};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -49,6 +49,8 @@ const EVERYDAY_RANK_MAX: u32 = 2;
 /// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
 /// asked has something to go on, and often moves on before the end. The others show nothing until then.
 const WATCHED_FACTOR: u32 = 4;
+/// It is spent on other threads, where it cannot be measured.
+const CPU_PER_GET: Duration = Duration::from_micros(150);
 /// A thread is not offered to others sooner, since that costs some microseconds.
 pub(crate) const TIME_SLICE: Duration = Duration::from_micros(500);
 
@@ -79,8 +81,7 @@ pub struct Account {
     owes_preview: AtomicBool,
     is_watched: AtomicBool,
     is_background: AtomicBool,
-    /// Its reads share this.
-    is_large: Arc<AtomicBool>,
+    standing: Arc<Standing>,
     /// Where its time goes.
     pub waits: Arc<Waits>,
     /// One for each core. They bound the morsels that are half decoded.
@@ -142,7 +143,7 @@ impl CpuScheduler {
             owes_preview: false.into(),
             is_watched: false.into(),
             is_background: false.into(),
-            is_large: Arc::new(self.large.is_zero().into()),
+            standing: Arc::default(),
             waits,
             permits: Arc::new(Semaphore::new(self.cores)),
         })
@@ -150,9 +151,10 @@ impl CpuScheduler {
 }
 
 impl Account {
-    /// The CPU time of its tasks on this node.
+    /// The CPU time of its tasks and its GETs on this node.
     pub fn used(&self) -> Duration {
-        Duration::from_nanos(self.used_nanos.load(Relaxed))
+        let of_gets = CPU_PER_GET * self.standing.gets.load(Relaxed) as u32;
+        Duration::from_nanos(self.used_nanos.load(Relaxed)) + of_gets
     }
 
     /// The CPU time that it is known to need in all, by which it is ranked.
@@ -193,13 +195,13 @@ impl Account {
 
     fn note_growth(&self) {
         if self.size() >= self.scheduler.large {
-            self.is_large.store(true, Relaxed);
+            self.standing.is_large.store(true, Relaxed);
         }
     }
 
     /// New counts, for reads that have its standing.
     pub fn reads(&self) -> Reads {
-        Reads::of_query(self.waits.clone(), self.is_large.clone())
+        Reads::of_query(self.waits.clone(), self.standing.clone())
     }
 
     pub(crate) fn rank(&self) -> u32 {
@@ -208,7 +210,7 @@ impl Account {
 
     /// Whether it gets only what other queries leave.
     pub fn is_large(&self) -> bool {
-        self.is_large.load(Relaxed)
+        self.standing.is_large.load(Relaxed)
     }
 
     /// The more, the sooner its tasks run: its age, halved for each rank.

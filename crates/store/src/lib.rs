@@ -61,7 +61,7 @@ pub use crate::{
     cache::CacheConfig,
     doctor::{Finding, Verdict},
     error::{Result, StoreError, is_unanswered, without_echo},
-    reads::Reads,
+    reads::{Reads, Standing},
     tier::{Tier, TierRead},
     waits::{Spent, Wait, Waiting, Waits},
 };

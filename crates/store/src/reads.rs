@@ -27,8 +27,17 @@ struct Priority {
     asked_bytes: AtomicU64,
     /// What it is known to need in all.
     expected_bytes: AtomicU64,
-    is_large: Arc<AtomicBool>,
+    standing: Arc<Standing>,
     arrival: u64,
+}
+
+/// What a query's reads share with the scheduler of its tasks.
+#[derive(Debug, Default)]
+pub struct Standing {
+    /// Whether it gets only what other queries leave.
+    pub is_large: AtomicBool,
+    /// Those that this node has sent for it.
+    pub gets: AtomicU64,
 }
 
 impl Default for Priority {
@@ -37,21 +46,21 @@ impl Default for Priority {
         Self {
             asked_bytes: AtomicU64::new(0),
             expected_bytes: AtomicU64::new(0),
-            is_large: Arc::default(),
+            standing: Arc::default(),
             arrival: ARRIVALS.fetch_add(1, Relaxed),
         }
     }
 }
 
 impl Reads {
-    /// For the query that has these `waits`. Once it `is_large`, it gets only what others leave.
-    pub fn of_query(waits: Arc<Waits>, is_large: Arc<AtomicBool>) -> Self {
+    /// For the query that has these `waits`, and this `standing`.
+    pub fn of_query(waits: Arc<Waits>, standing: Arc<Standing>) -> Self {
         let counts = Counts {
             waits,
             ..Counts::default()
         };
         let priority = Priority {
-            is_large,
+            standing,
             ..Priority::default()
         };
         Self(counts.into(), priority.into())
@@ -74,7 +83,7 @@ impl Reads {
 
     /// It gets the processor and the network after any query.
     pub fn rank_last(&self) {
-        self.1.is_large.store(true, Relaxed);
+        self.1.standing.is_large.store(true, Relaxed);
         self.expect_more(u64::MAX / 2);
     }
 
@@ -126,7 +135,7 @@ impl Reads {
 
     /// Whether its query gets only what others leave.
     pub fn is_large(&self) -> bool {
-        self.1.is_large.load(Relaxed)
+        self.1.standing.is_large.load(Relaxed)
     }
 
     pub(crate) fn arrival(&self) -> u64 {
@@ -135,6 +144,7 @@ impl Reads {
 
     pub(crate) fn count_request(&self) {
         self.0.requests.fetch_add(1, Relaxed);
+        self.1.standing.gets.fetch_add(1, Relaxed);
     }
 
     pub(crate) fn count_bytes(&self, bytes: usize) {
