@@ -31,10 +31,10 @@ catalog() { node catalog "$@"; }
 writer() { node ingest,compact "$@"; }
 query() { node query "$@"; }
 
-# Loads a thin month, and then sends and asks.
+# Loads a thin month, and then sends and asks. The first shard holds the catalog, so its machine sends nothing.
 crowd() {
     stratum-lab bench --url "$(urls 4318 "$QUERIERS")" --ingest-url "$(urls 4318 "$WRITERS")" \
-        --s3-url "$(urls 9000 "$BUCKETS")" --sender "$(urls 9100 "$BUCKETS")" --outside-faults \
+        --s3-url "$(urls 9000 "$BUCKETS")" --sender "$(urls 9100 "${BUCKETS#* }")" --outside-faults \
         --benchmark wide-days --span 29d --records "${RECORDS:-100M}" --rate "${RATE:-1.9M}" --gzip \
         --engineers "${PEOPLE:-200}" --dashboards "${PEOPLE:-200}" --last-minute --alone 0 "$@"
 }

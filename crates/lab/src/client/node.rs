@@ -58,6 +58,8 @@ impl Client {
         let http = reqwest::Client::builder()
             .no_proxy()
             .tls_certs_only([])
+            // A full link must slow a run down, not end it.
+            .tcp_user_timeout(None)
             .build()
             .expect("these settings are valid");
         Self {
