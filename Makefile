@@ -1,4 +1,4 @@
-# Everything builds in the release profile, so that the dependencies compile once.
+# All but the packages builds in the release profile, so that the dependencies compile once.
 
 RUST_VERSION := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
@@ -24,8 +24,8 @@ build: toolchain
 
 # Unlike `build`, it fails rather than leave the web UI out.
 dist: toolchain ui
-	cargo build --release --locked --workspace --bin stratum
-	@$(MAKE) --no-print-directory archive $(if $(shell command -v dpkg),deb image)
+	cargo build --profile dist --locked --package stratum
+	@$(MAKE) --no-print-directory BINARY=target/dist/stratum archive $(if $(shell command -v dpkg),deb image)
 
 # Each of these packs a binary that is already built.
 BINARY ?= target/release/stratum

@@ -14,4 +14,21 @@ So the rule for each package was that a test must run what is shipped.
 
 There is no kubelet, so no pod has run. In its place the test starts the binary with each container's arguments and variables, as the server holds them.
 
-The packages are 69 MB (archive and .deb) and 75 MB (image), and the stripped binary is 208 MB. That was a build with several of our crates at a low level of optimisation. Link-time optimisation has not been tried.
+## Link-time optimisation
+
+The packages are built with thin LTO, one code generation unit, and the crates that parse and plan SQL optimised for size. Those three were changed together.
+The two builds of one commit were timed in turn, three times each, on a quiet virtual machine of 32 cores (AMD EPYC):
+
+    stratum-lab bench --benchmark dense --scale 0.005 --cores 16 --duration 20s --engineers 100 --check-each 1 --alone 24 --settle-max 25s --short-lifetimes false
+
+| | release, stripped | packages |
+|---|--:|--:|
+| the binary | 223 MB | 155 MB |
+| building from nothing | 553 s, with the lab | 657 s |
+| CPU to load and merge a record, µs | 19.0, 16.4, 16.2 | 15.7, 14.9, 15.5 |
+| worst everyday p99, ms | 510, 425, 477 | 437, 484, 424 |
+
+No checked answer was wrong. Writes gain about 5%, and queries nothing that shows. That pays for packages, but not for the builds that tests wait for.
+
+**The aim of 90 MB is missed.** Of 168 MB of machine code in the release build, 37 are copies of sqlparser's generic code. Fat LTO, and one walk of the syntax tree for all of `dialect`'s visitors, have not been tried.
+Tokio's `test-util` is in the packages too, because SlateDB turns it on.
