@@ -59,14 +59,6 @@ impl Field {
         }
     }
 
-    /// What the streams of a segment of all services have.
-    pub(crate) fn service() -> Self {
-        Self {
-            name: Box::default(),
-            source: Source::Column,
-        }
-    }
-
     fn new(source: Source, name: &str) -> Option<Self> {
         (name.len() <= u8::MAX.into()).then(|| Self {
             name: name.as_bytes().into(),
@@ -110,7 +102,8 @@ impl Field {
 #[derive(Clone, Copy)]
 pub(crate) struct Pair<'a> {
     pub name: &'a [u8],
-    value: Option<&'a [u8]>,
+    /// `None` if it is hidden.
+    pub value: Option<&'a [u8]>,
     source: u8,
 }
 
@@ -140,7 +133,7 @@ impl<'a> Pair<'a> {
         text
     }
 
-    /// Of [`Field::service`], whose value may be of any length.
+    /// In a segment of all services. Its field has no name, and its value may be of any length.
     pub fn of_service(name: &str) -> Vec<u8> {
         [&[0, 0], name.as_bytes(), &[Source::Column as u8]].concat()
     }

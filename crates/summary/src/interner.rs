@@ -40,8 +40,14 @@ impl<T: Copy> Arena<T> {
 
     /// Returns its number.
     pub fn push(&mut self, sequence: &[T]) -> u32 {
+        self.push_with(|items| items.extend_from_slice(sequence))
+    }
+
+    /// Pushes whatever `append` adds to the items.
+    #[inline]
+    pub fn push_with(&mut self, append: impl FnOnce(&mut Vec<T>)) -> u32 {
         stratum_memory::job::checkpoint();
-        self.items.extend_from_slice(sequence);
+        append(&mut self.items);
         self.starts.push(self.items.len());
         self.len() - 1
     }
@@ -81,6 +87,22 @@ impl<T: Copy> Arena<T> {
     /// In the order of their numbers.
     pub fn iter(&self) -> impl Iterator<Item = &[T]> + Clone {
         (0..self.len()).map(|number| self.get(number))
+    }
+
+    /// The number of the first sequence that is not before what is sought, if they are in order.
+    pub fn partition_point(&self, is_before: impl Fn(&[T]) -> bool) -> u32 {
+        partition_point(self.len(), |number| is_before(self.get(number)))
+    }
+
+    /// Frees what it has set aside for growing.
+    pub fn shrink_to_fit(&mut self) {
+        self.items.shrink_to_fit();
+        self.starts.shrink_to_fit();
+    }
+
+    /// Of the memory that it takes, once it has been shrunk.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self.items()) + size_of_val(&self.starts[..])
     }
 
     pub(crate) fn clear(&mut self) {
@@ -132,15 +154,12 @@ impl<T: Copy + Ord + Hash> Interner<T> {
 
     /// Frees what it has set aside for growing.
     pub fn shrink_to_fit(&mut self) {
-        self.arena.items.shrink_to_fit();
-        self.arena.starts.shrink_to_fit();
+        self.arena.shrink_to_fit();
     }
 
     /// Of the memory that it takes, once it has been shrunk.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(self.items())
-            + size_of_val(&self.arena.starts[..])
-            + self.numbers.allocation_size()
+        self.arena.memory_bytes() + self.numbers.allocation_size()
     }
 
     /// The numbers, in the order of their sequences.
@@ -172,4 +191,16 @@ pub(crate) fn ranks(order: &[u32]) -> Vec<u32> {
         .zip(order)
         .for_each(|(rank, &number)| ranks[number as usize] = rank);
     ranks
+}
+
+/// A binary search of the numbers below `count`, for the first that is not before what is sought.
+pub(crate) fn partition_point(count: u32, mut is_before: impl FnMut(u32) -> bool) -> u32 {
+    let mut left = 0..count;
+    while !left.is_empty() {
+        match left.start.midpoint(left.end) {
+            middle if is_before(middle) => left.start = middle + 1,
+            middle => left.end = middle,
+        }
+    }
+    left.start
 }

@@ -14,10 +14,9 @@
 
 use std::ops::RangeInclusive;
 
-use stratum_model::{DAY, TimeRange};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Resolution, resolution::Level, text::END};
+use crate::{Tile, resolution::Level, text::END};
 
 const POSITION_BITS: u32 = 12;
 /// Terms have the lower half of the positions, and segments the upper.
@@ -97,51 +96,37 @@ pub(crate) fn position_of(head: &[u8]) -> u32 {
 pub struct Lookup {
     /// Both ends have the same length.
     pub(crate) heads: RangeInclusive<Vec<u8>>,
-    /// As they are stored, and how many of them make one of the query's.
+    /// As they are stored, and the ticks in each.
     periods: RangeInclusive<u16>,
-    periods_in_one: u16,
+    ticks: u16,
 }
 
 impl Lookup {
-    /// Together these have all that a list has of a name.
-    pub(crate) fn all(
-        list: List,
-        name: &[u8],
-        resolution: Resolution,
-        times: TimeRange,
-    ) -> [Self; 2] {
-        let day = TimeRange::window(times.min, DAY);
-        assert!(day.covers(times), "a summary is of one day");
+    /// Together these have all that a list has of a name: the sparse counts, and those of each run.
+    pub(crate) fn all(list: List, name: &[u8], tile: Tile) -> impl Iterator<Item = Self> {
         let prefix = list.prefix(list.position(name));
-        [Level::Sparse, Level::At(resolution)].map(|level| {
+        let runs = tile.runs().map(|(it, times)| (Level::At(it), times));
+        let levels = [(Level::Sparse, tile.times)].into_iter().chain(runs);
+        levels.map(move |(level, times)| {
             let [first, last] = [times.min, times.max].map(|it| level.resolution().period_of(it));
             let head = |period| [&prefix, name, &window_bytes(level, period)].concat();
             Self {
                 heads: head(first)..=head(last),
                 periods: first..=last,
-                periods_in_one: resolution.ticks() / level.resolution().ticks(),
+                ticks: level.resolution().ticks(),
             }
         })
     }
 
-    /// The query's period for a stored one, if it is wanted.
+    /// Where in the day a stored period starts, if it is wanted.
     #[inline]
-    pub(crate) fn period(&self, stored: u16) -> Option<u16> {
-        self.periods
-            .contains(&stored)
-            .then(|| match self.periods_in_one {
-                1 => stored,
-                length => stored / length,
-            })
+    pub(crate) fn first_tick(&self, stored: u16) -> Option<usize> {
+        let is_wanted = *self.periods.start() <= stored && stored <= *self.periods.end();
+        is_wanted.then(|| usize::from(stored) * usize::from(self.ticks))
     }
 
     pub(crate) fn name(&self) -> &[u8] {
         let head = self.heads.start();
         &head[2..head.len() - WINDOW_BYTES]
-    }
-
-    /// Only an object whose part contains this can have the counts.
-    pub fn position(&self) -> u32 {
-        position_of(self.heads.start())
     }
 }

@@ -43,6 +43,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod text;
+mod tile;
 mod truth;
 
 pub use builder::Summarizer;
@@ -50,11 +51,13 @@ pub use duration::DurationBucket;
 pub use field::{Field, FieldValue};
 pub use interner::{Arena, Interner};
 pub use key::Lookup;
-pub use read::{Term, TermCounts, TermLabel, TermRows};
+pub use read::{Grouping, Term, TermCounts, TermLabel, TermReader, TermRows};
 pub use resolution::Resolution;
 pub use shapes::{
-    Classes, DistinctLabels, Label, Reading, Segment, SegmentEntry, SegmentName, UNWANTED,
+    Classes, DistinctLabels, Label, Reading, Segment, SegmentEntry, SegmentName, Series,
+    TICKS_PER_HOUR, UNWANTED,
 };
 pub use table::{Block, Gap, SummaryFooter, merge_summaries};
 pub use text::Phrase;
+pub use tile::{Periods, Tile};
 pub use truth::Truth;

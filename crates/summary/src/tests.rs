@@ -122,39 +122,32 @@ fn footer((entry, bytes): &Stored) -> SummaryFooter {
     .unwrap()
 }
 
-fn blocks(summaries: &[Stored], lookup: &Lookup) -> Vec<Block> {
-    let mut blocks = Vec::new();
-    for summary in summaries
-        .iter()
-        .filter(|it| it.0.part.contains(lookup.position()))
-    {
-        let footer = footer(summary);
-        let bytes =
-            |block| derived::verified(&summary.0.object, &summary.1, footer.extent(block)).unwrap();
-        blocks.extend(
-            footer
-                .blocks_for(lookup)
-                .map(|block| footer.block(&bytes(block)).unwrap()),
-        );
-    }
-    blocks
+fn blocks(summary: &Stored, lookup: &Lookup) -> Vec<Block> {
+    let footer = footer(summary);
+    let extents = footer.blocks_for(lookup, &footer.labels_of(None)).unwrap();
+    let bytes = |extent| derived::verified(&summary.0.object, &summary.1, extent).unwrap();
+    Vec::from_iter((extents.into_iter()).map(|it| footer.block(&bytes(it)).unwrap()))
 }
 
 /// How many rows surely have it, and whether others may.
 fn count(summaries: &[Stored], term: &Term, resolution: Resolution) -> (i64, bool) {
-    let mut counts = TermCounts::new(std::slice::from_ref(term), None, resolution, HOURS);
-    for lookup in term.lookups(resolution, HOURS) {
-        blocks(summaries, &lookup)
-            .iter()
-            .for_each(|block| counts.add(&[(0, &lookup)], block).unwrap());
+    let (terms, grouping, mut sum, mut is_unsure) = ([term], Grouping::finest(None), 0, false);
+    for tile in Tile::cut(HOURS, resolution) {
+        let mut counts = TermCounts::new(tile, 1, grouping);
+        for summary in (summaries.iter()).filter(|it| it.0.part.contains(term.position())) {
+            let mut reader = TermReader::new(tile, &terms, grouping);
+            for lookup in term.lookups(tile) {
+                for block in blocks(summary, &lookup) {
+                    reader.add(&[(0, &lookup)], &block, &mut counts).unwrap();
+                }
+            }
+        }
+        for rows in (0..counts.labels().count()).flat_map(|label| counts.rows(label)) {
+            sum += rows.sure.iter().sum::<i64>();
+            is_unsure |= rows.unsure.contains(&1);
+        }
     }
-    let all = (0..counts.labels().len()).flat_map(|label| counts.rows(label));
-    all.fold((0, false), |(sum, is_unsure), rows| {
-        (
-            sum + rows.sure.iter().sum::<i64>(),
-            is_unsure || rows.unsure.contains(&1),
-        )
-    })
+    (sum, is_unsure)
 }
 
 fn matches(bodies: &[String], needle: &str) -> i64 {
@@ -258,9 +251,10 @@ fn a_dense_term_is_promoted_and_then_read_from_few_cells() {
         }
     }
     let term = Phrase::new("timed out").unwrap().term().unwrap().clone();
-    let cells = term.lookups(Resolution::Hour, HOURS).map(|lookup| {
+    let tile = Tile::cut(HOURS, Resolution::Hour)[0];
+    let cells = term.lookups(tile).map(|lookup| {
         let mut cells = 0;
-        for block in blocks(&summaries, &lookup) {
+        for block in blocks(&summaries[0], &lookup) {
             let unpacked = block.unpack().unwrap();
             let found = block
                 .find(&lookup)
@@ -317,7 +311,10 @@ fn what_people_type_is_one_term() {
 fn segment_truths(summary: &Stored, needle: &str) -> Vec<u8> {
     let bytes = |extent| derived::verified(&summary.0.object, &summary.1, extent).unwrap();
     let (entry, mut truths) = (
-        footer(summary).segments(&SegmentName::of_service("shop"))[0].clone(),
+        footer(summary)
+            .segments(&SegmentName::of_service("shop"))
+            .unwrap()
+            .remove(0),
         Vec::new(),
     );
     for extent in Segment::decode(&entry, &bytes(entry.header()))
@@ -408,19 +405,21 @@ fn fuzz_blocks() {
     let random = &mut SmallRng::seed_from_u64(5);
     let summary = summarize(&[(); 20].map(|()| text(random, 5)), HOURS);
     let footer = footer(&summary);
-    let sound = derived::verified(&summary.0.object, &summary.1, footer.extent(0)).unwrap();
+    let sound =
+        derived::verified(&summary.0.object, &summary.1, footer.extent(0).unwrap()).unwrap();
     stratum_fuzz::run(3_000, 512 << 20, |random| {
         let mut bytes = sound.to_vec();
         stratum_fuzz::mutate(&mut bytes, random);
         let Ok(block) = footer.block(&bytes) else {
             return false;
         };
-        let terms = [Term::totals()];
-        let mut counts = TermCounts::new(&terms, None, Resolution::Hour, HOURS);
-        let totals = Term::totals()
-            .lookups(Resolution::Hour, HOURS)
-            .next()
-            .unwrap();
-        counts.add(&[(0, &totals)], &block).is_ok()
+        let (tile, grouping) = (
+            Tile::cut(HOURS, Resolution::Hour)[0],
+            Grouping::finest(None),
+        );
+        let (term, counts) = (Term::totals(), &mut TermCounts::new(tile, 1, grouping));
+        let (totals, terms) = (term.lookups(tile).next().unwrap(), [&term]);
+        let mut reader = TermReader::new(tile, &terms, grouping);
+        reader.add(&[(0, &totals)], &block, counts).is_ok()
     });
 }

@@ -19,7 +19,8 @@ impl<'a> Input<'a> {
         Self { bytes, depth: 0 }
     }
 
-    pub(crate) fn rest(&self) -> &'a [u8] {
+    /// The bytes that are left.
+    pub fn rest(&self) -> &'a [u8] {
         self.bytes
     }
 

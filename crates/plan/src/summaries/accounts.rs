@@ -59,10 +59,7 @@ mod tests {
 
     #[test]
     fn a_period_that_is_counted_twice_or_never_is_an_error() {
-        let tile = Tile {
-            resolution: Resolution::TenSeconds,
-            times: TimeRange::window(0, MINUTE),
-        };
+        let tile = Tile::cut(TimeRange::window(0, MINUTE), Resolution::TenSeconds)[0];
         let first = tile.periods_in(TimeRange::at(0));
         let mut of_cart = Pending::default();
         of_cart.add("cart", first);

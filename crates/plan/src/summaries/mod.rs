@@ -19,13 +19,14 @@ mod terms;
 mod test;
 
 use stratum_format::{Column, Fixed};
-use stratum_model::{DAY, Signal, TimeRange};
+use stratum_model::{DAY, HOUR, Signal, TimeRange};
 use stratum_summary::{Field, Phrase, Resolution, Term};
+pub use stratum_summary::{Periods, Tile};
 
 pub use self::{
     accounts::{Miscounted, PeriodAccounts},
     located::{Located, Place, keep_first},
-    pending::{Pending, Periods, Tile},
+    pending::Pending,
     terms::TermJudge,
     test::{Leaf, LeafKind, Test},
 };
@@ -113,25 +114,20 @@ impl SummaryPlan {
     }
 
     /// They make up `counted` within a day, newest first.
+    ///
+    /// As a range moves on, its first hour changes, and late rows change its last two. So those are cut
+    /// off from the hours between them, whose counts then stay cached.
     pub fn tiles(&self, day: TimeRange) -> Vec<Tile> {
         debug_assert_eq!(day, TimeRange::window(day.min, DAY));
-        let (mut tiles, mut rest) = (Vec::new(), vec![self.counted.intersection(day)]);
-        for resolution in Resolution::ALL
+        let before_last_hour = TimeRange::until(self.counted.max.saturating_sub(HOUR));
+        let middle = (self.counted.intersection(before_last_hour)).whole_windows(HOUR);
+        let [first, last] = self.counted.without(middle);
+        let cut = |times: TimeRange| Tile::cut(times.intersection(day), self.coarsest);
+        [first, middle, last]
             .into_iter()
+            .flat_map(cut)
             .rev()
-            .filter(|&it| it <= self.coarsest)
-        {
-            for range in std::mem::take(&mut rest)
-                .into_iter()
-                .filter(|range| !range.is_empty())
-            {
-                let whole = range.whole_windows(resolution.length());
-                tiles.extend(Tile::cut(resolution, whole));
-                rest.extend(range.without(whole));
-            }
-        }
-        tiles.sort_unstable_by_key(|tile| std::cmp::Reverse(tile.times));
-        tiles
+            .collect()
     }
 
     /// Whether the counts of terms are worth a round trip. Without them, a request that names no
@@ -157,9 +153,22 @@ impl SummaryPlan {
             }
     }
 
+    /// Whether they are likely to settle it even when many services, or many periods, are added together.
+    pub fn has_one_exact_term(&self) -> bool {
+        let is_exact = |leaf: &Leaf| leaf.term.is_some_and(|it| self.terms[it].is_exact());
+        self.has_one_condition()
+            && self.phrases.len() <= 1
+            && (self.leaves.iter()).all(|leaf| leaf.is_of_label() || is_exact(leaf))
+    }
+
     /// Whether it reads durations, and else only the service, the status and the period.
     pub fn reads_only_durations(&self) -> bool {
         self.reads_durations() && self.fields.is_empty()
+    }
+
+    /// Whether only percentiles read the durations, which can then be kept beside the groups.
+    pub fn has_percentiles(&self) -> bool {
+        self.outputs_durations && !self.groups_by_duration
     }
 
     /// Whether it must tell spans apart by their durations.

@@ -1,102 +1,21 @@
-//! Tiles of time, and which services and periods of one are still to be answered.
+//! Which services and periods of a tile are still to be answered.
 
 use std::collections::BTreeMap;
 
 use stratum_format::Fixed;
-use stratum_model::{Nanos, TimeRange};
-use stratum_summary::Resolution;
+use stratum_model::TimeRange;
+use stratum_summary::{Periods, Tile};
 
 use super::Place;
 use crate::{Comparison, Predicate};
 
-/// A day of five-minute periods fits. A tile holds a count for each of its periods and each service.
-const PERIODS_MAX: usize = 320;
-
-/// Whole periods of one resolution and one day, which are answered together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Tile {
-    pub resolution: Resolution,
-    pub times: TimeRange,
-}
-
-/// Some of a tile's periods, by their numbers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Periods([u64; PERIODS_MAX / 64]);
+const PERIODS_MAX: usize = Tile::PERIODS_MAX;
 
 /// Some of a tile's periods, for every service or for some.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Pending {
     pub everywhere: Periods,
     pub by_service: BTreeMap<String, Periods>,
-}
-
-impl Tile {
-    pub(super) fn cut(resolution: Resolution, times: TimeRange) -> impl Iterator<Item = Self> {
-        let length = resolution.length() * PERIODS_MAX as Nanos;
-        let starts = (times.min..=times.max).step_by(length as usize);
-        starts.map(move |min| Self {
-            resolution,
-            times: TimeRange {
-                min,
-                max: times.max.min(min.saturating_add(length - 1)),
-            },
-        })
-    }
-
-    /// The number of the period that holds a time of the tile.
-    pub fn period_of(self, time: Nanos) -> usize {
-        ((time - self.times.min) / self.resolution.length()) as usize
-    }
-
-    pub fn start_of(self, period: usize) -> Nanos {
-        self.times.min + period as Nanos * self.resolution.length()
-    }
-
-    /// Those that overlap `times`.
-    pub fn periods_in(self, times: TimeRange) -> Periods {
-        let (mut periods, within) = (Periods::default(), self.times.intersection(times));
-        if !within.is_empty() {
-            (self.period_of(within.min)..=self.period_of(within.max))
-                .for_each(|it| periods.insert(it));
-        }
-        periods
-    }
-
-    /// From the first of the periods to the last. `None` if there are none.
-    pub fn hull(self, periods: Periods) -> Option<TimeRange> {
-        let mut numbers = (0..PERIODS_MAX).filter(|&it| periods.contains(it));
-        let first = numbers.next()?;
-        Some(self.times_of(first, numbers.next_back().unwrap_or(first)))
-    }
-
-    fn times_of(self, first: usize, last: usize) -> TimeRange {
-        TimeRange {
-            min: self.start_of(first),
-            max: self.start_of(last) + (self.resolution.length() - 1),
-        }
-    }
-}
-
-impl Periods {
-    pub fn insert(&mut self, period: usize) {
-        self.0[period / 64] |= 1 << (period % 64);
-    }
-
-    pub fn contains(self, period: usize) -> bool {
-        self.0[period / 64] >> (period % 64) & 1 == 1
-    }
-
-    pub fn with(self, other: Self) -> Self {
-        Self(std::array::from_fn(|at| self.0[at] | other.0[at]))
-    }
-
-    pub fn without(self, other: Self) -> Self {
-        Self(std::array::from_fn(|at| self.0[at] & !other.0[at]))
-    }
-
-    pub fn count(self) -> usize {
-        self.0.iter().map(|bits| bits.count_ones() as usize).sum()
-    }
 }
 
 impl Pending {
@@ -125,15 +44,12 @@ impl Pending {
 
     /// What it has outside these periods, and what within them.
     pub fn split(&self, periods: Periods) -> (Self, Self) {
-        let without = |unwanted: Periods| {
-            let mut rest = Self::everywhere(self.everywhere.without(unwanted));
-            (self.by_service.iter()).for_each(|(name, own)| rest.add(name, own.without(unwanted)));
-            rest
+        let part = |of: fn(Periods, Periods) -> Periods| {
+            let mut part = Self::everywhere(of(self.everywhere, periods));
+            (self.by_service.iter()).for_each(|(name, own)| part.add(name, of(*own, periods)));
+            part
         };
-        (
-            without(periods),
-            without(Periods(periods.0.map(|bits| !bits))),
-        )
+        (part(Periods::without), part(Periods::within))
     }
 
     /// About what it takes.
@@ -177,11 +93,10 @@ impl Pending {
 
     /// The hull of its times, and a test that passes exactly its rows. `None` if it is empty.
     pub fn rows(&self, tile: Tile) -> Option<(TimeRange, Predicate)> {
-        let hull = tile.hull(
-            self.by_service
-                .values()
-                .fold(self.everywhere, |all, it| all.with(*it)),
-        )?;
+        let any = (self.by_service.values()).fold(self.everywhere, |all, it| all.with(*it));
+        let mut numbers = (0..PERIODS_MAX).filter(|&it| any.contains(it));
+        let first = numbers.next()?;
+        let hull = tile.times_of(first, numbers.next_back().unwrap_or(first));
         // `None` stands for every service.
         let services_in = |period: usize| {
             let some = self

@@ -15,7 +15,7 @@ use foyer::{Cache, CacheBuilder, S3FifoConfig};
 use parking_lot::Mutex;
 use stratum_model::Digest;
 
-use crate::error::Result;
+use crate::{Result, Scan};
 
 /// What a batch and its place in the cache cost, beside its buffers.
 const OVERHEAD_BYTES: usize = 256;
@@ -149,5 +149,20 @@ impl AggregateCache {
         let lock = Arc::default();
         working.insert(key, Arc::downgrade(&lock));
         lock
+    }
+}
+
+impl Scan {
+    /// What `compute` gives, and whether that was cached. Queries that want it at once share the work.
+    pub(super) async fn cached<T: Cached>(
+        &self,
+        key: Digest,
+        compute: impl Future<Output = Result<T>>,
+    ) -> Result<(T, bool)> {
+        let is_large = self.query.account.is_large();
+        match &self.query.resources.aggregate_cache {
+            Some(cache) => cache.get_or_compute(key, is_large, compute).await,
+            None => Ok((compute.await?, false)),
+        }
     }
 }

@@ -108,15 +108,32 @@ impl Histogram {
     pub fn add(&mut self, value: Rounded, rows: u64, heap_bytes: &mut usize) {
         match self.place_of(value) {
             Some(count) => *count += rows,
-            None => {
-                *heap_bytes -= self.heap_bytes();
-                self.listed.push((value, rows));
-                if self.listed.len() >= 2 * self.sorted + UNSORTED_MIN {
-                    self.tidy();
-                }
-                *heap_bytes += self.heap_bytes();
-            }
+            None => self.add_elsewhere(value, rows, heap_bytes),
         }
+    }
+
+    /// Likewise, all the counts of a state.
+    pub fn merge(&mut self, state: &[u8], heap_bytes: &mut usize) {
+        read_state(state).for_each(|(value, rows)| self.add(value, rows, heap_bytes));
+    }
+
+    #[inline(never)]
+    fn add_elsewhere(&mut self, value: Rounded, rows: u64, heap_bytes: &mut usize) {
+        *heap_bytes -= self.heap_bytes();
+        let (length, end) = (self.array.len(), usize::from(self.first) + self.array.len());
+        match value {
+            // Buckets mostly come in order, so more are about to follow.
+            Rounded::Bucket(it) if (end..end + length / 2).contains(&it.number()) => {
+                self.array.reserve_exact(length / 2);
+                self.array.resize(length + length / 2, 0);
+                self.array[it.number() - usize::from(self.first)] = rows;
+            }
+            _ => self.listed.push((value, rows)),
+        }
+        if self.listed.len() >= 2 * self.sorted + UNSORTED_MIN {
+            self.tidy();
+        }
+        *heap_bytes += self.heap_bytes();
     }
 
     #[inline]
@@ -170,7 +187,10 @@ impl Histogram {
     /// For each rank, the first value at which the count reaches it, and that count. `None` if there
     /// are no rows.
     pub fn at_ranks(&self, ranks: &[f64], is_descending: bool) -> Option<Vec<(Rounded, u64)>> {
-        let mut counts = Vec::from_iter(self.counts().map(|(it, rows)| (it.value(), it, rows)));
+        let mut counts = Vec::with_capacity(self.array.len() / 2 + self.listed.len());
+        self.counts()
+            .for_each(|(it, rows)| counts.push((it.value(), it, rows)));
+        // Stable, which is quick since the array is in order.
         counts.sort_by(|a, b| a.0.total_cmp(&b.0));
         if is_descending {
             counts.reverse();

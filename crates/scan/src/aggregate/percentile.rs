@@ -125,11 +125,12 @@ impl Histograms {
     /// Adds each state to its group.
     pub fn merge(&mut self, states: &ArrayRef, groups: impl Iterator<Item = usize>) {
         for (state, group) in states.as_binary::<i32>().iter().zip(groups) {
-            let histogram = &mut self.each[group];
-            for (value, rows) in read_state(state.unwrap_or_default()) {
-                histogram.add(value, rows, &mut self.heap_bytes);
-            }
+            self.merge_state(group, state.unwrap_or_default());
         }
+    }
+
+    pub fn merge_state(&mut self, group: usize, state: &[u8]) {
+        self.each[group].merge(state, &mut self.heap_bytes);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Histogram> {

@@ -1,10 +1,12 @@
 //! Turns blocks into the counts of a query's terms.
 
+mod counts;
 mod terms;
 
 use stratum_format::{Severity, derived::Damage};
 
-pub use terms::{Term, TermCounts, TermLabel, TermRows};
+pub use counts::{Grouping, TermCounts, TermLabel, TermReader, TermRows};
+pub use terms::Term;
 
 /// In a label's first byte, beside the severity: the rows are logs that have no body.
 pub(crate) const NO_BODY: u8 = 0x80;

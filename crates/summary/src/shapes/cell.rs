@@ -1,7 +1,7 @@
 //! A count with its coordinates, packed so that sorting numbers sorts cells.
 
 /// A *tick* is ten seconds.
-pub(crate) const TICKS_PER_HOUR: usize = 360;
+pub const TICKS_PER_HOUR: usize = 360;
 
 /// From the highest bits: its window, stream, content, attributes and tick, and its rows.
 ///

@@ -201,6 +201,12 @@ impl Labels {
         }
     }
 
+    /// For labels that have one field each.
+    pub fn first_values(&self) -> impl Iterator<Item = &[u8]> {
+        let value = |pairs: &[u32]| Pair::read(self.pairs.texts.get(*pairs.first()?))?.value;
+        (self.labels.numbers.iter()).map(move |pairs| value(pairs).unwrap_or_default())
+    }
+
     pub fn distinct(&self, fields: &[Field]) -> DistinctLabels {
         let pair = |number: u32| Pair::read(self.pairs.texts.get(number)).expect("it was checked");
         let matters = |number| {

@@ -14,7 +14,7 @@
 //! The base can answer anything, but has nearly a cell for each row. A *projection* is the base added
 //! up over some dimensions or over longer periods. Which are small depends on the data, so each
 //! segment keeps those that turn out to be (`projection`). A query judges each template and label
-//! once, and then adds up the smallest projection that tells apart what it must (`reading`).
+//! once, and then adds up the smallest projection that tells apart what it must (`choice`, `reading`).
 //!
 //! Spans are also counted across services, by duration alone, so that the latency of thousands of
 //! services is not thousands of reads ([`SegmentName::of_all`]).
@@ -23,6 +23,7 @@
 
 mod block;
 mod cell;
+mod choice;
 mod cube;
 mod dictionary;
 mod labels;
@@ -33,13 +34,14 @@ mod segment;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use cell::{Cell, TICKS_PER_HOUR};
+pub(crate) use cell::Cell;
+pub use cell::TICKS_PER_HOUR;
 pub(crate) use cube::{
     CELLS_MAX, Cube, NO_BODY_TEMPLATE, TEMPLATE, UNKNOWN_TEMPLATE, has_too_many,
 };
 pub(crate) use labels::LabelsBuilder;
 pub use labels::{DistinctLabels, Label};
 pub(crate) use merge::merge_segments;
-pub use reading::{Classes, Reading, UNWANTED};
+pub use reading::{Classes, Reading, Series, UNWANTED};
 pub(crate) use segment::EncodedSegment;
 pub use segment::{Segment, SegmentEntry, SegmentName};

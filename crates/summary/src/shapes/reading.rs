@@ -1,20 +1,15 @@
 //! Adds up a segment's rows by what a query tells apart, from as few cells as will do.
 //!
-//! The query puts the templates, attribute sets, streams and ticks into *classes*. A projection will
-//! do if whatever it has added together is of one class. Of those, the one with the fewest cells in
-//! the blocks that can matter is read.
-//!
-//! A search that leaves out one host would need every other host's cells. Instead all rows are counted
-//! from a projection without streams, as if they were of the usual class, and then that host's cells
-//! are moved from the usual class to their own.
+//! The query puts the templates, attribute sets, streams and ticks into *classes*. Each combination of
+//! classes has a *place*, and a cell finds its own by a look-up for each of its numbers.
 
 use stratum_format::derived::Damage;
 use stratum_model::Extent;
 
 use super::{
-    Segment, TICKS_PER_HOUR,
+    Segment,
     block::{Block, BlockEntry, Dimension},
-    projection::Projection,
+    choice::{Choice, Chooser},
 };
 
 /// The class of whatever no matching row has.
@@ -65,27 +60,30 @@ struct Pass {
     constant: [Option<u64>; 4],
 }
 
+/// The content is last, so that the durations of one group of spans have neighbouring places.
 const DIMENSIONS: [Dimension; 4] = [
     Dimension::Stream,
-    Dimension::Content,
     Dimension::Attributes,
     Dimension::Tick,
+    Dimension::Content,
 ];
 
-/// A projection that will do, and its blocks that can matter.
-struct Choice<'a> {
-    projection: &'a Projection,
-    blocks: Vec<&'a BlockEntry>,
-    cells: u64,
+/// The sums that differ only in the class of their content.
+#[expect(missing_docs, reason = "the fields are classes")]
+pub struct Series<'a> {
+    pub stream: u32,
+    pub attributes: u32,
+    pub tick: u32,
+    first_place: u64,
+    sums: &'a [(u64, i64)],
 }
 
-/// The classes as projections with less detail see them. `None` where they would be mixed.
-struct Coarse<'a> {
-    classes: &'a Classes,
-    content: Option<Vec<u32>>,
-    attributes: Option<Vec<u32>>,
-    /// By resolution, and then by a period's first tick.
-    ticks: [Option<Vec<u32>>; 4],
+impl Series<'_> {
+    /// Each class that has rows, in order, and how many.
+    #[inline]
+    pub fn contents(&self) -> impl Iterator<Item = (u32, i64)> + Clone {
+        (self.sums.iter()).map(|&(place, rows)| ((place - self.first_place) as u32, rows))
+    }
 }
 
 impl<'a> Reading<'a> {
@@ -93,9 +91,9 @@ impl<'a> Reading<'a> {
     pub fn new(segment: &'a Segment, classes: &Classes) -> Option<Self> {
         let all = [
             &classes.streams,
-            &classes.contents,
             &classes.attributes,
             &classes.ticks,
+            &classes.contents,
         ];
         let count = |of: &Vec<u32>| {
             of.iter()
@@ -118,7 +116,9 @@ impl<'a> Reading<'a> {
             sorted: 0,
         };
         if places > 0 {
-            reading.plan(&Coarse::new(segment, classes));
+            for choice in Chooser::new(segment, classes).choose() {
+                reading.add_pass(choice);
+            }
             let cells: u64 = reading.blocks.iter().map(|it| u64::from(it.0.cells)).sum();
             if places <= cells.clamp(DENSE_SUMS_MIN, DENSE_SUMS_MAX) {
                 reading.dense = vec![0; places as usize];
@@ -127,56 +127,7 @@ impl<'a> Reading<'a> {
         Some(reading)
     }
 
-    fn plan(&mut self, coarse: &Coarse) {
-        let (segment, own) = (self.segment, &coarse.classes.streams);
-        let with_streams = |streams: &[u32]| {
-            coarse
-                .choose(segment, true, streams)
-                .expect("the base will do")
-        };
-        let by_group = usual_classes(own, &segment.groups.streams);
-        let usual = Vec::from_iter(
-            segment
-                .groups
-                .streams
-                .iter()
-                .map(|&it| by_group[it as usize]),
-        );
-        let only_unusual = |classes: &[u32]| {
-            let class = |at: usize| {
-                if own[at] == usual[at] {
-                    UNWANTED
-                } else {
-                    classes[at]
-                }
-            };
-            Vec::from_iter((0..own.len()).map(class))
-        };
-        let (direct, moved) = (
-            with_streams(own),
-            with_streams(&only_unusual(&vec![0; own.len()])),
-        );
-        match coarse.choose(segment, false, &by_group) {
-            Some(all) if all.cells + moved.cells < direct.cells => {
-                self.add_pass(coarse, all, &by_group, None);
-                self.add_pass(
-                    coarse,
-                    moved,
-                    &only_unusual(own),
-                    Some(&only_unusual(&usual)),
-                );
-            }
-            _ => self.add_pass(coarse, direct, own, None),
-        }
-    }
-
-    fn add_pass(
-        &mut self,
-        coarse: &Coarse,
-        choice: Choice<'a>,
-        streams: &[u32],
-        counted_in: Option<&[u32]>,
-    ) {
+    fn add_pass(&mut self, choice: Choice<'a, '_>) {
         if choice.blocks.is_empty() {
             return;
         }
@@ -191,8 +142,12 @@ impl<'a> Reading<'a> {
             };
             Vec::from_iter(classes.iter().map(step))
         };
-        let [content, attributes, ticks] = coarse.of(choice.projection).expect("it was chosen");
-        let classes = [streams, content, attributes, ticks];
+        let classes = [
+            choice.streams,
+            choice.attributes,
+            choice.ticks,
+            choice.contents,
+        ];
         let steps: [_; 4] = std::array::from_fn(|it| steps_of(it, classes[it]));
         let constant = |steps: &[u64]| {
             steps
@@ -201,8 +156,8 @@ impl<'a> Reading<'a> {
                 .filter(|first| steps.iter().all(|it| it == first))
         };
         let mut constant = steps.each_ref().map(|it| constant(it));
-        constant[0] = constant[0].filter(|_| counted_in.is_none());
-        let counted_in = counted_in.map(|it| steps_of(0, it));
+        constant[0] = constant[0].filter(|_| choice.counted_in.is_none());
+        let counted_in = choice.counted_in.map(|it| steps_of(0, it));
         self.blocks
             .extend(choice.blocks.iter().map(|&it| (it, self.passes.len())));
         self.passes.push(Pass {
@@ -275,23 +230,25 @@ impl<'a> Reading<'a> {
         self.sorted = self.sparse.len();
     }
 
-    /// Each combination of a stream's, a content's, an attribute set's and a tick's class that has
-    /// rows, and how many.
-    pub fn sums(mut self) -> impl Iterator<Item = ([usize; 4], i64)> {
+    /// Shows each combination of classes that has rows.
+    pub fn finish(mut self, mut visit: impl FnMut(Series)) {
         self.add_up_sparse();
-        let all = (0..).zip(self.dense).chain(self.sparse);
-        all.filter(|it| it.1 != 0).map(move |(mut place, rows)| {
-            let mut classes = [0; 4];
-            for (class, count) in classes.iter_mut().zip(self.counts).rev() {
-                // Most dimensions have one class, and a division takes as long as all the rest.
-                (*class, place) = match count {
-                    1 => (0, place),
-                    _ if place < count => (place as usize, 0),
-                    _ => ((place % count) as usize, place / count),
-                };
-            }
-            (classes, rows)
-        })
+        self.sparse.retain(|it| it.1 != 0);
+        (self.sparse).extend((0..).zip(self.dense).filter(|it| it.1 != 0));
+        let (mut rest, [_, attributes, ticks, contents]) = (&self.sparse[..], self.counts);
+        while let [(place, _), ..] = rest {
+            let (series, first_place) = (place / contents, place - place % contents);
+            let own = rest.iter().take_while(|it| it.0 < first_place + contents);
+            let sums;
+            (sums, rest) = rest.split_at(own.count());
+            visit(Series {
+                stream: (series / ticks / attributes) as u32,
+                attributes: (series / ticks % attributes) as u32,
+                tick: (series % ticks) as u32,
+                first_place,
+                sums,
+            });
+        }
     }
 }
 
@@ -304,97 +261,4 @@ fn step(places: &mut [u64], numbers: &[u32], steps: &[u64]) -> Result<(), Damage
         *place += step;
     }
     Ok(())
-}
-
-impl<'a> Coarse<'a> {
-    fn new(segment: &Segment, classes: &'a Classes) -> Self {
-        let ticks = crate::Resolution::ALL.map(|resolution| {
-            let length = usize::from(resolution.ticks());
-            let start = |tick: usize| (tick / length * length, classes.ticks[tick]);
-            by_group(segment.ticks.clone().map(start), TICKS_PER_HOUR)
-        });
-        let severities = segment.groups.attributes.iter().map(|&it| it as usize);
-        Self {
-            classes,
-            content: by_group(classes.contents.iter().map(|&class| (0, class)), 1),
-            attributes: by_group(severities.zip(classes.attributes.iter().copied()), 256),
-            ticks,
-        }
-    }
-
-    /// The classes of a projection's contents, attributes and ticks, if it will do.
-    fn of(&self, Projection { detail, .. }: &Projection) -> Option<[&[u32]; 3]> {
-        let full = [&self.classes.contents, &self.classes.attributes];
-        Some([
-            if detail.content {
-                full[0]
-            } else {
-                self.content.as_ref()?
-            },
-            if detail.attributes {
-                full[1]
-            } else {
-                self.attributes.as_ref()?
-            },
-            self.ticks[detail.resolution as usize].as_ref()?,
-        ])
-    }
-
-    /// The cheapest of the projections that have streams, or of those that have groups of them.
-    fn choose<'s>(
-        &self,
-        segment: &'s Segment,
-        has_streams: bool,
-        streams: &[u32],
-    ) -> Option<Choice<'s>> {
-        let wants =
-            |classes: Option<&[u32]>| classes.is_none_or(|it| it.iter().any(|&it| it != UNWANTED));
-        let choice = |projection: &'s Projection| {
-            let [.., ticks] = self.of(projection)?;
-            let matters =
-                |it: &&BlockEntry| wants(ticks.get(it.ticks())) && wants(streams.get(it.streams()));
-            let blocks = Vec::from_iter(projection.blocks.iter().filter(matters));
-            let cells = blocks.iter().map(|it| u64::from(it.cells)).sum();
-            Some(Choice {
-                projection,
-                blocks,
-                cells,
-            })
-        };
-        let candidates = segment
-            .projections
-            .iter()
-            .filter(|it| it.detail.stream == has_streams);
-        candidates.filter_map(choice).min_by_key(|it| it.cells)
-    }
-}
-
-/// From members with their groups and classes, the class of each group, if none has two.
-fn by_group(members: impl Iterator<Item = (usize, u32)>, groups: usize) -> Option<Vec<u32>> {
-    let mut classes = vec![None; groups];
-    for (group, class) in members {
-        if *classes[group].get_or_insert(class) != class {
-            return None;
-        }
-    }
-    Some(
-        classes
-            .into_iter()
-            .map(|it| it.unwrap_or(UNWANTED))
-            .collect(),
-    )
-}
-
-/// For each group, the class that most of its members have, if one does. Else it is any of theirs.
-fn usual_classes(classes: &[u32], groups: &[u32]) -> Vec<u32> {
-    // Boyer and Moore's majority vote.
-    let mut votes = vec![(UNWANTED, 0); groups.iter().max().map_or(0, |&it| it as usize + 1)];
-    for (&class, &group) in classes.iter().zip(groups) {
-        let vote = &mut votes[group as usize];
-        *vote = match *vote {
-            (_, 0) => (class, 1),
-            (leader, lead) => (leader, if leader == class { lead + 1 } else { lead - 1 }),
-        };
-    }
-    votes.into_iter().map(|it| it.0).collect()
 }

@@ -1,6 +1,9 @@
 //! A segment as it is stored: its entry in the summary's footer, its header and its body.
 
-use std::ops::RangeInclusive;
+use std::{
+    borrow::Cow,
+    ops::{Range, RangeInclusive},
+};
 
 use bytes::Bytes;
 use stratum_format::derived::{Damage, decode};
@@ -126,6 +129,11 @@ impl SegmentEntry {
         times(self.first_tick).hull(times(self.last_tick))
     }
 
+    /// The same, by the numbers of their ticks in the day.
+    pub fn ticks(&self) -> Range<usize> {
+        self.first_tick as usize..self.last_tick as usize + 1
+    }
+
     pub(crate) fn hour(&self) -> usize {
         self.first_tick as usize / TICKS_PER_HOUR
     }
@@ -206,13 +214,8 @@ impl Segment {
     }
 
     /// Of a segment of all services: each stream's.
-    pub fn services(&self) -> Vec<String> {
-        let DistinctLabels { distinct, places } = self.streams.distinct(&[Field::service()]);
-        let name = |&place: &u32| match &distinct[place as usize].values[0] {
-            FieldValue::Text(name) => name.clone(),
-            _ => String::new(),
-        };
-        places.iter().map(name).collect()
+    pub fn services(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        self.streams.first_values().map(String::from_utf8_lossy)
     }
 
     /// How many templates or buckets it has.

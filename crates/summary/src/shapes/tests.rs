@@ -124,10 +124,15 @@ fn answer(
     for (number, &extent) in extents.iter().enumerate() {
         reading.add(number, at(extent))?;
     }
-    Ok((
-        reading.sums().collect(),
-        extents.iter().map(|it| it.length as usize).sum(),
-    ))
+    let mut sums = Sums::new();
+    reading.finish(|it| {
+        let classes = |content| [it.stream, content, it.attributes, it.tick].map(|it| it as usize);
+        sums.extend(
+            it.contents()
+                .map(|(content, rows)| (classes(content), rows)),
+        );
+    });
+    Ok((sums, extents.iter().map(|it| it.length as usize).sum()))
 }
 
 fn add_up(rows: &[Row], question: &Question) -> Sums {
@@ -164,6 +169,7 @@ fn random_question(random: &mut SmallRng) -> Question {
             2 if value / step != one / step => UNWANTED,
             3 if value / step == one / step => UNWANTED,
             4 => u32::from(value / step == one / step),
+            6 if value < one => UNWANTED,
             5 if value / step % 2 == 1 => UNWANTED,
             _ => 0,
         };

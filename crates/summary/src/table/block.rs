@@ -4,7 +4,7 @@
 //! are cut into *series*, one for each label. Labels rise within a key and periods within a series,
 //! so all but the first of each are stored as steps, which are mostly 1.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stratum_format::derived::{Damage, Packed, compress, decode, decompress};
@@ -93,6 +93,12 @@ impl Rows {
         (0..self.len()).map(|number| self.get(number))
     }
 
+    /// They hold the labels of its cells.
+    pub fn labels(&self) -> Range<u32> {
+        let labels = || self.cells.items().iter().map(|cell| cell.label);
+        labels().min().unwrap_or(0)..labels().max().map_or(0, |it| it + 1)
+    }
+
     pub fn clear(&mut self) {
         self.keys.clear();
         self.cells.clear();
@@ -152,8 +158,8 @@ impl Block {
         lookup: &'a Lookup,
     ) -> impl Iterator<Item = (usize, &'a [u8])> {
         let (first, last) = (&lookup.heads.start()[..], &lookup.heads.end()[..]);
-        (self.keys.iter().enumerate())
-            .skip_while(move |(_, key)| *key < first)
+        (self.keys.partition_point(|key| key < first)..self.keys.len())
+            .map(|number| (number as usize, self.keys.get(number)))
             .map(|(number, key)| (number, key.split_at(last.len().min(key.len()))))
             .take_while(move |(_, (head, _))| *head <= last)
             .map(|(number, (_, tail))| (number, tail))

@@ -1,4 +1,7 @@
 //! A summary's table of contents, and what it says is missing.
+//!
+//! With 3,000 services a footer lists some 20,000 labels, blocks and segments, of which a query wants a
+//! few. So the entries stay encoded, and a binary search decodes those that it meets.
 
 use std::{ops::Range, sync::Arc};
 
@@ -8,8 +11,9 @@ use stratum_format::{
     derived::{self, Damage},
 };
 use stratum_model::{Entry, Extent, MINUTE, Nanos, ObjectName, TimeRange};
+use stratum_wire::{Input, WireType};
 
-use super::{Block, block::Rows};
+use super::{Block, block::Rows, label_order};
 use crate::{Lookup, Resolution, Segment, SegmentEntry, SegmentName, interner::Arena};
 
 /// Gaps that are this near become one, so that a day has few.
@@ -19,18 +23,22 @@ const GAPS_JOINED_WITHIN: Nanos = 10 * MINUTE;
 #[derive(Debug)]
 pub struct SummaryFooter {
     object: ObjectName,
-    contents: Contents,
+    object_bytes: u64,
     pub(super) labels: Arc<Arena<u8>>,
+    blocks: Arena<u8>,
+    gaps: Vec<Gap>,
+    segments: Arena<u8>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Contents {
-    /// A severity and a service each. Only [`SummaryFooter`] keeps them.
-    pub labels: Vec<Bytes>,
-    pub blocks: Vec<BlockEntry>,
+    /// A severity and a service each.
+    pub labels: Arena<u8>,
+    /// Each is an encoded [`BlockEntry`].
+    pub blocks: Arena<u8>,
     pub gaps: Vec<Gap>,
-    /// In the order of their names' places.
-    pub segments: Vec<SegmentEntry>,
+    /// Each is an encoded [`SegmentEntry`]. They are in the order of their names' places.
+    pub segments: Arena<u8>,
 }
 
 #[derive(Debug)]
@@ -38,6 +46,8 @@ pub(super) struct BlockEntry {
     pub first_head: Bytes,
     pub last_head: Bytes,
     pub extent: Extent,
+    /// They hold the labels of its cells. `None` in older summaries.
+    pub labels: Option<Range<u32>>,
 }
 
 /// Times in which some rows were not counted, because that would have cost too much.
@@ -55,8 +65,27 @@ pub struct Gap {
 }
 
 stratum_wire::message!(Contents { 1 blocks, 2 gaps, 3 segments, 4 labels });
-stratum_wire::message!(BlockEntry { 1 first_head, 2 last_head, 3 extent });
+stratum_wire::message!(BlockEntry { 1 first_head, 2 last_head, 3 extent, 4 labels });
 stratum_wire::message!(Gap { 1 resolution, 2 service, 3 times });
+
+/// As a list of byte strings or of messages, without an allocation for each.
+impl stratum_wire::Field for Arena<u8> {
+    fn put_field(&self, number: u32, out: &mut Vec<u8>) {
+        Vec::from_iter(self.iter().map(Bytes::copy_from_slice)).put_field(number, out);
+    }
+
+    fn merge(all: &mut Option<Self>, wire: WireType, from: &mut Input) -> stratum_wire::Result<()> {
+        if wire != WireType::LengthDelimited {
+            return Err(stratum_wire::Error::Malformed("a list has the wrong type"));
+        }
+        all.get_or_insert_default().push(from.delimited()?.rest());
+        Ok(())
+    }
+
+    fn absent() -> stratum_wire::Result<Self> {
+        Ok(Self::default())
+    }
+}
 
 impl Gap {
     pub(super) fn join(gaps: &mut Vec<Self>) {
@@ -75,25 +104,26 @@ impl Gap {
 impl SummaryFooter {
     /// `bytes` are those at `entry.footer`.
     pub fn decode(entry: &Entry, bytes: &[u8]) -> Result<Self, FormatError> {
-        let mut contents: Contents = derived::open(entry, bytes)?;
+        let Contents {
+            mut labels,
+            mut blocks,
+            mut gaps,
+            mut segments,
+        } = derived::open(entry, bytes)?;
         // As in any derived object, the entry alone says which day it is of.
-        for gap in &mut contents.gaps {
+        for gap in &mut gaps {
             gap.times = gap.times.on_day_of(entry.times.hull().min);
         }
-        let segments = || contents.segments.iter();
-        let is_sound = entry.holds(contents.blocks.iter().map(|block| block.extent))
-            && entry.holds(segments().flat_map(|it| [it.body, it.header]))
-            && segments().all(SegmentEntry::is_sound);
-        Damage::check(is_sound, "a block lies beyond its end")
-            .map_err(|it| it.of(&entry.object))?;
-        let mut labels = Arena::default();
-        for label in std::mem::take(&mut contents.labels) {
-            labels.push(&label);
+        for list in [&mut labels, &mut blocks, &mut segments] {
+            list.shrink_to_fit();
         }
         Ok(Self {
-            labels: labels.into(),
             object: entry.object.clone(),
-            contents,
+            object_bytes: entry.bytes,
+            labels: labels.into(),
+            blocks,
+            gaps,
+            segments,
         })
     }
 
@@ -101,10 +131,10 @@ impl SummaryFooter {
     pub fn check(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
         let part = |extent| derived::verified(&entry.object, whole, extent);
         let footer = Self::decode(entry, &part(entry.footer)?)?;
-        for extent in footer.extents() {
-            footer.rows(&part(extent)?)?;
+        for block in 0..footer.block_count() {
+            footer.rows(&part(footer.extent(block)?)?)?;
         }
-        footer.all_segments().iter().try_for_each(|segment| {
+        footer.all_segments()?.iter().try_for_each(|segment| {
             let (header, body) = (part(segment.header)?, part(segment.body)?);
             Segment::check(segment, &header, &body).map_err(|damage| footer.damaged(damage))
         })
@@ -112,36 +142,88 @@ impl SummaryFooter {
 
     /// What its counts lack.
     pub fn gaps(&self) -> &[Gap] {
-        &self.contents.gaps
+        &self.gaps
     }
 
-    /// The numbers of the blocks that may have what a look-up wants.
-    pub fn blocks_for(&self, lookup: &Lookup) -> Range<usize> {
-        let blocks = &self.contents.blocks;
-        blocks.partition_point(|block| *block.last_head < **lookup.heads.start())
-            ..blocks.partition_point(|block| *block.first_head <= **lookup.heads.end())
+    /// The numbers of the labels of each of the `services`, or else of all.
+    pub fn labels_of(&self, services: Option<&[String]>) -> Vec<Range<u32>> {
+        let of_service = |name: &String| {
+            let first_not = |holds: fn(&[u8], &[u8]) -> bool| {
+                (self.labels).partition_point(|it| holds(label_order(it).0, name.as_bytes()))
+            };
+            first_not(|a, b| a < b)..first_not(|a, b| a <= b)
+        };
+        match services {
+            Some(names) => names.iter().map(of_service).collect(),
+            None => Vec::from_iter(Some(0..self.labels.len())),
+        }
+    }
+
+    /// Where the blocks are that may have what a look-up wants of these [labels](Self::labels_of).
+    pub fn blocks_for(
+        &self,
+        lookup: &Lookup,
+        labels: &[Range<u32>],
+    ) -> Result<Vec<Extent>, FormatError> {
+        let is_before = |block| Ok(*self.block_entry(block)?.last_head < **lookup.heads.start());
+        let is_wanted = |own: Range<u32>| {
+            (labels.iter()).any(|it| it.start.max(own.start) < it.end.min(own.end))
+        };
+        let mut extents = Vec::new();
+        for block in try_partition_point(self.blocks.len(), is_before)?..self.blocks.len() {
+            let block = self.block_entry(block)?;
+            if *block.first_head > **lookup.heads.end() {
+                break;
+            } else if is_wanted(block.labels.unwrap_or(0..u32::MAX)) {
+                extents.push(block.extent);
+            }
+        }
+        Ok(extents)
     }
 
     /// Those of one name.
-    pub fn segments(&self, name: &SegmentName) -> &[SegmentEntry] {
-        let (all, place) = (&self.contents.segments, name.place());
-        let rest = &all[all.partition_point(|it| it.name.place() < place)..];
-        &rest[..rest.iter().take_while(|it| it.name == *name).count()]
+    pub fn segments(&self, name: &SegmentName) -> Result<Vec<SegmentEntry>, FormatError> {
+        let (count, place) = (self.segments.len(), name.place());
+        let first = try_partition_point(count, |it| Ok(self.segment(it)?.name.place() < place))?;
+        let rest = (first..count).map(|it| self.segment(it));
+        (rest.take_while(|it| !matches!(it, Ok(other) if other.name != *name))).collect()
     }
 
-    /// Of every service.
-    pub fn all_segments(&self) -> &[SegmentEntry] {
-        &self.contents.segments
+    pub(super) fn all_segments(&self) -> Result<Vec<SegmentEntry>, FormatError> {
+        let numbers = 0..self.segments.len();
+        numbers.map(|it| self.segment(it)).collect()
     }
 
-    /// Of each block, in order.
-    pub fn extents(&self) -> impl ExactSizeIterator<Item = Extent> {
-        self.contents.blocks.iter().map(|block| block.extent)
+    pub(super) fn block_count(&self) -> u32 {
+        self.blocks.len()
     }
 
-    /// Where a block is.
-    pub fn extent(&self, block: usize) -> Extent {
-        self.contents.blocks[block].extent
+    pub(crate) fn extent(&self, block: u32) -> Result<Extent, FormatError> {
+        Ok(self.block_entry(block)?.extent)
+    }
+
+    fn block_entry(&self, number: u32) -> Result<BlockEntry, FormatError> {
+        let is_sound = |it: &BlockEntry| self.holds(it.extent);
+        self.checked(self.blocks.get(number), is_sound)
+    }
+
+    fn segment(&self, number: u32) -> Result<SegmentEntry, FormatError> {
+        let is_sound =
+            |it: &SegmentEntry| it.is_sound() && self.holds(it.body) && self.holds(it.header);
+        self.checked(self.segments.get(number), is_sound)
+    }
+
+    fn holds(&self, extent: Extent) -> bool {
+        extent.range().end <= self.object_bytes
+    }
+
+    fn checked<T: stratum_wire::Message>(
+        &self,
+        bytes: &[u8],
+        is_sound: impl Fn(&T) -> bool,
+    ) -> Result<T, FormatError> {
+        let check = |it| Damage::check(is_sound(&it), "a block lies beyond its end").map(|()| it);
+        (derived::decode(bytes).and_then(check)).map_err(|damage| self.damaged(damage))
     }
 
     /// `bytes` are those at one of its extents.
@@ -161,9 +243,22 @@ impl SummaryFooter {
 
     /// About what it takes in a cache.
     pub fn memory_bytes(&self) -> usize {
-        256 + self.contents.blocks.len() * 192
-            + self.labels.items().len()
-            + 8 * self.labels.len() as usize
-            + (self.contents.gaps.len() + self.contents.segments.len()) * 128
+        let lists = [&*self.labels, &self.blocks, &self.segments];
+        256 + lists.map(Arena::memory_bytes).iter().sum::<usize>() + self.gaps.len() * 128
     }
+}
+
+/// The first of the numbers below `count` that is not before what is sought.
+fn try_partition_point(
+    count: u32,
+    is_before: impl Fn(u32) -> Result<bool, FormatError>,
+) -> Result<u32, FormatError> {
+    let mut failure = Ok(());
+    let point = crate::interner::partition_point(count, |number| {
+        is_before(number).unwrap_or_else(|error| {
+            failure = Err(error);
+            false
+        })
+    });
+    failure.map(|()| point)
 }

@@ -28,21 +28,15 @@ pub fn merge_summaries(
     let open = |(entry, bytes): &(Arc<Entry>, Bytes)| {
         SummaryFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)
     };
-    let (footers, mut segments) = (
-        inputs.iter().map(open).collect::<Result<Vec<_>, _>>()?,
-        Vec::new(),
-    );
+    let footers = inputs.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+    let of_each = footers.iter().map(SummaryFooter::all_segments);
+    let (of_each, mut segments) = (of_each.collect::<Result<Vec<_>, _>>()?, Vec::new());
     let mut labels = Vec::from_iter(footers.iter().flat_map(|footer| footer.labels.iter()));
     labels.sort_by_key(|label| label_order(label));
     labels.dedup();
     let number = |label| labels.partition_point(|it| label_order(it) < label_order(label)) as u32;
-    for ((entry, bytes), footer) in inputs.iter().zip(&footers) {
-        segments.extend(
-            footer
-                .all_segments()
-                .iter()
-                .map(|it| (it, &entry.object, bytes)),
-        );
+    for (((entry, bytes), footer), own) in inputs.iter().zip(&footers).zip(&of_each) {
+        segments.extend(own.iter().map(|it| (it, &entry.object, bytes)));
         gaps.extend_from_slice(footer.gaps());
         let mut cursor = Cursor {
             entry,
@@ -108,7 +102,7 @@ struct Cursor<'a> {
     entry: &'a Entry,
     bytes: &'a Bytes,
     footer: &'a SummaryFooter,
-    next_block: usize,
+    next_block: u32,
     block: Rows,
     row: u32,
     /// For each of the input's labels, its number in the merge.
@@ -123,13 +117,13 @@ impl Cursor<'_> {
     /// Goes on to the next block if this one is used up. False at the end of the input.
     fn load(&mut self) -> Result<bool, FormatError> {
         while self.row == self.block.len() {
-            if self.next_block == self.footer.extents().len() {
+            if self.next_block == self.footer.block_count() {
                 return Ok(false);
             }
             let bytes = verified(
                 &self.entry.object,
                 self.bytes,
-                self.footer.extent(self.next_block),
+                self.footer.extent(self.next_block)?,
             )?;
             (self.block, self.row) = (self.footer.rows(&bytes)?, 0);
             self.next_block += 1;

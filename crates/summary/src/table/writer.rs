@@ -40,7 +40,8 @@ struct Objects {
     parts: Vec<Part>,
     finished: Vec<EncodedFile>,
     bytes: Blocks,
-    blocks: Vec<BlockEntry>,
+    /// Each is an encoded [`BlockEntry`].
+    blocks: Arena<u8>,
     object_weight: usize,
     block: Rows,
     block_weight: usize,
@@ -70,7 +71,7 @@ impl Writer {
                 parts,
                 finished: Vec::new(),
                 bytes: Blocks::default(),
-                blocks: Vec::new(),
+                blocks: Arena::default(),
                 object_weight: 0,
                 block: Rows::default(),
                 block_weight: 0,
@@ -136,11 +137,12 @@ impl Objects {
         }
         let extent = self.bytes.push(&self.block.encode());
         let head = |number| Bytes::copy_from_slice(head_of(self.block.get(number)));
-        self.blocks.push(BlockEntry {
+        self.blocks.push(&stratum_wire::encode(&BlockEntry {
             first_head: head(0),
             last_head: head(self.block.len() - 1),
             extent,
-        });
+            labels: Some(self.block.labels()),
+        }));
         self.object_weight += std::mem::take(&mut self.block_weight);
         self.block.clear();
     }
@@ -152,21 +154,18 @@ impl Objects {
         if self.blocks.is_empty() && self.segments.is_empty() && self.gaps.is_empty() {
             return;
         }
-        let place = |(entry, header): (SegmentEntry, Bytes)| SegmentEntry {
-            header: self.bytes.push(&header),
-            ..entry
-        };
-        let contents = Contents {
-            labels: self
-                .labels
-                .iter()
-                .filter(|_| !self.blocks.is_empty())
-                .map(Bytes::copy_from_slice)
-                .collect(),
-            segments: self.segments.drain(..).map(place).collect(),
+        let mut contents = Contents {
             blocks: std::mem::take(&mut self.blocks),
             gaps: self.gaps.clone(),
+            ..Contents::default()
         };
+        if !contents.blocks.is_empty() {
+            contents.labels = self.labels.clone();
+        }
+        for (entry, header) in self.segments.drain(..) {
+            let header = self.bytes.push(&header);
+            (contents.segments).push(&stratum_wire::encode(&SegmentEntry { header, ..entry }));
+        }
         let description = Description {
             kind: Kind::Summary,
             signal: self.signal,

@@ -83,12 +83,7 @@ impl SummaryScan {
                 .iter()
                 .map(|&it| attributes.distinct[it as usize].clone());
             let own = own.map(|it| (it.clone(), Some(by_severity.then_some(it.severity))));
-            let examples = Vec::from_iter(
-                segment
-                    .services()
-                    .into_iter()
-                    .map(|it| (it.into(), Vec::new())),
-            );
+            let examples = Vec::from_iter(segment.services().map(|it| (it.into(), Vec::new())));
             let classes = (0..examples.len() as u32).collect();
             return Ok((Classified::new(own), Classified { classes, examples }));
         };
@@ -239,7 +234,7 @@ impl SummaryScan {
 
     /// Every bucket that there is.
     pub(super) fn classify_buckets(&self) -> Classified<BucketClass> {
-        let mut firsts = HashMap::new();
+        let (mut firsts, mut last) = (Vec::<(Vec<_>, DurationBucket)>::new(), Vec::new());
         let key = |own: DurationBucket| {
             let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
                 LeafKind::Duration(comparison, bound) => {
@@ -247,12 +242,16 @@ impl SummaryScan {
                 }
                 _ => Truth::ANY,
             };
-            let truths = Vec::from_iter((0..self.plan.leaves.len()).map(of_leaf));
-            let alike = match self.plan.groups_by_duration {
-                true => own,
-                false => *firsts
-                    .entry((truths, own.middle().is_some()))
-                    .or_insert(own),
+            last.clear();
+            last.extend((0..self.plan.leaves.len()).map(of_leaf));
+            last.push(Some(own.middle().is_some()).into());
+            let alike = match firsts.iter().rfind(|it| it.0 == last) {
+                _ if self.plan.groups_by_duration => own,
+                Some(&(_, first)) => first,
+                None => {
+                    firsts.push((last.clone(), own));
+                    own
+                }
             };
             let key = if self.plan.outputs_durations {
                 own

@@ -19,6 +19,7 @@ mod classes;
 mod patterns;
 mod segments;
 mod shapes;
+mod sums;
 mod terms;
 
 use std::{
@@ -39,7 +40,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use self::classes::BucketClass;
+use self::classes::{BucketClass, Classified};
 use super::{Aggregation, Cached, weighted::Weighted};
 use crate::{Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce};
 
@@ -54,9 +55,11 @@ pub(crate) struct SummaryScan {
     plan: SummaryPlan,
     /// By leaf, for those that test columns.
     formulas: Vec<Option<Formula>>,
-    /// The class of each duration's bucket, and an example of each class.
-    buckets: OnceLock<(Vec<u32>, Arc<[BucketClass]>)>,
+    /// The class of each duration's bucket, and an example of each class. Only if the request reads those.
+    buckets: OnceLock<Classified<BucketClass>>,
     services: Option<Vec<String>>,
+    /// The positions that a tile last asked for, and their parts of all times. Most ask for the same.
+    last_parts: Mutex<(Vec<u32>, Vec<Arc<Entry>>)>,
     /// For the tasks that go ahead without memory from the pool, one for each core.
     unreserved: Arc<Semaphore>,
     /// Shared by the tiles that are being counted, unless one needs all of the query's memory.
@@ -132,6 +135,7 @@ impl SummaryScan {
                 formulas,
                 buckets: OnceLock::new(),
                 services,
+                last_parts: Mutex::default(),
                 unreserved: Semaphore::new(query.resources.cores).into(),
                 counting: RwLock::default(),
                 results,
@@ -195,15 +199,12 @@ impl SummaryScan {
         parts: &[Arc<Entry>],
         count: impl Future<Output = Result<Step>>,
     ) -> Result<Step> {
-        let query = &self.scan.query;
-        let cache = query.resources.aggregate_cache.as_ref();
-        let Some(cache) = cache.filter(|_| !parts.is_empty()) else {
+        if parts.is_empty() {
             return count.await;
-        };
+        }
         let names = Vec::from_iter(parts.iter().map(|it| &it.object));
         let key = Digest::of((asked, self.aggregation.fingerprint, names));
-        let (step, was_cached) =
-            (cache.get_or_compute(key, query.account.is_large(), count)).await?;
+        let (step, was_cached) = self.scan.cached(key, count).await?;
         (self.scan.counters.summary_tiles_from_cache).add(was_cached.into());
         Ok(step)
     }
@@ -299,10 +300,10 @@ impl SummaryScan {
         if self.plan.has_one_condition() || services.len() > SERVICES_OPENED_AHEAD_MAX {
             return true;
         }
-        let of_terms = self.term_lookups(tile).1;
+        let of_terms = self.parts_of_terms(tile);
         // The step that needs a footer will meet any error again.
         let (_, are_small) = tokio::join!(
-            self.open_objects(tile, &of_terms),
+            self.open_objects(&of_terms),
             self.has_small_segments(tile, services)
         );
         !are_small.unwrap_or(true)

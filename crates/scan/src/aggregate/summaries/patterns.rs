@@ -56,14 +56,8 @@ impl SummaryScan {
             let all = try_join_all(blocks).await?;
             Ok(concat_batches(empty.schema_ref(), &all)?)
         };
-        let Some(cache) = &query.resources.aggregate_cache else {
-            return read.await;
-        };
         let key = Digest::of(("patterns", &entry.object, extents));
-        Ok(cache
-            .get_or_compute(key, self.scan.query.account.is_large(), read)
-            .await?
-            .0)
+        Ok(self.scan.cached(key, read).await?.0)
     }
 
     /// Divides the classes of one segment's templates further. `patterns` are those of the templates.

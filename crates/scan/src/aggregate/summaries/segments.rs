@@ -5,36 +5,32 @@
 //! joined. Tasks run side by side. A small segment is fetched whole beside its header, which makes one round
 //! trip of three. The sums of each segment are cached, so a range that has moved on reads only its ends.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch, UInt8Array},
     datatypes::UInt8Type,
 };
 use bytes::Bytes;
-use itertools::iproduct;
+use futures::future::try_join_all;
+use itertools::Itertools;
 use stratum_format::derived::Damage;
 use stratum_memory::checkpoint;
 use stratum_model::{DAY, Digest, Entry, Extent, Nanos, Signal, TimeRange};
 use stratum_plan::summaries::{Periods, Tile};
 use stratum_summary::{
-    Classes, FieldValue, Label, Reading, Resolution, Segment, SegmentEntry, SegmentName,
-    SummaryFooter, UNWANTED,
+    Classes, Reading, Segment, SegmentEntry, SegmentName, SummaryFooter, TICKS_PER_HOUR, UNWANTED,
 };
 use tokio::{sync::OwnedSemaphorePermit, task::JoinSet};
 
-use super::{
-    SummaryScan,
-    classes::{BucketClass, Classified, Stream},
-    patterns::Content,
-};
-use crate::{Lease, QueryError, ReadAhead, Result, aggregate::Cached};
+use super::{SummaryScan, classes::Classified, patterns::Content, sums::Sums};
+use crate::{Lease, QueryError, ReadAhead, Result};
 
 const TASK_BYTES_MAX: usize = 2 << 20;
 /// So much takes 3 ms to transfer. Few smaller segments have projections, so most of one is needed anyway.
 const SMALL_SEGMENT_BYTES_MAX: usize = 256 << 10;
-/// Larger sums take nearly as long to add as to work out.
-const CACHED_BYTES_MAX: usize = 256 << 10;
+/// More take nearly as long to add as to work out.
+const CACHED_ROWS_MAX: usize = 32_768;
 /// The segments of more would crowd the cache.
 const CACHED_SERVICES_MAX: usize = 16;
 const TASKS_AT_ONCE_MAX: usize = 48;
@@ -61,45 +57,21 @@ struct Room {
 /// What one step wants of segments.
 pub(super) struct Asked {
     pub tile: Tile,
-    pub by_period: bool,
+    /// The runs of periods to add together. They make up the tile.
+    pub buckets: Vec<Range<usize>>,
     /// In the order of their positions.
     pub names: Vec<(SegmentName, Periods)>,
-}
-
-/// A segment's rows by class, and an example of each class.
-#[derive(Default)]
-pub(super) struct Sums {
-    pub streams: Vec<Stream>,
-    /// A content is what is known of a log's body, or a span's bucket.
-    pub bodies: Vec<Content>,
-    pub buckets: Arc<[BucketClass]>,
-    pub attributes: Vec<Label>,
-    pub rows: Vec<([u32; 4], i64)>,
 }
 
 /// With the start of each of its classes of ticks.
 type TimedSums = (Arc<Sums>, Vec<Nanos>);
 
-impl Cached for Arc<Sums> {
-    fn memory_bytes(&self) -> usize {
-        let of_value = |value: &FieldValue| match value {
-            FieldValue::Text(text) => 48 + text.len(),
-            _ => size_of::<FieldValue>(),
-        };
-        let values = (self.streams.iter().flat_map(|it| &it.1))
-            .chain(self.attributes.iter().flat_map(|it| &it.values))
-            .chain(self.bodies.iter().flat_map(|it| &it.pattern));
-        let examples = self.streams.len() + self.attributes.len() + self.bodies.len();
-        let rows = self.rows.capacity() * size_of::<([u32; 4], i64)>();
-        values.map(of_value).sum::<usize>() + examples * 128 + size_of_val(&*self.buckets) + rows
-    }
-}
-
-/// A segment whose sums are not cached.
-struct Unread<'a> {
-    name: &'a SegmentName,
-    entry: &'a SegmentEntry,
+/// A segment that is wanted.
+struct Unread {
+    name: SegmentName,
+    entry: SegmentEntry,
     ticks: Classified<Nanos>,
+    /// Where its sums are cached, if they may be.
     key: Option<Digest>,
 }
 
@@ -127,124 +99,143 @@ pub(super) type Object = (Arc<Entry>, Arc<SummaryFooter>);
 
 struct Task {
     object: Object,
-    /// Each with the number of its name.
-    segments: Vec<(usize, SegmentEntry)>,
+    segments: Vec<Unread>,
+}
+
+fn day_of(tile: Tile) -> Nanos {
+    TimeRange::window(tile.times.min, DAY).min
 }
 
 impl Asked {
-    fn day(&self) -> Nanos {
-        TimeRange::window(self.tile.times.min, DAY).min
-    }
-
-    fn tasks(&self, objects: &[Object]) -> Vec<Task> {
-        let positions = self.names.iter().map(|it| it.0.position());
-        let order = Vec::from_iter(positions.zip(0usize..));
-        let mut tasks = Vec::<Task>::new();
-        for object in objects {
-            let (part, mut bytes) = (object.0.part, TASK_BYTES_MAX);
-            let within = &order[order.partition_point(|it| it.0 < part.min)..];
-            for &(_, name) in within.iter().take_while(|it| it.0 <= part.max) {
-                let (own, periods) = &self.names[name];
-                for segment in object.1.segments(own) {
-                    if periods.without(self.tile.periods_in(segment.times(self.day()))) == *periods
-                    {
-                        continue;
-                    }
-                    if bytes + segment.bytes() > TASK_BYTES_MAX {
-                        bytes = 0;
-                        tasks.push(Task {
-                            object: object.clone(),
-                            segments: Vec::new(),
-                        });
-                    }
-                    bytes += segment.bytes();
-                    let task = tasks.last_mut().expect("one was begun");
-                    task.segments.push((name, segment.clone()));
-                }
+    /// Each class is a bucket. There are none if nothing of the segment is wanted.
+    fn classify_ticks(&self, wanted: Periods, segment: &SegmentEntry) -> Classified<Nanos> {
+        let periods = self.tile.numbers_in(segment.times(day_of(self.tile)));
+        let (mut all, own, mut bucket) = (Classified::default(), segment.ticks(), 0..0);
+        for period in periods.filter(|&it| wanted.contains(it)) {
+            if period >= bucket.end {
+                bucket = self.buckets[self.buckets.partition_point(|it| it.end <= period)].clone();
+                all.examples.push(self.tile.start_of(bucket.start));
+                all.classes.resize(TICKS_PER_HOUR, UNWANTED);
             }
-        }
-        tasks
-    }
-
-    /// Each class is a period, or all of them.
-    fn classify_ticks(&self, name: usize, segment: &SegmentEntry) -> Classified<Nanos> {
-        let (mut all, times) = (Classified::default(), segment.times(self.day()));
-        let hour = TimeRange::window(times.min, Resolution::Hour.length());
-        let wanted = times.intersection(self.tile.times);
-        for time in (hour.min..=hour.max).step_by(Resolution::TenSeconds.length() as usize) {
-            let period = wanted.contains(time).then(|| self.tile.period_of(time));
-            let Some(period) = period.filter(|&it| self.names[name].1.contains(it)) else {
-                all.classes.push(UNWANTED);
-                continue;
-            };
-            let start = self.tile.start_of(if self.by_period { period } else { 0 });
-            if all.examples.last() != Some(&start) {
-                all.examples.push(start);
+            let ticks = self.tile.ticks_of(period);
+            for tick in ticks.start.max(own.start)..ticks.end.min(own.end) {
+                all.classes[tick % TICKS_PER_HOUR] = all.examples.len() as u32 - 1;
             }
-            all.classes.push(all.examples.len() as u32 - 1);
         }
         all
     }
 }
 
 impl SummaryScan {
-    /// Whether all that these services have in a tile is no more than one task.
-    pub(super) async fn has_small_segments(&self, tile: Tile, services: &[String]) -> Result<bool> {
+    /// All that these services have in a tile.
+    async fn segments_of(
+        &self,
+        tile: Tile,
+        services: &[String],
+    ) -> Result<Vec<(Object, Vec<SegmentEntry>)>> {
         let names = Vec::from_iter(services.iter().map(|it| SegmentName::of_service(it)));
         let parts = self.parts(tile, names.iter().map(SegmentName::position));
-        let (objects, _) = self.open_objects(tile, &parts).await?;
-        let day = TimeRange::window(tile.times.min, DAY).min;
-        let segments = iproduct!(&objects, &names).flat_map(|(it, name)| it.1.segments(name));
-        let within = segments.filter(|it| it.times(day).overlaps(tile.times));
-        Ok(within.map(SegmentEntry::bytes).sum::<usize>() <= TASK_BYTES_MAX)
+        let with_segments = |object: Object| {
+            let segments = names.iter().map(|name| object.1.segments(name));
+            let mut segments: Vec<_> = segments.flatten_ok().try_collect()?;
+            segments.retain(|it: &SegmentEntry| it.times(day_of(tile)).overlaps(tile.times));
+            Ok((object, segments))
+        };
+        let objects = self.open_objects(&parts).await?;
+        objects.into_iter().map(with_segments).collect()
+    }
+
+    /// Whether all that these services have in a tile is no more than one task.
+    pub(super) async fn has_small_segments(&self, tile: Tile, services: &[String]) -> Result<bool> {
+        let objects = self.segments_of(tile, services).await?;
+        let segments = objects.iter().flat_map(|it| &it.1);
+        Ok(segments.map(SegmentEntry::bytes).sum::<usize>() <= TASK_BYTES_MAX)
+    }
+
+    /// Has the headers of the services' large segments ready for a later step.
+    pub(super) async fn open_headers(&self, tile: Tile, services: &[String]) -> Result<()> {
+        let (query, objects) = (&self.scan.query, self.segments_of(tile, services).await?);
+        let open = async |((entry, footer), segments): &(Object, Vec<SegmentEntry>)| {
+            let large = Vec::from_iter(segments.iter().filter(|it| !is_small(it)));
+            let footers = &query.resources.footers;
+            footers.segments(entry, footer, &large, &query.reads).await
+        };
+        try_join_all(objects.iter().map(open)).await.map(drop)
     }
 
     /// Gives `add` the sums of each segment, under a CPU permit.
     pub(super) async fn read_segments(
         self: &Arc<Self>,
-        asked: &Arc<Asked>,
+        asked: &Asked,
         objects: &[Object],
         mut add: impl FnMut(&Sums, &[Nanos]) -> Result<()>,
     ) -> Result<()> {
-        let (mut tasks, mut running) = (asked.tasks(objects).into_iter(), JoinSet::new());
+        let (mut ready, tasks) = self.recall(asked, objects)?;
+        let (mut tasks, mut running) = (tasks.into_iter(), JoinSet::new());
+        let mut room = Room::default();
         loop {
             for task in tasks.by_ref().take(TASKS_AT_ONCE_MAX - running.len()) {
-                let (this, asked) = (self.clone(), asked.clone());
+                let this = self.clone();
                 let read = async move {
-                    let sums = this.read_task(&asked, &task).await;
+                    let sums = this.read_task(&task.object, task.segments).await;
                     sums.inspect_err(|error| this.report(&task.object.0, error))
                 };
                 self.scan.query.account.spawn(&mut running, read);
             }
+            let mut permit = self.scan.query.cpu_permit().await;
+            for (sums, times) in ready {
+                add(&sums, &times)?;
+                permit.pause().await;
+            }
+            drop((permit, room));
             let Some(ended) = running.join_next().await else {
                 return Ok(());
             };
-            let ((sums, _room), _permit) = (ended??, self.scan.query.cpu_permit().await);
-            (sums.iter()).try_for_each(|(sums, times)| add(sums, times))?;
+            (ready, room) = ended??;
         }
     }
 
-    /// The sums that are cached, and the other segments.
-    fn recall<'a>(&self, asked: &'a Asked, task: &'a Task) -> (Vec<TimedSums>, Vec<Unread<'a>>) {
+    /// The sums that are cached, and tasks for the other segments.
+    fn recall(&self, asked: &Asked, objects: &[Object]) -> Result<(Vec<TimedSums>, Vec<Task>)> {
         let cache = self.scan.query.resources.aggregate_cache.as_ref();
-        let (mut cached, mut unread) = (Vec::new(), Vec::new());
-        for (name, entry) in &task.segments {
-            let ticks = asked.classify_ticks(*name, entry);
-            let segment = (&task.object.0.object, entry.header(), &ticks.classes);
-            let key = (asked.names.len() <= CACHED_SERVICES_MAX)
-                .then(|| Digest::of(("segment", self.aggregation.fingerprint, segment)));
-            match key.and_then(|key| cache?.get(key)) {
-                Some(sums) => cached.push((sums, ticks.examples)),
-                None => unread.push(Unread {
-                    name: &asked.names[*name].0,
-                    entry,
-                    ticks,
-                    key,
-                }),
+        let cache = cache.filter(|_| asked.names.len() <= CACHED_SERVICES_MAX);
+        let (mut cached, mut tasks) = (Vec::new(), Vec::<Task>::new());
+        for object @ (summary, footer) in objects {
+            let (names, mut bytes) = (&asked.names, TASK_BYTES_MAX);
+            let names = &names[names.partition_point(|it| it.0.position() < summary.part.min)..];
+            let names = &names[..names.partition_point(|it| it.0.position() <= summary.part.max)];
+            for (name, periods) in names {
+                let segments = footer.segments(name).map_err(QueryError::from);
+                for entry in segments.inspect_err(|error| self.report(summary, error))? {
+                    let ticks = asked.classify_ticks(*periods, &entry);
+                    if ticks.examples.is_empty() {
+                        continue;
+                    }
+                    let segment = (&summary.object, entry.header(), &ticks.classes);
+                    let key = cache
+                        .map(|_| Digest::of(("segment", self.aggregation.fingerprint, segment)));
+                    if let Some(sums) = key.and_then(|key| cache?.get(key)) {
+                        cached.push((sums, ticks.examples));
+                        continue;
+                    }
+                    if bytes + entry.bytes() >= TASK_BYTES_MAX {
+                        let (object, segments) = (object.clone(), Vec::new());
+                        tasks.push(Task { object, segments });
+                        bytes = 0;
+                    }
+                    bytes += entry.bytes();
+                    let task = tasks.last_mut().expect("one was begun");
+                    task.segments.push(Unread {
+                        name: name.clone(),
+                        entry,
+                        ticks,
+                        key,
+                    });
+                }
             }
         }
         (self.scan.counters.summary_segments_from_cache).add(cached.len());
-        (cached, unread)
+        Ok((cached, tasks))
     }
 
     /// Their headers, and the bodies of the small ones.
@@ -273,20 +264,23 @@ impl SummaryScan {
         Ok((segments?, Source { object, bodies }))
     }
 
-    async fn read_task(&self, asked: &Asked, task: &Task) -> Result<(Vec<TimedSums>, Room)> {
-        let (query, footer) = (&self.scan.query, &task.object.1);
+    async fn read_task(
+        &self,
+        object: &Object,
+        unread: Vec<Unread>,
+    ) -> Result<(Vec<TimedSums>, Room)> {
+        let (query, footer) = (&self.scan.query, &object.1);
         let damaged = |damage: Damage| QueryError::from(footer.damaged(damage));
         let (mut room, decoded_ahead) = (Room::default(), &query.resources.decoded_ahead);
-        let (mut all, unread) = self.recall(asked, task);
-        if unread.is_empty() {
-            return Ok((all, room));
-        }
-        let entries = Vec::from_iter(unread.iter().map(|it| it.entry));
-        let (segments, source) = (self.open_segments(&task.object, &entries, &mut room)).await?;
+        let (entries, mut all) = (
+            Vec::from_iter(unread.iter().map(|it| &it.entry)),
+            Vec::new(),
+        );
+        let (segments, source) = self.open_segments(object, &entries, &mut room).await?;
 
         let (mut wanted, permit) = (Vec::new(), query.cpu_permit().await);
         for (unread, segment) in unread.into_iter().zip(&segments) {
-            let labels = self.classify_segment(unread.name, segment)?;
+            let labels = self.classify_segment(&unread.name, segment)?;
             if !labels.0.examples.is_empty() && !labels.1.examples.is_empty() {
                 wanted.push((&**segment, labels, unread));
             } else {
@@ -320,7 +314,7 @@ impl SummaryScan {
             let own = truths.split_off(..segment.contents() * self.plan.phrases.len());
             let contents = own.and_then(|own| self.classify_contents(segment, own));
             let lacking = || damaged(Damage::new("a segment lacks some of its contents"));
-            let (mut contents, buckets) = contents.ok_or_else(lacking)?;
+            let mut contents = contents.ok_or_else(lacking)?;
             if let Some(rest) = &mut patterns {
                 let count = segment.contents();
                 let left = rest.num_rows().checked_sub(count).ok_or_else(lacking)?;
@@ -341,9 +335,8 @@ impl SummaryScan {
             let sums = Sums {
                 streams: streams.examples,
                 bodies: contents.examples,
-                buckets,
                 attributes: attributes.examples,
-                rows: Vec::new(),
+                ..Sums::default()
             };
             readings.push((reading, sums, ticks.examples, key));
         }
@@ -366,43 +359,35 @@ impl SummaryScan {
                 }
                 reading.add(number, &bytes).map_err(damaged)?;
             }
-            let narrow = |(classes, rows): ([usize; 4], _)| (classes.map(|it| it as u32), rows);
-            sums.rows = reading.sums().map(narrow).collect();
+            let buckets = self.buckets.get().map(|it| &it.examples[..]);
+            reading.finish(|series| sums.push(&series, buckets, self.plan.has_percentiles()));
             all.push((self.remember(key, sums)?, times));
         }
         Ok((all, room))
     }
 
-    fn remember(&self, key: Option<Digest>, sums: Sums) -> Result<Arc<Sums>> {
-        let sums = Arc::new(sums);
+    fn remember(&self, key: Option<Digest>, mut sums: Sums) -> Result<Arc<Sums>> {
         match self.scan.query.resources.aggregate_cache.as_ref().zip(key) {
-            Some((cache, key)) if sums.memory_bytes() <= CACHED_BYTES_MAX => {
-                cache.insert(key, sums)
+            Some((cache, key)) if sums.rows.len() <= CACHED_ROWS_MAX => {
+                sums.shrink_to_fit();
+                cache.insert(key, Arc::new(sums))
             }
-            _ => Ok(sums),
+            _ => Ok(Arc::new(sums)),
         }
     }
 
-    /// The classes of its contents, and for spans their examples. `None` if it has too many.
-    fn classify_contents(
-        &self,
-        segment: &Segment,
-        truths: &[u8],
-    ) -> Option<(Classified<Content>, Arc<[BucketClass]>)> {
-        let examples = vec![Content::default()];
-        if !self.plan.phrases.is_empty() {
-            Some((self.classify_templates(truths), Arc::default()))
+    /// The classes of its contents. `None` if it has too many.
+    fn classify_contents(&self, segment: &Segment, truths: &[u8]) -> Option<Classified<Content>> {
+        let classes = if !self.plan.phrases.is_empty() {
+            return Some(self.classify_templates(truths));
         } else if self.scan.filter.signal == Signal::Spans && self.plan.reads_durations() {
-            let (classes, buckets) = self.buckets.get_or_init(|| {
-                let Classified { classes, examples } = self.classify_buckets();
-                (classes, examples.into())
-            });
-            let classes = classes.get(..segment.contents())?.to_vec();
-            Some((Classified { classes, examples }, buckets.clone()))
+            let buckets = self.buckets.get_or_init(|| self.classify_buckets());
+            buckets.classes.get(..segment.contents())?.to_vec()
         } else {
-            let classes = vec![0; segment.contents()];
-            Some((Classified { classes, examples }, Arc::default()))
-        }
+            vec![0; segment.contents()]
+        };
+        let examples = vec![Content::default()];
+        Some(Classified { classes, examples })
     }
 
     /// The truth of each phrase for each of the segments' templates. It is cached, since a search is
@@ -426,17 +411,9 @@ impl SummaryScan {
             let truths: ArrayRef = Arc::new(UInt8Array::from(truths));
             Ok(RecordBatch::try_from_iter([("truths", truths)])?)
         };
-        let truths = match &query.resources.aggregate_cache {
-            None => judge.await?,
-            Some(cache) => {
-                let texts = Vec::from_iter(phrases.iter().map(|it| it.text()));
-                let key = Digest::of(("phrases", &source.object.0.object, &extents, texts));
-                cache
-                    .get_or_compute(key, self.scan.query.account.is_large(), judge)
-                    .await?
-                    .0
-            }
-        };
+        let texts = Vec::from_iter(phrases.iter().map(|it| it.text()));
+        let key = Digest::of(("phrases", &source.object.0.object, &extents, texts));
+        let (truths, _) = self.scan.cached(key, judge).await?;
         Ok(truths
             .column(0)
             .as_primitive::<UInt8Type>()
@@ -471,19 +448,5 @@ impl SummaryScan {
         let mut fetched = (self.fetch_extents(&source.object.0, &lacking).await?).into_iter();
         let each = held.into_iter().map(|it| it.or_else(|| fetched.next()));
         Ok(each.map(|it| it.expect("one was read for each")).collect())
-    }
-
-    pub(super) async fn fetch_extents(
-        &self,
-        entry: &Entry,
-        extents: &[Extent],
-    ) -> Result<Vec<Bytes>> {
-        let query = &self.scan.query;
-        self.scan.counters.summary_blocks_read.add(extents.len());
-        Ok(query
-            .resources
-            .store
-            .read(&entry.object, extents, &query.reads)
-            .await?)
     }
 }

@@ -1,6 +1,9 @@
 //! The second step of a tile: the shapes of the services that are still undecided.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use ahash::RandomState;
 use arrow::{
@@ -15,12 +18,13 @@ use stratum_summary::{DurationBucket, FieldValue, SegmentName, Truth};
 use super::{
     Open, Step, SummaryScan,
     patterns::{Content, body_column},
-    segments::{Asked, Sums},
+    segments::Asked,
+    sums::Sums,
     terms::time_column,
 };
 use crate::{
     Result,
-    aggregate::{histogram::Rounded, percentile::Histograms, weighted::Weighted},
+    aggregate::{percentile::Histograms, weighted::Weighted},
     evaluate::Columns,
 };
 
@@ -99,41 +103,24 @@ impl Shapes {
         let attributes =
             Vec::from_iter(attributes.map(|it| (it.severity, self.values.number_of(&it.values))));
         // Most patterns of a segment may have no row that matches, so each is kept once it has one.
-        let mut bodies = vec![None; sums.bodies.len().max(1)];
-        let bucket_of = |content: u32| sums.buckets.get(content as usize).copied();
-        // Rows that differ only in their durations mostly follow each other.
-        let mut last = None;
-        for &([stream, content, own, period], rows) in &sums.rows {
-            let bucket = bucket_of(content).unwrap_or_default();
-            let at = Some(content as usize).filter(|&it| it < bodies.len());
-            let (at, alike) = (at.unwrap_or(0), bucket.alike);
-            let number = match last {
-                Some((same, number)) if same == (stream, own, period, at, alike) => number,
-                _ => {
-                    let body = || {
-                        self.bodies
-                            .number(sums.bodies.get(at).cloned().unwrap_or_default())
-                    };
-                    let (service, of_stream) = streams[stream as usize];
-                    let (severity, of_row) = attributes[own as usize];
-                    let number = self.shapes.number(Shape {
-                        service,
-                        time: times[period as usize],
-                        severity,
-                        bucket: alike,
-                        body: *bodies[at].get_or_insert_with(body),
-                        values: [of_row, of_stream],
-                    });
-                    let count = self.shapes.values.len();
-                    self.rows.resize(count, 0);
-                    self.durations.iter_mut().for_each(|it| it.grow_to(count));
-                    last.insert(((stream, own, period, at, alike), number as usize))
-                        .1
-                }
-            };
-            self.rows[number] += rows;
+        let mut bodies = vec![None; sums.bodies.len()];
+        for (at, sum) in (0..).zip(&sums.rows) {
+            let (service, of_stream) = streams[sum.stream as usize];
+            let (severity, of_row) = attributes[sum.attributes as usize];
+            let body = || self.bodies.number_of(&sums.bodies[sum.body as usize]);
+            let number = self.shapes.number(Shape {
+                service,
+                time: times[sum.ticks as usize],
+                severity,
+                bucket: sum.bucket,
+                body: *bodies[sum.body as usize].get_or_insert_with(body),
+                values: [of_row, of_stream],
+            }) as usize;
+            self.rows.resize(self.shapes.values.len(), 0);
+            self.rows[number] += sum.rows;
             if let Some(all) = &mut self.durations {
-                all.add(number, Rounded::Bucket(bucket.own), rows as u64);
+                all.grow_to(self.rows.len());
+                all.merge_state(number, sums.durations.get(at));
             }
         }
     }
@@ -149,9 +136,12 @@ impl Shapes {
 fn segment_names(tile: Tile, wanted: &Pending) -> Vec<(SegmentName, Periods)> {
     let own = wanted.by_service.iter();
     let mut names = Vec::from_iter(own.map(|(name, it)| (SegmentName::of_service(name), *it)));
-    if wanted.everywhere.count() > 0 {
-        names.push((SegmentName::of_all(tile.resolution), wanted.everywhere));
+    let mut of_all = BTreeMap::<_, Periods>::new();
+    for (resolution, times) in tile.runs() {
+        let periods = of_all.entry(SegmentName::of_all(resolution)).or_default();
+        *periods = periods.with(tile.periods_in(times).within(wanted.everywhere));
     }
+    names.extend(of_all.into_iter().filter(|it| !it.1.is_empty()));
     names.sort_by_cached_key(|it| it.0.position());
     names
 }
@@ -171,27 +161,25 @@ impl SummaryScan {
         wanted: &Pending,
         parts: &[Arc<Entry>],
     ) -> Result<Step> {
-        let (objects, gaps) = self.open_objects(tile, parts).await?;
+        self.scan.query.expect_opens(parts.len());
+        let objects = self.open_objects(parts).await?;
         // An earlier step may have settled other services here, from parts whose gaps are narrower.
-        let gaps = gaps.into_iter().filter(|gap| gap.service.is_none());
-        let gaps = gaps.fold(Periods::default(), |all, gap| {
-            all.with(tile.periods_in(gap.times))
-        });
+        let gaps = objects.iter().flat_map(|it| it.1.gaps());
+        let gaps = gaps.filter(|gap| gap.service.is_none());
+        let gaps =
+            (gaps.map(|gap| tile.periods_lacking(gap))).fold(Periods::default(), Periods::with);
         let (taken, in_gaps) = wanted.split(gaps);
-        let names = segment_names(tile, &taken);
 
         // Periods that the output does not show make many more rows. They matter only if some rows
         // turn out to be undecided, to narrow what is left to scan.
-        let mut by_period = self.aggregation.reads(Fixed::Time);
+        let mut asked = Asked {
+            tile,
+            buckets: self.buckets(tile),
+            names: segment_names(tile, &taken),
+        };
         loop {
-            let asked = Arc::new(Asked {
-                tile,
-                by_period,
-                names: names.clone(),
-            });
             let (mut shapes, memory) = (Shapes::default(), self.scan.query.reserve("shapes"));
-            shapes.durations = (self.plan.outputs_durations && !self.plan.groups_by_duration)
-                .then(Histograms::default);
+            shapes.durations = self.plan.has_percentiles().then(Histograms::default);
             let add = |sums: &Sums, times: &[Nanos]| {
                 shapes.add(sums, times);
                 Ok(memory.try_resize(shapes.memory_bytes())?)
@@ -199,11 +187,11 @@ impl SummaryScan {
             self.read_segments(&asked, &objects, add).await?;
             let _permit = self.scan.query.cpu_permit().await;
             let (passing, undecided) = self.judge_shapes(tile, &shapes)?;
-            if by_period || undecided.by_service.is_empty() {
+            if asked.buckets.len() == tile.period_count() || undecided.by_service.is_empty() {
                 let missing = in_gaps;
                 return self.step(passing, Open { undecided, missing });
             }
-            by_period = true;
+            asked.buckets = (0..tile.period_count()).map(|it| it..it + 1).collect();
         }
     }
 

@@ -1,63 +1,100 @@
 //! The first step of a tile: the counts of the request's terms, in every service at once.
+//!
+//! They are first added up over all that the request does not read. That settles nearly every search for
+//! one term. If it leaves anything open, they are read again by service and period, to find out what.
 
 use std::{ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampNanosecondArray};
+use futures::future::OptionFuture;
 use stratum_format::{Column, Fixed, Severity};
 use stratum_model::Entry;
-use stratum_plan::summaries::{Periods, TermJudge, Tile};
-use stratum_summary::{Lookup, TermCounts, TermLabel, Truth};
+use stratum_plan::summaries::{TermJudge, Tile};
+use stratum_summary::{Grouping, TermCounts, TermLabel, Truth};
 
-use super::{Open, Step, SummaryScan};
+use super::{Open, SERVICES_OPENED_AHEAD_MAX, Step, SummaryScan, blocks::Counted};
 use crate::{Result, aggregate::weighted::Weighted};
 
 impl SummaryScan {
-    /// Each with the number of its term, and the summaries that may have them.
-    pub(super) fn term_lookups(&self, tile: Tile) -> (Vec<(usize, Lookup)>, Vec<Arc<Entry>>) {
-        let mut lookups = Vec::new();
-        for (number, term) in self.plan.terms.iter().enumerate() {
-            let own = term.lookups(tile.resolution, tile.times);
-            lookups.extend(own.map(|lookup| (number, lookup)));
-        }
-        let parts = self.parts(tile, lookups.iter().map(|it| it.1.position()));
-        (lookups, parts)
+    pub(super) fn parts_of_terms(&self, tile: Tile) -> Vec<Arc<Entry>> {
+        self.parts(tile, self.plan.terms.iter().map(|term| term.position()))
     }
 
     pub(super) async fn ask_terms(&self, tile: Tile) -> Result<Step> {
-        let (lookups, parts) = self.term_lookups(tile);
-        let count = self.count_terms(tile, &lookups, &parts);
+        let parts = self.parts_of_terms(tile);
+        let count = async {
+            let finest = Grouping::finest(self.services.as_deref());
+            for grouping in self.coarse_grouping().into_iter().chain([finest]) {
+                if let Some(step) = self.count_terms(tile, &parts, grouping).await? {
+                    return Ok(step);
+                }
+            }
+            unreachable!("the finest counts can leave anything open")
+        };
+        let names = self.services.as_ref();
+        let names = names
+            .filter(|it| it.len() <= SERVICES_OPENED_AHEAD_MAX && !self.plan.has_one_condition());
+        // Shapes will be asked next, and will meet any error again.
+        let headers = OptionFuture::from(names.map(|it| self.open_headers(tile, it)));
+        let count = async { tokio::join!(count, headers).0 };
         self.cached(("terms", tile), &parts, count).await
     }
 
+    fn coarse_grouping(&self) -> Option<Grouping<'_>> {
+        let reads = |it| self.aggregation.reads(it) || self.scan.filter.reads(&Column::Fixed(it));
+        let finest = Grouping::finest(None);
+        match (reads(Fixed::Service), reads(Fixed::Time)) {
+            _ if self.services.is_some() || !self.plan.has_one_exact_term() => None,
+            (true, true) => None,
+            (true, false) => Some(Grouping {
+                severities: self.scan.filter.severities,
+                by_severity: reads(Fixed::severity(self.scan.filter.signal)),
+                by_period: false,
+                ..finest
+            }),
+            // This is small with any detail, and so can serve other views of the same term.
+            (false, _) => Some(Grouping {
+                by_service: false,
+                ..finest
+            }),
+        }
+    }
+
+    /// `None` if something is left open, and the `grouping` is too coarse to say what.
     async fn count_terms(
         &self,
         tile: Tile,
-        lookups: &[(usize, Lookup)],
         parts: &[Arc<Entry>],
-    ) -> Result<Step> {
-        let services = self.services.as_deref();
-        let (objects, gaps) = self.open_objects(tile, parts).await?;
-        let mut open = Open::default();
+        grouping: Grouping<'_>,
+    ) -> Result<Option<Step>> {
+        let memory = self.scan.query.reserve("the counts of terms");
+        let Counted { counts, gaps } = self.read_terms(tile, parts, grouping, &memory).await?;
+        let (mut open, services) = (Open::default(), grouping.services);
         for gap in gaps {
-            let periods = tile.periods_in(gap.times);
+            let periods = tile.periods_lacking(&gap);
             match gap.service {
                 Some(name) if services.is_some_and(|it| it.binary_search(&name).is_err()) => {}
                 Some(name) => open.undecided.add(&name, periods),
                 None => open.missing.everywhere = open.missing.everywhere.with(periods),
             }
         }
-        let mut counts = TermCounts::new(&self.plan.terms, services, tile.resolution, tile.times);
-        let memory = self.scan.query.reserve("the counts of terms");
-        (self.add_blocks(&objects, lookups, &mut counts, &memory)).await?;
+        let is_finest = grouping.by_service && grouping.by_period;
+        if !is_finest && !open.undecided.is_empty()
+            || !grouping.by_period && !open.missing.is_empty()
+        {
+            return Ok(None);
+        }
 
         let _permit = self.scan.query.cpu_permit().await;
         let labels = Vec::from_iter(counts.labels());
         let truths = self.judge_term_labels(&labels)?;
         let mut judge = TermJudge::new(&self.plan, &truths);
+        let mut passing = self.add_up(tile, &counts, &labels, &mut judge, &mut open);
         // A service's labels are settled together, and the last may leave open what the first did not.
-        let passing = (self.add_up(tile, &counts, &labels, &mut judge, &mut open))
-            .or_else(|| self.add_up(tile, &counts, &labels, &mut judge, &mut open));
-        self.step(passing.expect("nothing more was left open"), open)
+        if passing.is_none() && is_finest {
+            passing = self.add_up(tile, &counts, &labels, &mut judge, &mut open);
+        }
+        passing.map(|it| self.step(it, open)).transpose()
     }
 
     /// For each leaf that the service and the severity settle, its truth for each label.
@@ -90,8 +127,11 @@ impl SummaryScan {
         judge: &mut TermJudge,
         open: &mut Open,
     ) -> Option<Weighted> {
-        let (buckets, by_service) = (self.buckets(tile), self.aggregation.reads(Fixed::Service));
-        let (mut terms, mut rows) = (Vec::new(), vec![0; tile.period_of(tile.times.max) + 1]);
+        let (mut terms, mut rows) = (Vec::new(), vec![0; counts.period_count()]);
+        let mut buckets = self.buckets(tile);
+        // If the periods were added together, the output has one bucket.
+        buckets[0].end = buckets[0].end.min(rows.len());
+        let by_service = self.aggregation.reads(Fixed::Service);
         // One label of each group, and the group's sum in each bucket.
         let (mut examples, mut sums, mut is_final) = (Vec::new(), Vec::<i64>::new(), true);
         let mut group_of_severity = [None; Severity::NAMES.len()];
@@ -107,7 +147,7 @@ impl SummaryScan {
             if !is_final || rows.iter().all(|&it| it == 0) {
                 continue;
             }
-            if left != Periods::default() {
+            if !left.is_empty() {
                 let periods = rows.iter_mut().enumerate();
                 (periods.filter(|it| left.contains(it.0))).for_each(|(_, count)| *count = 0);
             }
@@ -132,9 +172,9 @@ impl SummaryScan {
     }
 
     /// The runs of a tile's periods that the output cannot tell apart.
-    fn buckets(&self, tile: Tile) -> Vec<Range<usize>> {
+    pub(super) fn buckets(&self, tile: Tile) -> Vec<Range<usize>> {
         let (mut buckets, mut start) = (Vec::new(), 0);
-        while start <= tile.period_of(tile.times.max) {
+        while start < tile.period_count() {
             let alike = self.aggregation.times_like(tile.start_of(start));
             let end = tile.period_of(alike.max.clamp(tile.start_of(start), tile.times.max)) + 1;
             buckets.push(std::mem::replace(&mut start, end)..end);
