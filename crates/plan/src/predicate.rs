@@ -39,7 +39,7 @@ pub enum Predicate {
 }
 
 /// What [`Predicate::Matches`] looks for.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Pattern {
     /// A word or a phrase, as whole tokens in any case.
     Tokens(String),

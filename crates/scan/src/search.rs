@@ -55,7 +55,6 @@ pub(crate) struct Automata {
 
 impl Search {
     pub fn new(pattern: &Pattern, budget: &RegexBudget) -> Result<Self> {
-        let regex = |pattern| Self::regex(pattern, budget);
         match pattern {
             Pattern::Tokens(text) => {
                 let invalid = |error| QueryError::Invalid(format!("has_token: {error}"));
@@ -64,16 +63,10 @@ impl Search {
             Pattern::Like(text) if is_one_piece(text) => {
                 Ok(Self::Substring(StringViewArray::new_scalar(text)))
             }
-            Pattern::Like(text) => regex(format!("(?s){}", like_as_regex(text))),
-            Pattern::LikeInAnyCase(text) => {
-                // As in PostgreSQL. Simple case folding gives `İ` no partner.
-                let dotted = like_as_regex(text).replace(['i', 'I', 'İ'], "[iİ]");
-                regex(format!("(?si){dotted}"))
-            }
-            Pattern::Regex(text) => regex(text.clone()),
             Pattern::Subnet(text) => Subnet::new(text).map(Self::Subnet).ok_or_else(|| {
                 QueryError::Invalid(format!("{text:?} is not a subnet such as 10.0.0.0/8"))
             }),
+            _ => Self::regex(as_regex(pattern).expect("it is no other"), budget),
         }
     }
 
@@ -190,6 +183,20 @@ fn each(
         })
     });
     failure.map_or_else(|| Ok(BooleanArray::new(found, texts.nulls().cloned())), Err)
+}
+
+/// `None` for tokens and subnets.
+pub(crate) fn as_regex(pattern: &Pattern) -> Option<String> {
+    match pattern {
+        Pattern::Like(text) => Some(format!("(?s){}", like_as_regex(text))),
+        Pattern::LikeInAnyCase(text) => {
+            // As in PostgreSQL. Simple case folding gives `İ` no partner.
+            let dotted = like_as_regex(text).replace(['i', 'I', 'İ'], "[iİ]");
+            Some(format!("(?si){dotted}"))
+        }
+        Pattern::Regex(text) => Some(text.clone()),
+        Pattern::Tokens(_) | Pattern::Subnet(_) => None,
+    }
 }
 
 fn is_one_piece(pattern: &str) -> bool {

@@ -58,6 +58,6 @@ pub use shapes::{
     TICKS_PER_HOUR, UNWANTED,
 };
 pub use table::{Block, Gap, SummaryFooter, merge_summaries};
-pub use text::Phrase;
+pub use text::{Phrase, TemplateRegex};
 pub use tile::{Periods, Tile};
 pub use truth::Truth;

@@ -7,7 +7,10 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_format::{EncodedFile, RowsBuilder, derived, encode_file};
 use stratum_model::{token::Needle, *};
 
-use crate::{text::Masker, *};
+use crate::{
+    text::{Hidden, Masker, RegexJudge},
+    *,
+};
 
 type Stored = (Arc<Entry>, Bytes);
 
@@ -183,6 +186,67 @@ fn a_template_never_contradicts_its_body() {
 }
 
 #[test]
+fn a_template_never_contradicts_a_regex() {
+    const PIECES: [&str; 16] = [
+        "", "", ".*", ".", r"\d+", r"\b", r"\w{2}", r"\S+ ", "|", "(?i)", "$", "|^", "[^a-z]", "s",
+        "k", "m",
+    ];
+    let (random, mut masker, mut decided) =
+        (&mut SmallRng::seed_from_u64(6), Masker::default(), [0; 2]);
+    for _ in 0..4_000 {
+        let bodies = [(); 30].map(|()| match (text(random, 5), random.random_range(0..12)) {
+            (text, 0) => format!(r#"{{"a":"b\nc {}"}}"#, text.escape_default()),
+            (text, 1) => text.replace('s', "\u{17f}"),
+            (text, 2) => format!("5µs 7\u{212a} {text}"),
+            (text, 3) => format!("{text}35Ms 5µs"),
+            (text, _) => text,
+        });
+        let pattern = String::from_iter([(); 2].map(|()| {
+            let cut = String::from_iter(
+                needle(random, &bodies)
+                    .chars()
+                    .take(random.random_range(0..6)),
+            );
+            ::regex::escape(&cut) + PIECES.choose(random).unwrap()
+        }));
+        let Some(regex) = TemplateRegex::new(&regex_syntax::parse(&pattern).unwrap()) else {
+            continue;
+        };
+        let (mut judge, plain) = (
+            RegexJudge::new(&regex),
+            ::regex::Regex::new(&pattern).unwrap(),
+        );
+        for body in &bodies {
+            let (mut template, is_in) = (Vec::new(), plain.is_match(body));
+            masker.mask(body.as_bytes(), &mut template);
+            let truth = judge.is_in(&template, &masker.stamps, masker.hidden);
+            assert_eq!(truth | Some(is_in).into(), truth, "{pattern:?} in {body:?}");
+            assert!(
+                !judge
+                    .is_in(&template, &masker.stamps, Hidden::UNKNOWN)
+                    .is_decided()
+            );
+            decided[usize::from(is_in)] += usize::from(truth.is_decided());
+        }
+    }
+    assert!(decided.iter().all(|&count| count > 2_000), "{decided:?}");
+}
+
+#[test]
+fn every_character_that_a_template_shows_as_other_ascii_is_noted() {
+    let mut masker = Masker::default();
+    for character in '\u{80}'..=char::MAX {
+        let mut template = Vec::new();
+        masker.mask(character.encode_utf8(&mut [0; 4]).as_bytes(), &mut template);
+        let is_plain = template.iter().all(|&it| Hidden::NOT_ASCII.has(it));
+        assert!(
+            is_plain && !template.is_empty() || masker.hidden.is_untraceable(),
+            "{character:?}"
+        );
+    }
+}
+
+#[test]
 fn terms_count_each_row_once_however_summaries_are_merged_and_cut() {
     let random = &mut SmallRng::seed_from_u64(2);
     let bodies: Vec<_> = (0..1_200)
@@ -321,8 +385,13 @@ fn segment_truths(summary: &Stored, needle: &str) -> Vec<u8> {
         .unwrap()
         .template_extents()
     {
-        Segment::judge_templates(&bytes(extent), &[Phrase::new(needle).unwrap()], &mut truths)
-            .unwrap();
+        Segment::judge_templates(
+            &bytes(extent),
+            &[Phrase::new(needle).unwrap()],
+            &[],
+            &mut truths,
+        )
+        .unwrap();
     }
     truths
 }

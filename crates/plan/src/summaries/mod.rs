@@ -1,7 +1,7 @@
 //! Whether summaries can answer a request for groups, and how.
 //!
 //! 1. The measures must take weights, and every column must be one that summaries count by. The
-//!    body may only be searched for words and phrases, or be read as its pattern.
+//!    body may only be searched, or be read as its pattern.
 //! 2. The times are tiled with whole periods, each as coarse as the request's buckets allow.
 //! 3. In each tile the counts of the request's terms come first. They settle one term, and tell
 //!    which services have the others (`terms`).
@@ -20,7 +20,7 @@ mod test;
 
 use stratum_format::{Column, Fixed};
 use stratum_model::{DAY, HOUR, Signal, TimeRange};
-use stratum_summary::{Field, Phrase, Resolution, Term};
+use stratum_summary::{Field, Phrase, Resolution, Term, Truth};
 pub use stratum_summary::{Periods, Tile};
 
 pub use self::{
@@ -31,11 +31,14 @@ pub use self::{
     test::{Leaf, LeafKind, Test},
 };
 use crate::{
-    Comparison, Condition, Literal, Measure, Output, Pattern, Predicate, Scalar, ScanRequest,
+    Comparison, Condition, Literal, Measure, Output, Pattern, Postings, Predicate, Scalar,
+    ScanRequest,
 };
 
 /// Each is a look-up or two in every object. Further tests are left to shapes.
 const TERMS_MAX: usize = 8;
+/// Each reads every template.
+const REGEXES_MAX: usize = 8;
 
 /// How summaries answer a request.
 #[derive(Clone, Debug)]
@@ -47,6 +50,8 @@ pub struct SummaryPlan {
     pub leaves: Vec<Leaf>,
     /// What the leaves search bodies for.
     pub phrases: Vec<Phrase>,
+    /// Likewise: regexes and `LIKE`s.
+    pub regexes: Vec<Pattern>,
     /// What the leaves are, or imply. The totals come last, if they are needed.
     pub terms: Vec<Term>,
     /// Each field that the request reads, as a column and as summaries know it.
@@ -76,6 +81,7 @@ impl SummaryPlan {
             test: Test::And(Vec::new()),
             leaves: Vec::new(),
             phrases: Vec::new(),
+            regexes: Vec::new(),
             terms: Vec::new(),
             columns: Vec::new(),
             fields: Vec::new(),
@@ -105,11 +111,17 @@ impl SummaryPlan {
         // The id index leads straight to an id's few rows. Long words are in it too, but may be many.
         let seeks_id =
             |leaf: &Leaf| Condition::of(&leaf.predicate).names_ids() && !plan.is_exact_phrase(leaf);
-        let is_for_index =
-            Condition::of(&request.predicate).names_ids() && plan.leaves.iter().any(seeks_id);
+        let condition = Condition::of(&request.predicate);
+        let is_for_index = condition.names_ids() && plan.leaves.iter().any(seeks_id);
         // Errors lie apart in data files, and are fewer than all the templates that would be masked.
         let is_for_rows =
             plan.outputs_patterns && request.predicate.conjuncts().iter().any(passes_only_errors);
+        // No term says which services have a pattern, and a scan of them all shows the newest first.
+        let is_for_rows = is_for_rows
+            || !plan.regexes.is_empty()
+                && (plan.regexes.len() > REGEXES_MAX
+                    || request.predicate.conjuncts().iter().any(passes_only_errors)
+                    || matches!(condition.postings(&Default::default()), Postings::Anywhere));
         (!plan.counted.is_empty() && !is_for_index && !is_for_rows).then_some(plan)
     }
 
@@ -177,10 +189,24 @@ impl SummaryPlan {
         self.outputs_durations || self.leaves.iter().any(is_duration)
     }
 
+    /// How many phrases and regexes are put to each template.
+    pub fn search_count(&self) -> usize {
+        self.phrases.len() + self.regexes.len()
+    }
+
     /// Whether it must tell logs apart by their patterns.
     pub fn reads_patterns(&self) -> bool {
         let is_pattern = |leaf: &Leaf| matches!(leaf.kind, LeafKind::Pattern);
         self.outputs_patterns || self.leaves.iter().any(is_pattern)
+    }
+
+    /// The truth of a leaf that searches bodies, from that of each phrase and then of each regex.
+    pub fn truth_of_search(&self, leaf: usize, truths: &[Truth]) -> Option<Truth> {
+        match self.leaves[leaf].kind {
+            LeafKind::Phrase(phrase) => Some(truths[phrase]),
+            LeafKind::Regex(regex) => Some(truths[self.phrases.len() + regex]),
+            _ => None,
+        }
     }
 
     /// Whether the service, the severity and the period are all that the output reads.
@@ -254,6 +280,12 @@ impl SummaryPlan {
                 let term = phrase.term().cloned();
                 self.phrases.push(phrase);
                 (LeafKind::Phrase(self.phrases.len() - 1), term)
+            }
+            Predicate::Matches(text, pattern)
+                if text.is(Fixed::Body) && !matches!(pattern, Pattern::Subnet(_)) =>
+            {
+                self.regexes.push(pattern.clone());
+                (LeafKind::Regex(self.regexes.len() - 1), None)
             }
             Predicate::Exists(value)
             | Predicate::Compare(value, ..)

@@ -33,6 +33,8 @@ pub enum LeafKind {
     Fields(Vec<usize>),
     /// Whether the body has the phrase with this number.
     Phrase(usize),
+    /// Whether it matches the regex or the `LIKE` with this number.
+    Regex(usize),
     /// The body's pattern.
     Pattern,
     Duration(Comparison, i64),

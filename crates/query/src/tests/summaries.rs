@@ -63,6 +63,11 @@ pub fn test(random: &mut SmallRng, signal: Signal, depth: u32) -> String {
             format!("has_token(body, '{word}')"),
             format!("has_token(body, '{word} {other}')"),
             format!("log_pattern(body) LIKE '{word} %<*>'"),
+            format!("body LIKE '%{word} %{other}%'"),
+            format!(
+                "regexp_like(body, '{}')",
+                pick(random, &["(?i)^time|eclin", "d=pay_[0-9a]", r"\d$"])
+            ),
             format!("has_token(body, '{word} {other} id')"),
             format!(
                 "has_token(body, '{}')",
@@ -291,6 +296,10 @@ async fn everyday_counts_open_no_data_file() {
     for (key, rows) in [
         (bars, "logs WHERE has_token(body, 'timeout')"),
         ("host", "logs WHERE service = 'api'"),
+        (
+            bars,
+            "logs WHERE service = 'api' AND regexp_like(body, '^.imeou.* ')",
+        ),
         (
             "log_pattern(body)",
             "logs WHERE service = 'api' AND level = 'INFO'",

@@ -12,7 +12,7 @@ use crate::{
     interner::{Arena, Interner},
     read::NO_BODY,
     shapes::{NO_BODY_TEMPLATE, TEMPLATE},
-    text::{Masker, ShortToken},
+    text::{Hidden, Masker, ShortToken},
 };
 
 const TICKS_PER_DAY: usize = 8_640;
@@ -31,8 +31,9 @@ pub(super) struct ServiceRows {
     pub streams: Interner<Pair>,
     /// As segments have them.
     pub templates: Interner<u8>,
-    /// By template.
+    /// This and the next are by template.
     pub stamps: Arena<u32>,
+    pub hidden: Vec<Hidden>,
     /// By short token, tick and severity, in one number: how many rows have it, and the last.
     short_tokens: HashMap<u64, (u32, usize), RandomState>,
     /// What rows have been moved to the starts of, if anything.
@@ -195,7 +196,9 @@ impl ServiceRows {
         code.template = self.templates.intern(tail);
         if code.template == self.stamps.len() {
             self.stamps.push(&masker.stamps);
+            self.hidden.push(masker.hidden);
         }
+        self.hidden[code.template as usize].0 |= masker.hidden.0;
         let stamps = self.stamps.get_mut(code.template).iter_mut();
         stamps
             .zip(&masker.stamps)

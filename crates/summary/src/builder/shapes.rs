@@ -115,7 +115,7 @@ fn cube(service: &ServiceRows, kept: &[Kept], rows: &[&RowCode]) -> Cube {
                     service.templates.get(row.template),
                     service.stamps.get(row.template),
                 );
-                cube.templates.push(text, stamps)
+                (cube.templates).push_template(text, stamps, service.hidden[row.template as usize])
             }),
             None => row.bucket.0.into(),
         };

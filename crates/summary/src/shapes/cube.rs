@@ -112,7 +112,8 @@ fn sort_templates(templates: Dictionary, cells: &[Cell], rows: u64) -> (Dictiona
     order.sort_by_key(text);
     let (mut sorted, mut numbers) = (Dictionary::default(), vec![0; order.len()]);
     for same in order.chunk_by(|a, b| text(a) == text(b)) {
-        let number = sorted.push(text(&same[0]), templates.numbers.get(same[0]));
+        let hidden = Hidden(same.iter().fold(0, |all, &it| all | templates.hidden(it).0));
+        let number = sorted.push_template(text(&same[0]), templates.numbers.get(same[0]), hidden);
         for &template in same {
             numbers[template as usize] = number;
             let stamps = sorted.numbers.get_mut(number).iter_mut();

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use stratum_format::derived::{Damage, Packed, compress, decode, decompress};
 
-use crate::interner::Arena;
+use crate::{interner::Arena, text::Hidden};
 
 /// Before it is compressed, and without what is shared.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -20,6 +20,8 @@ const TEXT_BYTES_MAX: usize = 4 << 30;
 pub(crate) struct Dictionary {
     pub texts: Arena<u8>,
     pub numbers: Arena<u32>,
+    /// For templates, as far as it is known.
+    hidden: Vec<Hidden>,
 }
 
 struct Stored {
@@ -28,10 +30,12 @@ struct Stored {
     suffixes: Bytes,
     number_counts: Packed,
     numbers: Packed,
+    /// `None` in older summaries.
+    hidden: Option<Packed>,
 }
 
 stratum_wire::message!(Stored {
-    1 shared_lengths, 2 suffix_lengths, 3 suffixes, 4 number_counts, 5 numbers
+    1 shared_lengths, 2 suffix_lengths, 3 suffixes, 4 number_counts, 5 numbers, 6 hidden
 });
 
 impl Dictionary {
@@ -42,6 +46,18 @@ impl Dictionary {
     pub fn push(&mut self, text: &[u8], numbers: &[u32]) -> u32 {
         self.numbers.push(numbers);
         self.texts.push(text)
+    }
+
+    pub fn push_template(&mut self, text: &[u8], stamps: &[u32], hidden: Hidden) -> u32 {
+        if hidden != Hidden::UNKNOWN {
+            self.hidden.resize(self.len() as usize, Hidden::UNKNOWN);
+            self.hidden.push(hidden);
+        }
+        self.push(text, stamps)
+    }
+
+    pub fn hidden(&self, number: u32) -> Hidden {
+        *self.hidden.get(number as usize).unwrap_or(&Hidden::UNKNOWN)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u32])> {
@@ -79,6 +95,8 @@ impl Dictionary {
             suffixes: compress(suffixes).into(),
             number_counts: Packed::new(numbers().map(|it| it.len() as u64)),
             numbers: Packed::new(numbers().flatten().map(|&it| it.into())),
+            hidden: (!self.hidden.is_empty())
+                .then(|| Packed::new(range.clone().map(|at| self.hidden(at).0.into()))),
         };
         stratum_wire::encode(&stored).into()
     }
@@ -86,12 +104,19 @@ impl Dictionary {
     /// Appends the entries of a block.
     pub fn append(&mut self, block: &[u8]) -> Result<(), Damage> {
         let mut fits = true;
-        Block::decode(block, true)?.visit(|text, _, numbers| {
-            fits &= self.texts.items().len() + text.len() <= TEXT_BYTES_MAX;
-            if fits {
-                self.push(text, numbers);
-            }
-        })?;
+        Block::decode(block, true)?.visit(
+            |Visited {
+                 text,
+                 numbers,
+                 hidden,
+                 ..
+             }| {
+                fits &= self.texts.items().len() + text.len() <= TEXT_BYTES_MAX;
+                if fits {
+                    self.push_template(text, numbers, hidden);
+                }
+            },
+        )?;
         Damage::check(fits, "a dictionary is absurdly large")
     }
 }
@@ -103,6 +128,16 @@ pub(super) struct Block {
     suffix_lengths: Vec<u32>,
     number_counts: Vec<u32>,
     numbers: Vec<u32>,
+    hidden: Vec<u32>,
+}
+
+/// One entry.
+pub(super) struct Visited<'a> {
+    pub text: &'a [u8],
+    /// The length that it shares with the one before.
+    pub shared: usize,
+    pub numbers: &'a [u32],
+    pub hidden: Hidden,
 }
 
 impl Block {
@@ -116,7 +151,9 @@ impl Block {
             ),
             false => (vec![0; shared_lengths.len()], Vec::new()),
         };
+        let hidden = stored.hidden.filter(|_| with_numbers);
         Ok(Self {
+            hidden: hidden.map_or(Ok(Vec::new()), |it| it.unpack_narrow())?,
             suffixes: decompress(&stored.suffixes, SUFFIX_BYTES_MAX)?,
             suffix_lengths: stored.suffix_lengths.unpack_narrow()?,
             shared_lengths,
@@ -125,8 +162,12 @@ impl Block {
         })
     }
 
-    /// Each text, the length that it shares with the one before, and its numbers.
-    pub fn visit(&self, mut visit: impl FnMut(&[u8], usize, &[u32])) -> Result<(), Damage> {
+    pub fn len(&self) -> usize {
+        self.shared_lengths.len()
+    }
+
+    pub fn visit(&self, mut visit: impl FnMut(Visited)) -> Result<(), Damage> {
+        let mut hidden = self.hidden.iter();
         let (mut text, mut suffixes, mut numbers) =
             (Vec::new(), &self.suffixes[..], &self.numbers[..]);
         let lengths = self.shared_lengths.iter().zip(&self.suffix_lengths);
@@ -137,7 +178,12 @@ impl Block {
                 .ok_or_else(|| Damage::new("a dictionary's lengths do not add up"))?;
             text.truncate(shared as usize);
             text.extend_from_slice(suffix);
-            visit(&text, shared as usize, own);
+            visit(Visited {
+                text: &text,
+                shared: shared as usize,
+                numbers: own,
+                hidden: hidden.next().map_or(Hidden::UNKNOWN, |&it| Hidden(it)),
+            });
         }
         Ok(())
     }

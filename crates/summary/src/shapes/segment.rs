@@ -14,11 +14,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     CELLS_MAX, DistinctLabels, NO_BODY_TEMPLATE, TEMPLATE, TICKS_PER_HOUR,
-    dictionary::Block,
+    dictionary::{Block, Visited},
     labels::{Labels, StoredLabels},
     projection::{Detail, Groups, Projection},
 };
-use crate::{Field, FieldValue, Phrase, Resolution, Truth};
+use crate::{Field, FieldValue, Phrase, Resolution, TemplateRegex, Truth, text::RegexJudge};
 
 /// Whose rows some segments have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,7 +197,7 @@ impl Segment {
         let part =
             |extent: Extent| &body[extent.range().start as usize..extent.range().end as usize];
         for &extent in &segment.templates {
-            Block::decode(part(extent), true)?.visit(|_, _, _| {})?;
+            Block::decode(part(extent), true)?.visit(|_| {})?;
         }
         let mut blocks = segment.projections.iter().flat_map(|it| &it.blocks);
         blocks.try_for_each(|block| super::block::Block::open(block, part(block.extent))?.check())
@@ -231,7 +231,7 @@ impl Segment {
     /// Visits the pattern of each template at one of those extents: a text that has the same pattern
     /// as all of its bodies.
     pub fn visit_patterns(bytes: &[u8], mut visit: impl FnMut(FieldValue)) -> Result<(), Damage> {
-        Block::decode(bytes, false)?.visit(|text, _, _| {
+        Block::decode(bytes, false)?.visit(|Visited { text, .. }| {
             visit(match text {
                 [TEMPLATE, text @ ..] => {
                     of_template(text, SLOT).map_or(FieldValue::Unknown, FieldValue::Text)
@@ -242,31 +242,38 @@ impl Segment {
         })
     }
 
-    /// Appends the truth of each phrase, as a byte, for each template at one of those extents.
+    /// For each template at one of those extents, appends the truth of each phrase and then of each regex,
+    /// as a byte.
     pub fn judge_templates(
         bytes: &[u8],
         phrases: &[Phrase],
+        regexes: &[Option<TemplateRegex>],
         truths: &mut Vec<u8>,
     ) -> Result<(), Damage> {
-        let mut block = Block::decode(bytes, phrases.iter().any(Phrase::may_be_masked))?;
-        block.suffixes.make_ascii_lowercase();
-        // Where the last template was seen to hold each. Its neighbour mostly starts the same way.
-        let mut ends = vec![None; phrases.len()];
-        block.visit(|text, shared, stamps| {
-            for (phrase, end) in phrases.iter().zip(&mut ends) {
-                let truth = match text {
-                    [TEMPLATE, text @ ..] => {
-                        if end.is_none_or(|end| end + 1 >= shared) {
-                            *end = phrase.end_in(text, shared.saturating_sub(1));
-                        }
-                        end.map_or_else(|| phrase.is_hidden_in(text, stamps), |_| Truth::TRUE)
-                    }
-                    NO_BODY_TEMPLATE => Truth::NULL,
-                    _ => Truth::ANY,
-                };
-                truths.push(truth.to_byte());
+        let needs_stamps = !regexes.is_empty() || phrases.iter().any(Phrase::may_be_masked);
+        let mut block = Block::decode(bytes, needs_stamps)?;
+        let (first, width) = (truths.len(), phrases.len() + regexes.len());
+        truths.resize(first + block.len() * width, Truth::ANY.to_byte());
+        for (number, regex) in (first + phrases.len()..).zip(regexes) {
+            if let Some(mut judge) = regex.as_ref().map(RegexJudge::new) {
+                let own = truths.iter_mut().skip(number).step_by(width);
+                judge_each(&block, own, |it| {
+                    judge.is_in(it.text, it.numbers, it.hidden)
+                })?;
             }
-        })
+        }
+        block.suffixes.make_ascii_lowercase();
+        for (number, phrase) in (first..).zip(phrases) {
+            // Where the last template was seen to hold it. Its neighbour mostly starts the same way.
+            let (mut end, own) = (None, truths.iter_mut().skip(number).step_by(width));
+            judge_each(&block, own, |it| {
+                if end.is_none_or(|end| end >= it.shared) {
+                    end = phrase.end_in(it.text, it.shared);
+                }
+                end.map_or_else(|| phrase.is_hidden_in(it.text, it.numbers), |_| Truth::TRUE)
+            })?;
+        }
+        Ok(())
     }
 
     /// About what it takes in a cache.
@@ -281,4 +288,24 @@ impl Segment {
             ..extent
         }
     }
+}
+
+/// `judge` is shown the text of each template that has one.
+fn judge_each<'a>(
+    block: &Block,
+    mut truths: impl Iterator<Item = &'a mut u8>,
+    mut judge: impl FnMut(Visited) -> Truth,
+) -> Result<(), Damage> {
+    block.visit(|entry| {
+        let truth = match entry.text {
+            [TEMPLATE, text @ ..] => judge(Visited {
+                text,
+                shared: entry.shared.saturating_sub(1),
+                ..entry
+            }),
+            NO_BODY_TEMPLATE => Truth::NULL,
+            _ => Truth::ANY,
+        };
+        *truths.next().expect("there is one for each") = truth.to_byte();
+    })
 }

@@ -201,10 +201,10 @@ impl SummaryScan {
         )
     }
 
-    /// `truths` has those of the query's phrases, as bytes, for one template after another.
+    /// `truths` has those of the query's phrases and regexes, as bytes, for one template after another.
     pub(super) fn classify_templates(&self, truths: &[u8]) -> Classified<Content> {
         let (mut all, mut known) = (Classified::default(), Vec::<(&[u8], u32)>::new());
-        for bytes in truths.chunks(self.plan.phrases.len()) {
+        for bytes in truths.chunks(self.plan.search_count()) {
             // There are few kinds, and neighbours are mostly alike.
             if let Some(at) = known.iter().position(|it| it.0.iter().eq(bytes)) {
                 known.swap(0, at);
@@ -212,9 +212,10 @@ impl SummaryScan {
                 continue;
             }
             let truths = Vec::from_iter(bytes.iter().map(|&it| Truth::from_byte(it)));
-            let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
-                LeafKind::Phrase(phrase) => truths[phrase],
-                _ => Truth::ANY,
+            let of_leaf = |leaf: usize| {
+                self.plan
+                    .truth_of_search(leaf, &truths)
+                    .unwrap_or(Truth::ANY)
             };
             let is_wanted = self.plan.test.truth(&of_leaf).may_pass();
             let class = if is_wanted {
@@ -223,7 +224,7 @@ impl SummaryScan {
                 UNWANTED
             };
             all.examples.extend(is_wanted.then(|| Content {
-                phrases: truths,
+                searches: truths,
                 ..Content::default()
             }));
             all.classes.push(class);

@@ -32,9 +32,10 @@ use futures::{TryStreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use stratum_model::{Digest, Entry, Kind};
 use stratum_plan::{
-    Counter, Predicate, ScanRequest, Share,
+    Counter, Predicate, RegexUse, ScanRequest, Share,
     summaries::{LeafKind, Pending, PeriodAccounts, Place, SummaryPlan, Tile},
 };
+use stratum_summary::TemplateRegex;
 use tokio::{
     sync::{RwLock, Semaphore, mpsc},
     task::JoinSet,
@@ -42,7 +43,9 @@ use tokio::{
 
 use self::classes::{BucketClass, Classified};
 use super::{Aggregation, Cached, weighted::Weighted};
-use crate::{Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce};
+use crate::{
+    Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce, search::as_regex,
+};
 
 /// A month of whole days, with the finer tiles at its ends.
 const TILES_AT_ONCE_MAX: usize = 40;
@@ -55,6 +58,8 @@ pub(crate) struct SummaryScan {
     plan: SummaryPlan,
     /// By leaf, for those that test columns.
     formulas: Vec<Option<Formula>>,
+    /// `None` for one that templates cannot judge.
+    regexes: Vec<Option<TemplateRegex>>,
     /// The class of each duration's bucket, and an example of each class. Only if the request reads those.
     buckets: OnceLock<Classified<BucketClass>>,
     services: Option<Vec<String>>,
@@ -128,7 +133,13 @@ impl SummaryScan {
                 _ => Ok(None),
             });
             let (formulas, services) = (formulas.collect::<Result<_>>()?, scan.filter.services());
+            let regexes = plan.regexes.iter().map(|pattern| {
+                let text = as_regex(pattern).expect("the plan takes no other");
+                let compiled = query.regexes.compile(&text, RegexUse::Match).ok()?;
+                TemplateRegex::new(&compiled.pattern)
+            });
             let this = Arc::new(Self {
+                regexes: regexes.collect(),
                 scan,
                 aggregation,
                 plan,
@@ -220,7 +231,7 @@ impl SummaryScan {
 
     /// Whether it reads bodies, and some of the tile's were counted as another release cuts tokens.
     fn needs_newer_tokens(&self, tile: Tile) -> bool {
-        if self.plan.phrases.is_empty() && !self.plan.reads_patterns() {
+        if self.plan.search_count() == 0 && !self.plan.reads_patterns() {
             return false;
         }
         let (query, signal) = (&self.scan.query, self.scan.filter.signal);

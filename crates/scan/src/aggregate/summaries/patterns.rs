@@ -26,8 +26,8 @@ use crate::{QueryError, Result, aggregate::weighted::Weighted};
 /// What a query knows of the bodies of one class of templates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Content {
-    /// For each of its phrases.
-    pub phrases: Vec<Truth>,
+    /// For each of its phrases and regexes.
+    pub searches: Vec<Truth>,
     /// By leaf, for those that test the pattern.
     pub tests: Vec<Truth>,
     /// Only if the output reads it.
@@ -63,7 +63,7 @@ impl SummaryScan {
     /// Divides the classes of one segment's templates further. `patterns` are those of the templates.
     pub(super) fn classify_patterns(
         &self,
-        by_phrases: Classified<Content>,
+        by_searches: Classified<Content>,
         patterns: &RecordBatch,
     ) -> Result<Classified<Content>> {
         let (texts, known) = (
@@ -91,7 +91,7 @@ impl SummaryScan {
             .try_collect()?;
         let (mut all, mut numbers) = (Classified::default(), HashMap::new());
         let mut tests = Vec::new();
-        for (at, &class) in by_phrases.classes.iter().enumerate() {
+        for (at, &class) in by_searches.classes.iter().enumerate() {
             let test = |verdicts: &Option<ArrayRef>| match verdicts {
                 Some(all) if known.value(at) => {
                     all.is_valid(at).then(|| all.as_boolean().value(at)).into()
@@ -110,12 +110,14 @@ impl SummaryScan {
                 Vec::from_iter(values),
             );
             let number = *numbers.entry(key).or_insert_with(|| {
-                let Some(Content { phrases, .. }) = by_phrases.examples.get(class as usize) else {
+                let Some(Content { searches, .. }) = by_searches.examples.get(class as usize)
+                else {
                     return UNWANTED;
                 };
-                let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
-                    LeafKind::Phrase(phrase) => phrases[phrase],
-                    _ => tests[leaf],
+                let of_leaf = |leaf: usize| {
+                    self.plan
+                        .truth_of_search(leaf, searches)
+                        .unwrap_or(tests[leaf])
                 };
                 if !self.plan.test.truth(&of_leaf).may_pass() {
                     return UNWANTED;
@@ -126,7 +128,7 @@ impl SummaryScan {
                     (true, true) => FieldValue::Text(texts.value(at).to_owned()),
                 };
                 all.examples.push(Content {
-                    phrases: phrases.clone(),
+                    searches: searches.clone(),
                     tests: tests.clone(),
                     pattern: self.plan.outputs_patterns.then_some(pattern),
                 });

@@ -291,7 +291,7 @@ impl SummaryScan {
         let of_contents = |segment: &Segment| {
             let each =
                 BYTES_PER_CONTENT + usize::from(self.plan.reads_patterns()) * BYTES_PER_PATTERN;
-            let reads_templates = self.plan.reads_patterns() || !self.plan.phrases.is_empty();
+            let reads_templates = self.plan.reads_patterns() || self.plan.search_count() > 0;
             let templates = segment.template_extents().filter(|_| reads_templates);
             segment.contents() * each + templates.map(|it| it.length as usize).sum::<usize>()
         };
@@ -311,7 +311,7 @@ impl SummaryScan {
         let permit = query.cpu_permit().await;
         for (segment, (attributes, streams), Unread { ticks, key, .. }) in wanted {
             checkpoint();
-            let own = truths.split_off(..segment.contents() * self.plan.phrases.len());
+            let own = truths.split_off(..segment.contents() * self.plan.search_count());
             let contents = own.and_then(|own| self.classify_contents(segment, own));
             let lacking = || damaged(Damage::new("a segment lacks some of its contents"));
             let mut contents = contents.ok_or_else(lacking)?;
@@ -378,7 +378,7 @@ impl SummaryScan {
 
     /// The classes of its contents. `None` if it has too many.
     fn classify_contents(&self, segment: &Segment, truths: &[u8]) -> Option<Classified<Content>> {
-        let classes = if !self.plan.phrases.is_empty() {
+        let classes = if self.plan.search_count() > 0 {
             return Some(self.classify_templates(truths));
         } else if self.scan.filter.signal == Signal::Spans && self.plan.reads_durations() {
             let buckets = self.buckets.get_or_init(|| self.classify_buckets());
@@ -390,12 +390,12 @@ impl SummaryScan {
         Some(Classified { classes, examples })
     }
 
-    /// The truth of each phrase for each of the segments' templates. It is cached, since a search is
+    /// The truth of each search for each of the segments' templates. It is cached, since a search is
     /// asked again for each of its views, and as it is narrowed.
     async fn judge_templates(&self, source: &Source<'_>, segments: &[&Segment]) -> Result<Vec<u8>> {
         let (query, phrases) = (&self.scan.query, &self.plan.phrases);
         let extents = Vec::from_iter(segments.iter().flat_map(|it| it.template_extents()));
-        if phrases.is_empty() || extents.is_empty() {
+        if self.plan.search_count() == 0 || extents.is_empty() {
             return Ok(Vec::new());
         }
         let judge = async {
@@ -404,7 +404,8 @@ impl SummaryScan {
             for blocks in blocks.chunks(BLOCKS_PER_PERMIT / 2) {
                 let _permit = query.cpu_permit().await;
                 for block in blocks {
-                    let judged = Segment::judge_templates(block, phrases, &mut truths);
+                    let judged =
+                        Segment::judge_templates(block, phrases, &self.regexes, &mut truths);
                     judged.map_err(|damage| source.object.1.damaged(damage))?;
                 }
             }
@@ -412,7 +413,13 @@ impl SummaryScan {
             Ok(RecordBatch::try_from_iter([("truths", truths)])?)
         };
         let texts = Vec::from_iter(phrases.iter().map(|it| it.text()));
-        let key = Digest::of(("phrases", &source.object.0.object, &extents, texts));
+        let key = Digest::of((
+            "phrases",
+            &source.object.0.object,
+            &extents,
+            texts,
+            &self.plan.regexes,
+        ));
         let (truths, _) = self.scan.cached(key, judge).await?;
         Ok(truths
             .column(0)

@@ -217,7 +217,9 @@ impl SummaryScan {
                 .test
                 .truth(&|leaf| match self.plan.leaves[leaf].kind {
                     LeafKind::Fields(_) => of_fields[leaf][row],
-                    LeafKind::Phrase(phrase) => body.phrases[phrase],
+                    LeafKind::Phrase(_) | LeafKind::Regex(_) => {
+                        (self.plan.truth_of_search(leaf, &body.searches)).expect("it is one")
+                    }
                     LeafKind::Pattern => body.tests[leaf],
                     LeafKind::Duration(comparison, bound) => {
                         comparison.truth_within(shape.bucket.durations(), bound)
