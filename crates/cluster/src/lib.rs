@@ -9,7 +9,8 @@
 //!    each morsel yields: rows, or partial states. It plans no SQL, and since files never change it
 //!    needs no snapshot.
 //!
-//! The newest files go another way, to the nodes that hold them in memory (`window_calls`).
+//! The newest files go another way, to the nodes that hold them in memory (`window_calls`). So do
+//! the large segments of summaries, each to its home (`segment_calls`).
 //!
 //! journal/fan-out.md has the reasons and the numbers.
 //!
@@ -23,6 +24,7 @@ mod peers;
 mod remote_tasks;
 mod scatter;
 mod schedule;
+mod segment_calls;
 mod window_calls;
 pub mod wire;
 

@@ -126,6 +126,7 @@ impl RemoteTasks {
             time_left: _,
             splits,
             window_files,
+            segments,
         } = task;
         let resources = self.resources.clone();
         // With no files, and no partial answers: it reads the splits, all of them, and nothing
@@ -150,6 +151,13 @@ impl RemoteTasks {
             let scan = traces.into_iter().fold(scan, Scan::among);
             if !window_files.is_empty() {
                 return read_window(&scan, window_files).await;
+            }
+            if let Some(segments) = segments {
+                return Ok(Done {
+                    sums: Some(scan.sum_segments(&segments, REPLY_BYTES_MAX).await?),
+                    counters: scan.counters.counts(),
+                    ..Done::default()
+                });
             }
             let read = scan.read_splits(splits, REPLY_BYTES_MAX).await?;
             Ok(Done {
@@ -196,7 +204,9 @@ impl RemoteTasks {
         let bytes = task.splits.iter().map(|split| split.bytes);
         let bytes = bytes.fold(TASK_OVERHEAD_BYTES, usize::saturating_add);
         let lease = self.resources.read_ahead.try_lease(account, bytes);
-        lease.filter(|_| !account.is_crowded_out())
+        // But segments are likely to be cached here, or to be asked for by other nodes too.
+        let is_shared = task.segments.is_some() && !account.is_large();
+        lease.filter(|_| is_shared || !account.is_crowded_out())
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::future::try_join_all;
 use stratum_model::Entry;
-use stratum_scan::{Cluster, Morsel, Result, Scan, Scatter, WindowFile};
+use stratum_scan::{Cluster, Morsel, Result, Scan, Scatter, SegmentSums, SegmentTask, WindowFile};
 use tokio::{
     sync::{OnceCell, mpsc},
     task::JoinSet,
@@ -81,6 +81,7 @@ struct TaskResult {
     undone: Option<(Morsels, TaskFailure)>,
 }
 
+#[async_trait]
 impl Cluster for QueryPeers {
     fn scatter(
         self: Arc<Self>,
@@ -107,6 +108,10 @@ impl Cluster for QueryPeers {
 
     fn ask_homes(self: Arc<Self>, scan: Scan, files: Vec<WindowFile>) -> window_calls::Answers {
         window_calls::ask_homes(self, scan, files)
+    }
+
+    async fn sum_at_home(&self, scan: &Scan, task: Arc<SegmentTask>) -> Option<SegmentSums> {
+        self.sum_segments(scan, task).await
     }
 
     fn shares_everything(&self) -> bool {
@@ -341,15 +346,10 @@ impl Shared {
         } = self;
         let request = self.request.get_or_init(|| request.encode().into());
         let task = |runtime_filter, splits| Task {
-            tenant: query.tenant.clone(),
-            request: request.clone(),
             query_bytes: query.reads.appetite(),
-            query_cpu: query.account.size(),
-            query_age: query.account.age(),
             runtime_filter,
-            time_left: query.deadline - Instant::now(),
             splits,
-            window_files: Vec::new(),
+            ..Task::empty(query, request.clone())
         };
         let traces = self.scan.traces_from_join();
         if let Some(traces) = traces {

@@ -16,7 +16,6 @@ use futures::{
     stream::{self, BoxStream},
 };
 use stratum_scan::{Scan, WindowFile, WindowRead};
-use tokio::time::Instant;
 
 use crate::{
     HERE, Homes, QueryPeers,
@@ -100,15 +99,8 @@ impl Calls {
     async fn call(&self, peer: &str, files: Vec<WindowFile>) -> Result<WindowRead, TaskFailure> {
         let query = &self.scan.query;
         let task = Task {
-            tenant: query.tenant.clone(),
-            request: self.request.clone(),
-            query_bytes: 0,
-            query_cpu: query.account.size(),
-            query_age: query.account.age(),
-            runtime_filter: None,
-            time_left: query.deadline - Instant::now(),
-            splits: Vec::new(),
             window_files: files,
+            ..Task::empty(query, self.request.clone())
         };
         let reply = self
             .peers

@@ -1,6 +1,6 @@
 //! What nodes say to each other about a scan: protobuf, around Arrow's IPC format.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use arrow::{
     array::RecordBatch,
@@ -9,9 +9,12 @@ use arrow::{
 };
 use bytes::Bytes;
 use stratum_model::{ObjectName, Tenant};
-use stratum_scan::{FoundRow, QueryError, Result, Split, WindowFile};
+use stratum_scan::{
+    Execution, FoundRow, QueryError, Result, SegmentSums, SegmentTask, Split, WindowFile,
+};
 use stratum_store::Spent;
 use stratum_wire::{message, oneof};
+use tokio::time::Instant;
 
 /// Releases may differ in what a morsel yields, so only nodes of one release help each other.
 pub(crate) const PATH: &str = concat!("/peer/scan/", env!("CARGO_PKG_VERSION"), "-5");
@@ -36,8 +39,28 @@ pub struct Task {
     pub splits: Vec<Split>,
     /// In place of splits: files that the peer is to answer for from its window.
     pub window_files: Vec<WindowFile>,
+    /// Or else segments of a summary, which it is to add up.
+    pub segments: Option<Arc<SegmentTask>>,
 }
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 8 window_files });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 8 window_files, 30 segments });
+
+impl Task {
+    /// With no work yet. As it is, it only asks whether the peer is alive.
+    pub fn empty(query: &Execution, request: Bytes) -> Self {
+        Self {
+            tenant: query.tenant.clone(),
+            request,
+            query_bytes: 0,
+            query_cpu: query.account.size(),
+            query_age: query.account.age(),
+            runtime_filter: None,
+            time_left: query.deadline - Instant::now(),
+            splits: Vec::new(),
+            window_files: Vec::new(),
+            segments: None,
+        }
+    }
+}
 
 /// The traces that a join has use for. They may be megabytes, so a peer gets them once, in a task
 /// with no splits, and from then on by their name.
@@ -70,8 +93,9 @@ pub struct Done {
     /// This and the next are those of a [`stratum_scan::WindowRead`].
     pub found: Vec<FoundRow>,
     pub left: Vec<usize>,
+    pub sums: Option<SegmentSums>,
 }
-message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left });
+message!(Done { 1 yields, 2 scores, 3 files_read, 4 counters, 5 found, 6 left, 30 sums });
 
 /// Why a peer did not read a task.
 #[derive(Debug)]

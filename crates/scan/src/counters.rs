@@ -37,6 +37,7 @@ counters! {
     summary_cells_used,
     summary_tiles_from_cache,
     summary_segments_from_cache,
+    summary_segments_on_peers,
     summary_periods_scanned,
     traces_from_join,
     index_blocks_read,

@@ -140,7 +140,6 @@ impl FooterCache {
     pub async fn segments(
         &self,
         entry: &Entry,
-        footer: &SummaryFooter,
         wanted: &[&SegmentEntry],
         reads: &Reads,
     ) -> Result<Vec<Arc<Segment>>> {
@@ -168,7 +167,7 @@ impl FooterCache {
         let mut open = |wanted: &SegmentEntry| {
             let bytes = fetched.next().expect("one was read for each");
             let segment =
-                Arc::new(Segment::decode(wanted, &bytes).map_err(|it| footer.damaged(it))?);
+                Arc::new(Segment::decode(wanted, &bytes).map_err(|it| it.of(&entry.object))?);
             let (object, memory_bytes) = (entry.object.clone(), segment.memory_bytes());
             self.others.insert(
                 key(wanted),

@@ -60,8 +60,9 @@ mod window;
 
 pub use self::{
     aggregate::{
-        AggregateCache, STATES_VERSION, WIDE_INTEGER, average_function, count_function,
-        max_function, min_function, percentile_function, state_schema, sum_function, thinned,
+        AggregateCache, STATES_VERSION, SegmentSums, SegmentTask, WIDE_INTEGER, average_function,
+        count_function, max_function, min_function, percentile_function, state_schema,
+        sum_function, thinned,
     },
     batch_size::{bytes_of, slices, unshared},
     counters::Counters,

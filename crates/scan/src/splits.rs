@@ -11,15 +11,20 @@ use stratum_model::{Entry, TimeRange};
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Reducer, Scan, Step, morsel::MORSEL_GROUPS_MAX, pruner::Candidate, top_k::TopK,
+    Morsel, Reducer, Scan, SegmentSums, SegmentTask, Step, morsel::MORSEL_GROUPS_MAX,
+    pruner::Candidate, top_k::TopK,
 };
 use crate::{QueryError, Result, WindowFile, WindowRead, reducer::Batcher};
 
 /// The other query nodes, as a scan sees them.
+#[async_trait]
 pub trait Cluster: Send + Sync {
     /// For one run of one scan. Whatever the morsels that it takes yield goes to `results`.
     fn scatter(self: Arc<Self>, scan: Scan, results: mpsc::Sender<RecordBatch>)
     -> Box<dyn Scatter>;
+
+    /// Has the home of a summary's segments [add them up](Scan::sum_segments). `None` if this node is to.
+    async fn sum_at_home(&self, scan: &Scan, task: Arc<SegmentTask>) -> Option<SegmentSums>;
 
     /// Whether even the smallest scan is to be shared.
     fn shares_everything(&self) -> bool;

@@ -50,6 +50,7 @@ static EDGE_BEFORE: [[u16; 128]; 63] = {
 /// A range of durations, by its number in their order. Bucket 0 has the negative ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DurationBucket(pub u16);
+stratum_wire::newtype!(DurationBucket(u16));
 
 impl DurationBucket {
     /// The bucket that holds a duration.

@@ -35,6 +35,8 @@ pub enum FieldValue {
     Text(String),
 }
 
+stratum_wire::oneof!(FieldValue { 1 Null, 2 Hidden, 3 Unknown, 4 Text(text) });
+
 impl Field {
     /// Beside the attributes. Of `events`, only whether a span has any is kept.
     pub(crate) const SPAN_COLUMNS: [Fixed; 3] = [Fixed::Name, Fixed::Kind, Fixed::Events];

@@ -54,8 +54,8 @@ pub use key::Lookup;
 pub use read::{Grouping, Term, TermCounts, TermLabel, TermReader, TermRows};
 pub use resolution::Resolution;
 pub use shapes::{
-    Classes, DistinctLabels, Label, Reading, Segment, SegmentEntry, SegmentName, Series,
-    TICKS_PER_HOUR, UNWANTED,
+    Classes, DistinctLabels, LARGE_SEGMENT_BYTES_MIN, Label, Reading, Segment, SegmentEntry,
+    SegmentName, Series, TICKS_PER_HOUR, TemplateJudge, UNWANTED,
 };
 pub use table::{Block, Gap, SummaryFooter, merge_summaries};
 pub use text::{Phrase, TemplateRegex};

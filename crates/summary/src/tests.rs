@@ -98,12 +98,21 @@ fn summarize(bodies: &[String], times: TimeRange) -> Stored {
 }
 
 fn summarize_at(rows_per_second: f64, bodies: &[String], times: TimeRange) -> Stored {
+    summarize_services(rows_per_second, bodies, times, |_| "shop".to_owned())
+}
+
+fn summarize_services(
+    rows_per_second: f64,
+    bodies: &[String],
+    times: TimeRange,
+    service_of: impl Fn(Nanos) -> String,
+) -> Stored {
     let mut rows = RowsBuilder::new(Signal::Logs);
-    rows.set_origin(&Origin {
-        resource: vec![("service.name".into(), "shop".into())],
-        ..Origin::default()
-    });
     for (number, body) in (0..).zip(bodies) {
+        rows.set_origin(&Origin {
+            resource: vec![("service.name".into(), service_of(number).as_str().into())],
+            ..Origin::default()
+        });
         let time = times.min + (times.max - times.min) / bodies.len() as Nanos * number;
         rows.push_log(&Log {
             time,
@@ -332,6 +341,53 @@ fn a_dense_term_is_promoted_and_then_read_from_few_cells() {
 }
 
 #[test]
+fn one_service_needs_few_of_the_blocks_of_a_common_term() {
+    let bodies = vec!["up".to_owned(); 12_000 * 6];
+    let times = TimeRange::window(START, MINUTE);
+    let summary = summarize_services(1e6, &bodies, times, |row| format!("s{}", row % 12_000));
+    let (footer, tile) = (
+        footer(&summary),
+        Tile::cut(times, Resolution::TenSeconds)[0],
+    );
+    let terms = [&Term::totals()];
+    for service in (0..12_100).step_by(47) {
+        let names = [format!("s{service}")];
+        let (grouping, mut read) = (Grouping::finest(Some(&names)), 0);
+        let mut counts = TermCounts::new(tile, 1, grouping);
+        let mut reader = TermReader::new(tile, &terms, grouping);
+        for lookup in terms[0].lookups(tile) {
+            for extent in footer
+                .blocks_for(&lookup, &footer.labels_of(Some(&names)))
+                .unwrap()
+            {
+                let bytes = derived::verified(&summary.0.object, &summary.1, extent).unwrap();
+                (reader.add(&[(0, &lookup)], &footer.block(&bytes).unwrap(), &mut counts)).unwrap();
+                read += 1;
+            }
+        }
+        let rows = (0..counts.labels().count()).flat_map(|label| counts.rows(label));
+        let rows: i64 = rows.flat_map(|it| it.sure).sum();
+        assert_eq!(rows, if service < 12_000 { 6 } else { 0 });
+        assert!(read <= 3, "{read}");
+    }
+}
+
+#[test]
+fn the_templates_of_a_large_segment_can_be_fetched_without_its_header() {
+    let random = &mut SmallRng::seed_from_u64(7);
+    let bodies =
+        Vec::from_iter((0..9_000).map(|_| [(); 36].map(|()| random_word(random)).join(" ")));
+    let summary = summarize(&bodies, TimeRange::window(START, MINUTE));
+    let bytes = |extent| derived::verified(&summary.0.object, &summary.1, extent).unwrap();
+    let entry = &footer(&summary)
+        .segments(&SegmentName::of_service("shop"))
+        .unwrap()[0];
+    let segment = Segment::decode(entry, &bytes(entry.header())).unwrap();
+    let blocks = Vec::from_iter(segment.template_extents().map(bytes));
+    assert!(bytes(entry.templates().unwrap()) == blocks.concat());
+}
+
+#[test]
 fn a_thin_store_counts_numbers_by_its_long_periods_too() {
     let bodies = Vec::from_iter((0..7_000).map(|row| format!("took {}", row % 50)));
     let summary = [summarize_at(1.0, &bodies, HOURS)];
@@ -385,13 +441,8 @@ fn segment_truths(summary: &Stored, needle: &str) -> Vec<u8> {
         .unwrap()
         .template_extents()
     {
-        Segment::judge_templates(
-            &bytes(extent),
-            &[Phrase::new(needle).unwrap()],
-            &[],
-            &mut truths,
-        )
-        .unwrap();
+        let phrases = [Phrase::new(needle).unwrap()];
+        (TemplateJudge::new(&phrases, &[]).judge(&bytes(extent), &mut truths)).unwrap();
     }
     truths
 }

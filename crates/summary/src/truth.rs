@@ -5,6 +5,7 @@ use std::ops::BitOr;
 /// Which of true, false and NULL a test may give for some rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Truth(u8);
+stratum_wire::newtype!(Truth(u8));
 
 impl Truth {
     /// For every row.

@@ -113,15 +113,16 @@ impl SummaryPlan {
             |leaf: &Leaf| Condition::of(&leaf.predicate).names_ids() && !plan.is_exact_phrase(leaf);
         let condition = Condition::of(&request.predicate);
         let is_for_index = condition.names_ids() && plan.leaves.iter().any(seeks_id);
-        // Errors lie apart in data files, and are fewer than all the templates that would be masked.
+        let is_wide = matches!(condition.postings(&Default::default()), Postings::Anywhere);
+        // Errors lie apart in data files. They are fewer than all the templates that would be masked or
+        // matched, and quicker to read than every service's segments.
+        let is_for_errors = request.predicate.conjuncts().iter().any(passes_only_errors)
+            && (plan.outputs_patterns
+                || !plan.regexes.is_empty()
+                || is_wide && !plan.output_fields.is_empty());
+        // No term says which services have a regex, and a scan of them all shows the newest rows first.
         let is_for_rows =
-            plan.outputs_patterns && request.predicate.conjuncts().iter().any(passes_only_errors);
-        // No term says which services have a pattern, and a scan of them all shows the newest first.
-        let is_for_rows = is_for_rows
-            || !plan.regexes.is_empty()
-                && (plan.regexes.len() > REGEXES_MAX
-                    || request.predicate.conjuncts().iter().any(passes_only_errors)
-                    || matches!(condition.postings(&Default::default()), Postings::Anywhere));
+            is_for_errors || plan.regexes.len() > if is_wide { 0 } else { REGEXES_MAX };
         (!plan.counted.is_empty() && !is_for_index && !is_for_rows).then_some(plan)
     }
 

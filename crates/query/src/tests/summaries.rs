@@ -5,7 +5,9 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use stratum_model::{DAY, HOUR, Kind, MINUTE, Nanos, SECOND, Signal};
 
 use super::{
+    fan_out::step,
     fixture::{Fixture, lines},
+    peers::Conduct::*,
     records::{SERVICES, WORDS, id_text},
 };
 
@@ -166,64 +168,79 @@ fn query(fixture: &mut Fixture) -> String {
 async fn summaries_answer_as_rows_do() {
     let seeds = std::env::var("STRATUM_QUERY_SEEDS").map_or(2, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
-        let mut fixture = Fixture::new(seed).await;
-        for (signal, file) in itertools::iproduct!(Signal::ALL, 0..9) {
-            let start = fixture.random.random_range(-60..150);
-            let flushed = fixture
-                .flush(
-                    signal,
-                    [5, 6_000, 2_000][file % 3],
-                    start..start + 45,
-                    1_000,
-                )
-                .await;
-            fixture.summarizes = file > 1;
-            if file > 0 {
-                fixture.merge(vec![flushed.into()], file % 2 == 0).await;
+        compare_with_rows(&mut Fixture::new(seed).await, seed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_they_do_when_homes_add_up_the_segments_or_fail_to() {
+    let mut fixture = Fixture::new(2).await;
+    let peers = [
+        fixture.peer(&[Sound]).await,
+        fixture.peer(&[Sound, IsBusy, IsMisled, IsOlder]).await,
+        fixture.peer(&[Sound, IsKilled, EndsEarly]).await,
+    ];
+    fixture.fan_out_to(&peers);
+    compare_with_rows(&mut fixture, 2).await;
+}
+
+async fn compare_with_rows(fixture: &mut Fixture, seed: u64) {
+    for (signal, file) in itertools::iproduct!(Signal::ALL, 0..9) {
+        let start = fixture.random.random_range(-60..150);
+        let flushed = fixture
+            .flush(
+                signal,
+                [5, 6_000, 2_000][file % 3],
+                start..start + 45,
+                1_000,
+            )
+            .await;
+        fixture.summarizes = file > 1;
+        if file > 0 {
+            fixture.merge(vec![flushed.into()], file % 2 == 0).await;
+        }
+    }
+    let (plain, mut from_summaries) = (fixture.plain(), 0);
+    for round in 0..400 {
+        if round % 20 == 19 {
+            let kind = if round % 100 == 59 {
+                Kind::Data
+            } else {
+                Kind::Summary
+            };
+            let mut alike = fixture.entries(Signal::ALL[round / 20 % 2], kind).await;
+            let chosen = alike.choose(&mut fixture.random).unwrap().clone();
+            let day = |entry: &stratum_model::Entry| entry.times.hull().min.div_euclid(DAY);
+            alike.retain(|it| {
+                (day(it), it.part, it.covered) == (day(&chosen), chosen.part, chosen.covered)
+            });
+            alike.truncate(4);
+            match round {
+                379 => fixture
+                    .store
+                    .delete(std::slice::from_ref(&chosen.object))
+                    .await
+                    .unwrap(),
+                ..379 => _ = fixture.merge(alike, round % 60 == 19).await,
+                _ => {}
             }
         }
-        let (plain, mut from_summaries) = (fixture.plain(), 0);
-        for round in 0..400 {
-            if round % 20 == 19 {
-                let kind = if round % 100 == 59 {
-                    Kind::Data
-                } else {
-                    Kind::Summary
-                };
-                let mut alike = fixture.entries(Signal::ALL[round / 20 % 2], kind).await;
-                let chosen = alike.choose(&mut fixture.random).unwrap().clone();
-                let day = |entry: &stratum_model::Entry| entry.times.hull().min.div_euclid(DAY);
-                alike.retain(|it| {
-                    (day(it), it.part, it.covered) == (day(&chosen), chosen.part, chosen.covered)
-                });
-                alike.truncate(4);
-                match round {
-                    379 => fixture
-                        .store
-                        .delete(std::slice::from_ref(&chosen.object))
-                        .await
-                        .unwrap(),
-                    ..379 => _ = fixture.merge(alike, round % 60 == 19).await,
-                    _ => {}
-                }
-            }
-            let sql = query(&mut fixture);
-            let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
-            assert!(fixture.lines(&sql).await == expected, "seed {seed}: {sql}");
-            let explained = fixture
-                .lines(&format!("EXPLAIN ANALYZE {sql}"))
-                .await
-                .concat();
-            from_summaries += usize::from(
-                explained.contains("summary_cells_used=")
-                    && !explained.contains("summary_cells_used=0"),
-            );
-        }
-        assert!(
-            from_summaries > 150,
-            "summaries answered only {from_summaries}"
+        let sql = query(fixture);
+        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+        assert!(fixture.lines(&sql).await == expected, "seed {seed}: {sql}");
+        let explained = fixture
+            .lines(&format!("EXPLAIN ANALYZE {sql}"))
+            .await
+            .concat();
+        from_summaries += usize::from(
+            explained.contains("summary_cells_used=")
+                && !explained.contains("summary_cells_used=0"),
         );
     }
+    assert!(
+        from_summaries > 150,
+        "summaries answered only {from_summaries}"
+    );
 }
 
 /// The counts of terms settle it for a service that has only one of the words in a period, and shapes
@@ -346,5 +363,33 @@ async fn everyday_counts_open_no_data_file() {
         let answer = fixture.sql(&sql).await.unwrap();
         assert_eq!(answer.stats.files_read, 0, "{sql}");
         assert!(!fixture.lines(&sql).await.is_empty(), "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn segments_are_read_at_their_homes_and_a_new_summary_costs_only_its_own_blocks() {
+    let mut fixture = Fixture::new(1).await;
+    fixture.summarizes = true;
+    let add_summary = async |fixture: &mut Fixture| {
+        let flushed = fixture.flush(Signal::Logs, 200, 0..10, 1_000).await;
+        fixture.merge(vec![flushed.into()], false).await;
+    };
+    for _ in 0..40 {
+        add_summary(&mut fixture).await;
+    }
+    let peers = [fixture.peer(&[Sound]).await];
+    fixture.fan_out_to(&peers);
+    let explain = async |fixture: &Fixture, key: &str, test: &str| {
+        let sql =
+            format!("EXPLAIN ANALYZE SELECT {key}, count(*) FROM logs WHERE {test} GROUP BY 1");
+        fixture.lines(&sql).await.concat()
+    };
+    let by_host = explain(&fixture, "host", "service = 'api'").await;
+    assert!(step(&by_host, "summary_segments_on_peers") > 0, "{by_host}");
+
+    for blocks in [40, 1] {
+        let by_level = explain(&fixture, "level", "has_token(body, 'card')").await;
+        assert_eq!(step(&by_level, "summary_blocks_read"), blocks);
+        add_summary(&mut fixture).await;
     }
 }

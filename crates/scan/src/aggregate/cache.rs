@@ -14,6 +14,7 @@ use arrow::array::{Array, RecordBatch};
 use foyer::{Cache, CacheBuilder, S3FifoConfig};
 use parking_lot::Mutex;
 use stratum_model::Digest;
+use tokio::sync::OwnedMutexGuard;
 
 use crate::{Result, Scan};
 
@@ -94,15 +95,7 @@ impl AggregateCache {
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
-        let lock = self.lock_of((key, is_large));
-        let working = match lock.try_lock() {
-            Ok(first) => Some(first),
-            Err(_) => {
-                // If the first fails, or its states are not kept, the others all go ahead at once.
-                drop(lock.lock().await);
-                None
-            }
-        };
+        let working = self.turn(key, is_large).await;
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
@@ -112,6 +105,17 @@ impl AggregateCache {
         };
         drop(working);
         Ok((states, false))
+    }
+
+    /// Waits for whoever is working out the same key, or else has later ones wait until the result is dropped.
+    /// If the first fails, or its states are not kept, the others all go ahead at once.
+    pub(super) async fn turn(&self, key: Digest, is_large: bool) -> Option<OwnedMutexGuard<()>> {
+        let lock = self.lock_of((key, is_large));
+        let first = lock.clone().try_lock_owned().ok();
+        if first.is_none() {
+            drop(lock.lock().await);
+        }
+        first
     }
 
     pub fn empty(&self) {

@@ -44,6 +44,7 @@ pub use self::{
     extremes::{max_function, min_function},
     operators::state_schema,
     percentile::percentile_function,
+    summaries::{SegmentSums, SegmentTask},
     thinning::thinned,
     widened::{WIDE_INTEGER, average_function, sum_function},
 };

@@ -15,6 +15,7 @@ use crate::Resolution;
 /// Some blocks of one projection, and the classes of the numbers in their cells.
 pub(super) struct Choice<'s, 'c> {
     pub blocks: Vec<&'s BlockEntry>,
+    pub resolution: Resolution,
     pub streams: &'c [u32],
     pub contents: &'c [u32],
     pub attributes: &'c [u32],
@@ -118,6 +119,7 @@ impl<'s, 'c> Chooser<'s, 'c> {
                 blocks: projection.blocks.iter().filter(matters).collect(),
                 streams,
                 ticks,
+                resolution: detail.resolution,
                 counted_in: None,
             })
         });

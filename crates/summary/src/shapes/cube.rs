@@ -1,14 +1,16 @@
 //! A segment in the making, whether from rows or from other segments.
 
 use stratum_format::derived::Blocks;
+use stratum_model::Extent;
 
 use super::{
     Cell, EncodedSegment, SegmentEntry, SegmentName, TICKS_PER_HOUR,
     dictionary::Dictionary,
     labels::LabelsBuilder,
     projection::{self, Groups, Windows},
-    segment::Header,
+    segment::{Header, LARGE_SEGMENT_BYTES_MIN},
 };
+use crate::text::Hidden;
 
 /// It bounds the memory of a merge, at about 32 bytes a cell.
 pub(crate) const CELLS_MAX: usize = 8 << 20;
@@ -69,7 +71,8 @@ impl Cube {
         Cell::add_up_sorted(&mut cells);
 
         let mut body = Blocks::default();
-        let template_blocks = templates.encode().iter().map(|it| body.push(it)).collect();
+        let template_blocks = Vec::from_iter(templates.encode().iter().map(|it| body.push(it)));
+        let template_bytes = template_blocks.last().map(|it| it.range().end as usize);
         let groups = Groups {
             attributes: attributes.groups_by_severity(),
             streams: streams.groups_by_version(),
@@ -85,6 +88,7 @@ impl Cube {
             projections: projection::write(&cells, &groups, &ticks, &mut body),
             stream_groups: groups.streams,
         };
+        let body = body.into_bytes();
         let of_day = |tick: &u16| (hour * TICKS_PER_HOUR) as u32 + u32::from(*tick);
         EncodedSegment {
             entry: SegmentEntry {
@@ -98,8 +102,10 @@ impl Cube {
                     + streams.memory_bytes()) as u64,
                 body: Default::default(),
                 header: Default::default(),
+                templates: (template_bytes.filter(|_| body.len() >= LARGE_SEGMENT_BYTES_MIN))
+                    .map(|end| Extent::of(0, &body[..end])),
             },
-            body: body.into_bytes(),
+            body,
             header: stratum_wire::encode(&header).into(),
         }
     }

@@ -47,6 +47,8 @@ pub struct Label {
     pub values: Vec<FieldValue>,
 }
 
+stratum_wire::message!(Label { 1 severity, 2 values });
+
 /// A segment's labels of one kind, reduced to a query's fields.
 pub struct DistinctLabels {
     /// Without repeats.

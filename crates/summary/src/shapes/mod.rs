@@ -26,6 +26,7 @@ mod cell;
 mod choice;
 mod cube;
 mod dictionary;
+mod judge;
 mod labels;
 mod merge;
 mod projection;
@@ -39,9 +40,10 @@ pub use cell::TICKS_PER_HOUR;
 pub(crate) use cube::{
     CELLS_MAX, Cube, NO_BODY_TEMPLATE, TEMPLATE, UNKNOWN_TEMPLATE, has_too_many,
 };
+pub use judge::TemplateJudge;
 pub(crate) use labels::LabelsBuilder;
 pub use labels::{DistinctLabels, Label};
 pub(crate) use merge::merge_segments;
 pub use reading::{Classes, Reading, Series, UNWANTED};
 pub(crate) use segment::EncodedSegment;
-pub use segment::{Segment, SegmentEntry, SegmentName};
+pub use segment::{LARGE_SEGMENT_BYTES_MIN, Segment, SegmentEntry, SegmentName};

@@ -56,8 +56,10 @@ struct Pass {
     steps: [Vec<u64>; 4],
     /// For each stream, the step of the class that its rows have been counted in already.
     counted_in: Option<Vec<u64>>,
-    /// The dimensions in which all steps are the same need not be unpacked.
-    constant: [Option<u64>; 4],
+    /// Those of the attributes and of the content, if all are the same. They then need not be unpacked.
+    constant: [Option<u64>; 2],
+    /// Its cells have only every so many ticks.
+    ticks_in_period: usize,
 }
 
 /// The content is last, so that the durations of one group of spans have neighbouring places.
@@ -149,14 +151,7 @@ impl<'a> Reading<'a> {
             choice.contents,
         ];
         let steps: [_; 4] = std::array::from_fn(|it| steps_of(it, classes[it]));
-        let constant = |steps: &[u64]| {
-            steps
-                .first()
-                .copied()
-                .filter(|first| steps.iter().all(|it| it == first))
-        };
-        let mut constant = steps.each_ref().map(|it| constant(it));
-        constant[0] = constant[0].filter(|_| choice.counted_in.is_none());
+        let constant = [1, 3].map(|at| constant(steps[at].iter()));
         let counted_in = choice.counted_in.map(|it| steps_of(0, it));
         self.blocks
             .extend(choice.blocks.iter().map(|&it| (it, self.passes.len())));
@@ -164,6 +159,7 @@ impl<'a> Reading<'a> {
             steps,
             counted_in,
             constant,
+            ticks_in_period: choice.resolution.ticks().into(),
         });
     }
 
@@ -185,9 +181,22 @@ impl<'a> Reading<'a> {
         let (entry, pass) = self.blocks[number];
         let (block, pass) = (Block::open(entry, bytes)?, &self.passes[pass]);
         let rows = block.rows()?;
-        let mut places = vec![pass.constant.iter().flatten().sum::<u64>(); rows.len()];
-        for at in (1..4).filter(|&at| pass.constant[at].is_none()) {
+        let [of_attributes, of_content] = pass.constant;
+        let streams = pass.steps[0].get(entry.streams());
+        let ticks = pass.steps[2].get(entry.ticks());
+        let constant = [
+            streams.and_then(|it| constant(it.iter()).filter(|_| pass.counted_in.is_none())),
+            of_attributes,
+            ticks.and_then(|it| constant(it.iter().step_by(pass.ticks_in_period))),
+            of_content,
+        ];
+        let mut places = vec![constant.iter().flatten().sum::<u64>(); rows.len()];
+        // The content first, since a rare word leaves most blocks with nothing.
+        for at in (1..4).rev().filter(|&at| constant[at].is_none()) {
             step(&mut places, &block.column(DIMENSIONS[at])?, &pass.steps[at])?;
+            if places.iter().all(|&it| it >= NOWHERE) {
+                return Ok(());
+            }
         }
         let mut add = |places: &[u64], sign: i64| {
             let cells = places
@@ -204,7 +213,7 @@ impl<'a> Reading<'a> {
                 }
             }
         };
-        if pass.constant[0].is_none() {
+        if constant[0].is_none() {
             let streams = block.column(Dimension::Stream)?;
             if let Some(counted_in) = &pass.counted_in {
                 let mut places = places.clone();
@@ -250,6 +259,11 @@ impl<'a> Reading<'a> {
             });
         }
     }
+}
+
+fn constant<'a>(mut steps: impl Iterator<Item = &'a u64>) -> Option<u64> {
+    let first = steps.next()?;
+    steps.all(|it| it == first).then_some(*first)
 }
 
 #[inline]

@@ -18,7 +18,10 @@ use super::{
     labels::{Labels, StoredLabels},
     projection::{Detail, Groups, Projection},
 };
-use crate::{Field, FieldValue, Phrase, Resolution, TemplateRegex, Truth, text::RegexJudge};
+use crate::{Field, FieldValue, Resolution};
+
+/// A smaller segment is read in a few milliseconds, and one of logs is mostly templates.
+pub const LARGE_SEGMENT_BYTES_MIN: usize = 1 << 20;
 
 /// Whose rows some segments have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,6 +82,8 @@ pub struct SegmentEntry {
     pub(crate) text_bytes: u64,
     pub(crate) body: Extent,
     pub(crate) header: Extent,
+    /// From the start of the body. `None` unless it is large, and in older summaries.
+    pub(crate) templates: Option<Extent>,
 }
 
 /// Extents are from the start of the body, so that a merge can copy both as they are.
@@ -94,7 +99,7 @@ pub(super) struct Header {
 }
 
 stratum_wire::message!(SegmentEntry {
-    1 name, 2 first_tick, 3 last_tick, 4 cells, 5 rows, 6 body, 7 header, 50 text_bytes
+    1 name, 2 first_tick, 3 last_tick, 4 cells, 5 rows, 6 body, 7 header, 8 templates, 50 text_bytes
 });
 stratum_wire::message!(Header {
     1 attributes, 2 streams, 3 stream_groups, 4 contents, 5 templates, 6 projections
@@ -108,6 +113,11 @@ pub(crate) struct EncodedSegment {
 }
 
 impl SegmentEntry {
+    /// Whose rows it has.
+    pub fn name(&self) -> &SegmentName {
+        &self.name
+    }
+
     /// What [`Segment::decode`] takes.
     pub fn header(&self) -> Extent {
         self.header
@@ -116,6 +126,12 @@ impl SegmentEntry {
     /// It holds the extents of its templates and its cells.
     pub fn body(&self) -> Extent {
         self.body
+    }
+
+    /// It holds the extents of its templates, which can so be fetched beside the header.
+    pub fn templates(&self) -> Option<Extent> {
+        let offset = self.body.offset;
+        self.templates.map(|it| Extent { offset, ..it })
     }
 
     /// The most that a query can have to read.
@@ -142,6 +158,9 @@ impl SegmentEntry {
         self.first_tick <= self.last_tick
             && self.last_tick as usize / TICKS_PER_HOUR == self.hour()
             && self.hour() < 24
+            && self
+                .templates
+                .is_none_or(|it| it.length <= self.body.length)
     }
 }
 
@@ -242,40 +261,6 @@ impl Segment {
         })
     }
 
-    /// For each template at one of those extents, appends the truth of each phrase and then of each regex,
-    /// as a byte.
-    pub fn judge_templates(
-        bytes: &[u8],
-        phrases: &[Phrase],
-        regexes: &[Option<TemplateRegex>],
-        truths: &mut Vec<u8>,
-    ) -> Result<(), Damage> {
-        let needs_stamps = !regexes.is_empty() || phrases.iter().any(Phrase::may_be_masked);
-        let mut block = Block::decode(bytes, needs_stamps)?;
-        let (first, width) = (truths.len(), phrases.len() + regexes.len());
-        truths.resize(first + block.len() * width, Truth::ANY.to_byte());
-        for (number, regex) in (first + phrases.len()..).zip(regexes) {
-            if let Some(mut judge) = regex.as_ref().map(RegexJudge::new) {
-                let own = truths.iter_mut().skip(number).step_by(width);
-                judge_each(&block, own, |it| {
-                    judge.is_in(it.text, it.numbers, it.hidden)
-                })?;
-            }
-        }
-        block.suffixes.make_ascii_lowercase();
-        for (number, phrase) in (first..).zip(phrases) {
-            // Where the last template was seen to hold it. Its neighbour mostly starts the same way.
-            let (mut end, own) = (None, truths.iter_mut().skip(number).step_by(width));
-            judge_each(&block, own, |it| {
-                if end.is_none_or(|end| end >= it.shared) {
-                    end = phrase.end_in(it.text, it.shared);
-                }
-                end.map_or_else(|| phrase.is_hidden_in(it.text, it.numbers), |_| Truth::TRUE)
-            })?;
-        }
-        Ok(())
-    }
-
     /// About what it takes in a cache.
     pub fn memory_bytes(&self) -> usize {
         let blocks: usize = self.projections.iter().map(|it| it.blocks.len()).sum();
@@ -288,24 +273,4 @@ impl Segment {
             ..extent
         }
     }
-}
-
-/// `judge` is shown the text of each template that has one.
-fn judge_each<'a>(
-    block: &Block,
-    mut truths: impl Iterator<Item = &'a mut u8>,
-    mut judge: impl FnMut(Visited) -> Truth,
-) -> Result<(), Damage> {
-    block.visit(|entry| {
-        let truth = match entry.text {
-            [TEMPLATE, text @ ..] => judge(Visited {
-                text,
-                shared: entry.shared.saturating_sub(1),
-                ..entry
-            }),
-            NO_BODY_TEMPLATE => Truth::NULL,
-            _ => Truth::ANY,
-        };
-        *truths.next().expect("there is one for each") = truth.to_byte();
-    })
 }

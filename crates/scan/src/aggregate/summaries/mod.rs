@@ -20,6 +20,7 @@ mod patterns;
 mod segments;
 mod shapes;
 mod sums;
+mod task;
 mod terms;
 
 use std::{
@@ -42,6 +43,7 @@ use tokio::{
 };
 
 use self::classes::{BucketClass, Classified};
+pub use self::task::{SegmentSums, SegmentTask};
 use super::{Aggregation, Cached, weighted::Weighted};
 use crate::{
     Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce, search::as_regex,
@@ -49,8 +51,10 @@ use crate::{
 
 /// A month of whole days, with the finer tiles at its ends.
 const TILES_AT_ONCE_MAX: usize = 40;
-/// Among more, the counts of terms are likely to rule out many.
-const SERVICES_OPENED_AHEAD_MAX: usize = 8;
+/// Among more services, or more bytes of segments, the counts of terms are likely to save more than their
+/// round trips take.
+const SHAPES_FIRST_SERVICES_MAX: usize = 8;
+const SHAPES_FIRST_BYTES_MAX: usize = 64 << 20;
 
 pub(crate) struct SummaryScan {
     scan: Scan,
@@ -67,11 +71,14 @@ pub(crate) struct SummaryScan {
     last_parts: Mutex<(Vec<u32>, Vec<Arc<Entry>>)>,
     /// For the tasks that go ahead without memory from the pool, one for each core.
     unreserved: Arc<Semaphore>,
+    /// Tiles that read the segments of many services go two at a time. So the first are soon done, and a
+    /// search that is given up has opened little in vain.
+    wide_tiles: Semaphore,
     /// Shared by the tiles that are being counted, unless one needs all of the query's memory.
     counting: RwLock<()>,
-    results: mpsc::Sender<RecordBatch>,
-    unsettled: Option<Unsettled>,
 }
+
+type Results = mpsc::Sender<RecordBatch>;
 
 /// Takes the places that summaries cannot count, for a caller that does not want them scanned.
 pub(crate) type Unsettled = Arc<Mutex<Vec<Place>>>;
@@ -111,6 +118,36 @@ impl Cached for Step {
 }
 
 impl SummaryScan {
+    fn new(scan: &Scan, aggregation: &Arc<Aggregation>, plan: SummaryPlan) -> Result<Self> {
+        let query = &scan.query;
+        let compiler = &mut Compiler::new(query.regexes.clone());
+        let formulas = plan.leaves.iter().map(|leaf| match leaf.kind {
+            LeafKind::Fields(_) | LeafKind::Pattern => {
+                compiler.predicate(&leaf.predicate).map(Some)
+            }
+            _ => Ok(None),
+        });
+        let (formulas, services) = (formulas.collect::<Result<_>>()?, scan.filter.services());
+        let regexes = plan.regexes.iter().map(|pattern| {
+            let text = as_regex(pattern).expect("the plan takes no other");
+            let compiled = query.regexes.compile(&text, RegexUse::Match).ok()?;
+            TemplateRegex::new(&compiled.pattern)
+        });
+        Ok(Self {
+            regexes: regexes.collect(),
+            scan: scan.clone(),
+            aggregation: aggregation.clone(),
+            plan,
+            formulas,
+            buckets: OnceLock::new(),
+            services,
+            last_parts: Mutex::default(),
+            unreserved: Semaphore::new(query.resources.cores).into(),
+            wide_tiles: Semaphore::new(2),
+            counting: RwLock::default(),
+        })
+    }
+
     pub fn run(
         scan: &Scan,
         aggregation: &Arc<Aggregation>,
@@ -125,33 +162,7 @@ impl SummaryScan {
                 .into_keys()
                 .rev();
             let tiles = Vec::from_iter(days.flat_map(|day| plan.tiles(day)));
-            let compiler = &mut Compiler::new(query.regexes.clone());
-            let formulas = plan.leaves.iter().map(|leaf| match leaf.kind {
-                LeafKind::Fields(_) | LeafKind::Pattern => {
-                    compiler.predicate(&leaf.predicate).map(Some)
-                }
-                _ => Ok(None),
-            });
-            let (formulas, services) = (formulas.collect::<Result<_>>()?, scan.filter.services());
-            let regexes = plan.regexes.iter().map(|pattern| {
-                let text = as_regex(pattern).expect("the plan takes no other");
-                let compiled = query.regexes.compile(&text, RegexUse::Match).ok()?;
-                TemplateRegex::new(&compiled.pattern)
-            });
-            let this = Arc::new(Self {
-                regexes: regexes.collect(),
-                scan,
-                aggregation,
-                plan,
-                formulas,
-                buckets: OnceLock::new(),
-                services,
-                last_parts: Mutex::default(),
-                unreserved: Semaphore::new(query.resources.cores).into(),
-                counting: RwLock::default(),
-                results,
-                unsettled,
-            });
+            let this = Arc::new(Self::new(&scan, &aggregation, plan)?);
 
             // Only a partial answer tells what it left out.
             let rows = query.partial_at.map_or(0, |_| this.summarized_rows());
@@ -166,8 +177,8 @@ impl SummaryScan {
                 if running.len() == TILES_AT_ONCE_MAX {
                     end(running.join_next().await.expect("some are running")?)?;
                 }
-                let this = this.clone();
-                let answer = async move { this.answer(tile).await };
+                let (this, results, unsettled) = (this.clone(), results.clone(), unsettled.clone());
+                let answer = async move { this.answer(tile, &results, unsettled).await };
                 query.account.spawn(&mut running, answer);
             }
             while let Some(ended) = running.join_next().await {
@@ -188,17 +199,22 @@ impl SummaryScan {
             .sum()
     }
 
-    async fn answer(self: &Arc<Self>, tile: Tile) -> Result<()> {
+    async fn answer(
+        self: &Arc<Self>,
+        tile: Tile,
+        results: &Results,
+        unsettled: Option<Unsettled>,
+    ) -> Result<()> {
         let (settled, missing) = self.count_in_memory(tile).await?;
         for states in settled.into_iter().filter(|it| it.num_rows() > 0) {
             self.scan.counters.summary_cells_used.add(states.num_rows());
-            if self.results.send(states).await.is_err() {
+            if results.send(states).await.is_err() {
                 return Ok(());
             }
         }
-        match &self.unsettled {
+        match unsettled {
             Some(places) => places.lock().extend(missing.places(tile)),
-            None => self.scan_rows(tile, &missing).await?,
+            None => self.scan_rows(tile, &missing, results).await?,
         }
         Ok(())
     }
@@ -265,6 +281,23 @@ impl SummaryScan {
 
     /// The states of what summaries settle, and what is left.
     async fn count(self: &Arc<Self>, tile: Tile) -> Result<(Vec<RecordBatch>, Pending)> {
+        let has_use_for_terms = self.plan.starts_with_terms(self.services.is_some());
+        if !has_use_for_terms || self.tries_shapes_first(tile).await {
+            let (settled, left) = self.count_in_steps(tile, false).await?;
+            // Terms may still spare a scan, as of an access log, whose templates are not kept.
+            if !has_use_for_terms || left.is_empty() {
+                return Ok((settled, left));
+            }
+        }
+        self.count_in_steps(tile, true).await
+    }
+
+    /// Only a request that names its services can do without terms.
+    async fn count_in_steps(
+        self: &Arc<Self>,
+        tile: Tile,
+        with_terms: bool,
+    ) -> Result<(Vec<RecordBatch>, Pending)> {
         let all = tile.periods_in(tile.times);
         let (mut open, mut settled, mut accounts) =
             (Open::default(), Vec::new(), PeriodAccounts::default());
@@ -272,7 +305,7 @@ impl SummaryScan {
             _ if self.needs_newer_tokens(tile) => open.missing.everywhere = all,
             None if self.plan.reads_only_durations() => open.undecided.everywhere = all,
             // No other service has a row that passes.
-            Some(names) if !self.starts_with_terms(tile, names).await => {
+            Some(names) if !with_terms => {
                 names.iter().for_each(|name| open.undecided.add(name, all))
             }
             _ => match self.ask_terms(tile).await {
@@ -302,25 +335,19 @@ impl SummaryScan {
         Ok((settled, missing))
     }
 
-    /// For a request that names its services. Where terms can only narrow what is put to shapes, they
-    /// are worth a round trip unless the segments are small. The footers of both are opened together.
-    async fn starts_with_terms(&self, tile: Tile, services: &[String]) -> bool {
-        if !self.plan.starts_with_terms(true) {
-            return false;
+    /// Whether terms could only narrow what is put to shapes, and that is little anyway.
+    async fn tries_shapes_first(&self, tile: Tile) -> bool {
+        match &self.services {
+            Some(names) if names.len() <= SHAPES_FIRST_SERVICES_MAX => {
+                // The step that needs a footer will meet any error again.
+                let is_little = |bytes: Result<_>| bytes.unwrap_or(0) <= SHAPES_FIRST_BYTES_MAX;
+                !self.plan.has_one_condition() && is_little(self.segment_bytes(tile, names).await)
+            }
+            _ => false,
         }
-        if self.plan.has_one_condition() || services.len() > SERVICES_OPENED_AHEAD_MAX {
-            return true;
-        }
-        let of_terms = self.parts_of_terms(tile);
-        // The step that needs a footer will meet any error again.
-        let (_, are_small) = tokio::join!(
-            self.open_objects(&of_terms),
-            self.has_small_segments(tile, services)
-        );
-        !are_small.unwrap_or(true)
     }
 
-    async fn scan_rows(&self, tile: Tile, pending: &Pending) -> Result<()> {
+    async fn scan_rows(&self, tile: Tile, pending: &Pending, results: &Results) -> Result<()> {
         let Some((times, test)) = pending.rows(tile) else {
             return Ok(());
         };
@@ -343,7 +370,7 @@ impl SummaryScan {
         let scan = Scan::new(query.clone(), request, counters.clone())?;
         let mut states = scan.read_share(Share::Instead(Counter::Summaries, times));
         while let Some(states) = states.try_next().await?
-            && self.results.send(states).await.is_ok()
+            && results.send(states).await.is_ok()
         {}
         Ok(())
     }

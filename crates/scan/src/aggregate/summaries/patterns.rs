@@ -20,7 +20,7 @@ use stratum_model::{Digest, Extent};
 use stratum_plan::summaries::LeafKind;
 use stratum_summary::{FieldValue, Segment, Truth, UNWANTED};
 
-use super::{SummaryScan, classes::Classified, segments::Source};
+use super::{SummaryScan, classes::Classified, task::Source};
 use crate::{QueryError, Result, aggregate::weighted::Weighted};
 
 /// What a query knows of the bodies of one class of templates.
@@ -34,6 +34,8 @@ pub(super) struct Content {
     pub pattern: Option<FieldValue>,
 }
 
+stratum_wire::message!(Content { 1 searches, 2 tests, 3 pattern });
+
 impl SummaryScan {
     /// For each template at the extents: its pattern, and whether that is known.
     pub(super) async fn read_patterns(
@@ -41,14 +43,14 @@ impl SummaryScan {
         source: &Source<'_>,
         extents: &[Extent],
     ) -> Result<RecordBatch> {
-        let (query, (entry, footer)) = (&self.scan.query, source.object);
+        let (query, entry) = (&self.scan.query, source.summary);
         let read = async {
             let mut blocks = Vec::new();
             for block in self.fetch_from(source, extents).await? {
-                let (own, footer) = (query.clone(), footer.clone());
+                let (own, object) = (query.clone(), entry.object.clone());
                 let mask = async move {
                     let _permit = own.cpu_permit().await;
-                    patterns_of(&block).map_err(|damage| QueryError::from(footer.damaged(damage)))
+                    patterns_of(&block).map_err(|damage| QueryError::from(damage.of(&object)))
                 };
                 blocks.push(query.account.run(mask));
             }

@@ -10,6 +10,7 @@ use arrow::{
     array::{ArrayRef, AsArray, Int64Array, StringViewArray, UInt32Array},
     compute::take,
 };
+use futures::future::OptionFuture;
 use stratum_format::{Column, Fixed, Severity};
 use stratum_model::{Entry, Nanos};
 use stratum_plan::summaries::{LeafKind, Pending, Periods, Tile};
@@ -30,6 +31,9 @@ use crate::{
 
 /// In a table, and then in columns.
 const BYTES_PER_SHAPE: usize = 192;
+
+/// A tile that asks so many has work for every core by itself.
+const WIDE_SERVICES_MIN: usize = 128;
 
 /// Rows that the query cannot tell apart. One of them stands for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -149,6 +153,8 @@ fn segment_names(tile: Tile, wanted: &Pending) -> Vec<(SegmentName, Periods)> {
 impl SummaryScan {
     /// Asks the segments of the undecided services, or those of all services if all are undecided.
     pub(super) async fn ask_shapes(self: &Arc<Self>, tile: Tile, wanted: &Pending) -> Result<Step> {
+        let is_wide = wanted.by_service.len() >= WIDE_SERVICES_MIN;
+        let _turn = OptionFuture::from(is_wide.then(|| self.wide_tiles.acquire())).await;
         let names = segment_names(tile, wanted);
         let parts = self.parts(tile, names.iter().map(|it| it.0.position()));
         let count = self.count_shapes(tile, wanted, &parts);

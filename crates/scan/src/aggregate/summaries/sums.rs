@@ -2,16 +2,23 @@
 
 use std::sync::Arc;
 
+use stratum_model::Digest;
 use stratum_summary::{Arena, DurationBucket, FieldValue, Label, Series};
 
 use super::{
     classes::{BucketClass, Stream},
     patterns::Content,
 };
-use crate::aggregate::{
-    Cached,
-    histogram::{Rounded, write_state},
+use crate::{
+    AggregateCache, Result,
+    aggregate::{
+        Cached,
+        histogram::{Rounded, write_state},
+    },
 };
+
+/// More take nearly as long to add as to work out.
+const CACHED_ROWS_MAX: usize = 32_768;
 
 #[derive(Default)]
 pub(super) struct Sums {
@@ -34,6 +41,9 @@ pub(super) struct Sum {
     pub bucket: DurationBucket,
     pub rows: i64,
 }
+
+stratum_wire::message!(Sums { 1 streams, 2 bodies, 3 attributes, 4 rows, 5 durations });
+stratum_wire::message!(Sum { 1 stream, 2 body, 3 attributes, 4 ticks, 5 bucket, 6 rows });
 
 impl Sums {
     /// With `buckets`, the contents are classes of durations, and else of bodies.
@@ -62,6 +72,13 @@ impl Sums {
                 false => own.for_each(drop),
             }
             self.rows.push(sum(0, alike, rows));
+        }
+    }
+
+    pub fn remember(self: Arc<Self>, cache: &AggregateCache, key: Digest) -> Result<Arc<Self>> {
+        match self.rows.len() <= CACHED_ROWS_MAX {
+            true => cache.insert(key, self),
+            false => Ok(self),
         }
     }
 

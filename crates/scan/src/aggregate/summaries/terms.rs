@@ -6,22 +6,17 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray, TimestampNanosecondArray};
-use futures::future::OptionFuture;
 use stratum_format::{Column, Fixed, Severity};
 use stratum_model::Entry;
 use stratum_plan::summaries::{TermJudge, Tile};
 use stratum_summary::{Grouping, TermCounts, TermLabel, Truth};
 
-use super::{Open, SERVICES_OPENED_AHEAD_MAX, Step, SummaryScan, blocks::Counted};
+use super::{Open, Step, SummaryScan, blocks::Counted};
 use crate::{Result, aggregate::weighted::Weighted};
 
 impl SummaryScan {
-    pub(super) fn parts_of_terms(&self, tile: Tile) -> Vec<Arc<Entry>> {
-        self.parts(tile, self.plan.terms.iter().map(|term| term.position()))
-    }
-
     pub(super) async fn ask_terms(&self, tile: Tile) -> Result<Step> {
-        let parts = self.parts_of_terms(tile);
+        let parts = self.parts(tile, self.plan.terms.iter().map(|term| term.position()));
         let count = async {
             let finest = Grouping::finest(self.services.as_deref());
             for grouping in self.coarse_grouping().into_iter().chain([finest]) {
@@ -31,12 +26,6 @@ impl SummaryScan {
             }
             unreachable!("the finest counts can leave anything open")
         };
-        let names = self.services.as_ref();
-        let names = names
-            .filter(|it| it.len() <= SERVICES_OPENED_AHEAD_MAX && !self.plan.has_one_condition());
-        // Shapes will be asked next, and will meet any error again.
-        let headers = OptionFuture::from(names.map(|it| self.open_headers(tile, it)));
-        let count = async { tokio::join!(count, headers).0 };
         self.cached(("terms", tile), &parts, count).await
     }
 

@@ -1,0 +1,45 @@
+//! Has a large segment of a summary added up at its home.
+//!
+//! So a busy service's day is read on every node's cores, and whichever nodes are asked the same thing, it
+//! is fetched and worked out once. Whatever goes wrong, the asking node reads the segment itself.
+
+use std::sync::Arc;
+
+use stratum_scan::{Scan, SegmentSums, SegmentTask};
+use tokio::time::timeout;
+
+use crate::{
+    HERE, QueryPeers,
+    peers::TaskFailure,
+    wire::{Done, Task},
+};
+
+/// A small query learns much sooner that a home is lost. A large one's calls are not probed.
+const TIMEOUTS_WAITED: u32 = 4;
+
+impl QueryPeers {
+    /// `None` if this node is the home, or the home does not answer.
+    pub(crate) async fn sum_segments(
+        &self,
+        scan: &Scan,
+        segments: Arc<SegmentTask>,
+    ) -> Option<SegmentSums> {
+        let (homes, query) = (self.homes(), &scan.query);
+        let home = Some(homes.first(segments.key())).filter(|&it| it != HERE)?;
+        let peer = Some(homes.address(home)).filter(|it| !self.is_resting(it))?;
+        let task = Task {
+            segments: Some(segments),
+            ..Task::empty(query, scan.request.encode().into())
+        };
+        let memory = query.reserve("reply");
+        let call = self.call(peer, &task, query, &memory);
+        let reply = timeout(TIMEOUTS_WAITED * self.timeout, call).await;
+        let reply = reply.unwrap_or(Err(TaskFailure::Overdue));
+        let outcome = reply.and_then(|it| it.outcome.map_err(TaskFailure::Refused));
+        let name = outcome.as_ref().map_or_else(TaskFailure::name, |_| "done");
+        metrics::counter!("stratum_query_tasks_total", "outcome" => name).increment(1);
+        let Done { counters, sums, .. } = outcome.ok()?;
+        scan.counters.add(&counters);
+        sums
+    }
+}
