@@ -97,6 +97,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Result<Entry> {
         summarized: false,
         retention_days: None,
         token_version: stratum_model::token::VERSION,
+        key_layout: None,
         rederiving: None,
         setback: None,
         group_bytes: 0,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_model::{
-    Entry, Extent, Kind, LateRows, NestedKeys, ObjectName, Part, ServiceRange, Signal, TimeRanges,
+    Entry, Extent, KeyLayout, Kind, LateRows, NestedKeys, ObjectName, Part, ServiceRange, Signal,
+    TimeRanges,
 };
 use stratum_wire::Message;
 
@@ -23,6 +24,7 @@ pub struct EncodedFile {
     pub(crate) nested_keys: NestedKeys,
     pub(crate) part: Part,
     pub(crate) footer: Extent,
+    pub(crate) key_layout: Option<KeyLayout>,
 }
 
 impl EncodedFile {
@@ -48,6 +50,7 @@ impl EncodedFile {
             setback: None,
             token_version: stratum_model::token::VERSION,
             footer: self.footer,
+            key_layout: self.key_layout,
         }
     }
 }
@@ -100,6 +103,7 @@ impl Blocks {
             services: ServiceRange::default(),
             part,
             footer,
+            key_layout: None,
         }
     }
 }

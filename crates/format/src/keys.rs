@@ -42,6 +42,12 @@ const ID_WITHOUT_DIGIT_BYTES_MIN: usize = 14;
 /// For the number in `user_4821`.
 const SUFFIX_BYTES_MIN: usize = 3;
 
+impl From<Key> for u64 {
+    fn from(key: Key) -> Self {
+        key.0
+    }
+}
+
 impl Key {
     /// A day of Kestrel has about 2^36 keys, so 1% of look-ups hit a hash collision there.
     pub const BITS: u32 = 45;

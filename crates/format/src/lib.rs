@@ -34,7 +34,9 @@ pub use data::{
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;
-pub use index::{IndexFooter, IndexHit, merge_indexes};
+pub use index::{
+    IndexBlock, IndexFooter, IndexHit, IndexServices, Probed, ServicesDigest, merge_indexes,
+};
 pub use keys::{Key, KeyClass};
 pub use rollup::{Counts, Grain, RollupBlock, RollupFooter, RollupTotals, merge_rollups};
 pub use rows::{

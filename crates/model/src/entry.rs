@@ -1,6 +1,10 @@
 //! What the catalog knows of one object: enough to skip it, or to open it in one read.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
 use stratum_wire::{message, oneof};
 
@@ -44,6 +48,8 @@ pub struct Entry {
     pub token_version: u32,
     /// Where the object's table of contents is.
     pub footer: Extent,
+    /// For an index whose blocks can be found without that.
+    pub key_layout: Option<KeyLayout>,
 }
 message!(Entry {
     1 object,
@@ -65,6 +71,7 @@ message!(Entry {
     60 nested_keys,
     66 late,
     67 oldest_input,
+    72 key_layout,
 });
 
 impl Entry {
@@ -199,6 +206,27 @@ impl Part {
         (u64::from(self.min)..=u64::from(self.max))
             .step_by(size as usize)
             .map(part)
+    }
+}
+
+/// Where an index has the block of any key: near the offset that is proportional to the key's position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyLayout {
+    /// These positions are spread evenly over the object's first `spread_bytes`.
+    pub part: Part,
+    pub spread_bytes: u32,
+    /// How much to read around a position's offset.
+    pub probe_bytes: u32,
+}
+message!(KeyLayout { 1 part, 2 spread_bytes, 3 probe_bytes });
+
+impl KeyLayout {
+    /// The bytes to read for a key at `position`. They may reach beyond the object.
+    pub fn probe(self, position: u32) -> Range<u64> {
+        let from_min = |it: u32| u64::from(it.min(self.part.max).saturating_sub(self.part.min));
+        let offset = from_min(position) * u64::from(self.spread_bytes) / (from_min(u32::MAX) + 1);
+        let start = offset.saturating_sub(u64::from(self.probe_bytes / 2));
+        start..start + u64::from(self.probe_bytes)
     }
 }
 

@@ -19,7 +19,7 @@ mod value;
 
 pub use delivery::Delivery;
 pub use digest::Digest;
-pub use entry::{Derivatives, Entry, LateRows, Part, Rederiving, ServiceRange, Setback};
+pub use entry::{Derivatives, Entry, KeyLayout, LateRows, Part, Rederiving, ServiceRange, Setback};
 pub use ids::{InvalidTenant, SnapshotNumber, SpanId, Tenant, TraceId, Version};
 pub use lineage::{Ancestors, Lineage};
 pub use nested_keys::NestedKeys;

@@ -21,7 +21,7 @@ const TINY_BYTES_MAX: u64 = 64 << 10;
 const OVERHEAD_BYTES: usize = 192;
 /// A dense index has gigabytes of footers of smaller parts, each seldom asked for twice. They are
 /// the first to go, with those that large queries have opened.
-const KEPT_PEERS_MAX: u64 = 16;
+pub(crate) const KEPT_PEERS_MAX: u64 = 16;
 
 /// Whether this is a flushed file of a few hundred rows, of which there may be very many.
 pub(crate) fn is_tiny(entry: &Entry) -> bool {
@@ -215,10 +215,34 @@ impl FooterCache {
 
     /// Reads nothing.
     pub fn held<T: Any + Send + Sync>(&self, entry: &Entry) -> Option<Arc<T>> {
-        let parsed = self
-            .pool::<T>()
-            .get(&(entry.object.unique, TypeId::of::<T>()))?;
-        (parsed.object == entry.object).then(|| parsed.value().value.clone().downcast().ok())?
+        self.held_under(entry.object.unique, |it| *it == entry.object)
+    }
+
+    /// What [`Self::hold`] was given under `key`, if that `is_from` the right object.
+    pub(crate) fn held_under<T: Any + Send + Sync>(
+        &self,
+        key: u64,
+        is_from: impl FnOnce(&ObjectName) -> bool,
+    ) -> Option<Arc<T>> {
+        let parsed = self.pool::<T>().get(&(key, TypeId::of::<T>()))?;
+        is_from(&parsed.object).then(|| parsed.value().value.clone().downcast().ok())?
+    }
+
+    /// Keeps something that was read from `object`.
+    pub(crate) fn hold<T: Any + Send + Sync>(
+        &self,
+        key: u64,
+        object: &ObjectName,
+        value: Arc<T>,
+        memory_bytes: usize,
+    ) {
+        let object = object.clone();
+        let parsed = Parsed {
+            object,
+            value,
+            memory_bytes,
+        };
+        self.pool::<T>().insert((key, TypeId::of::<T>()), parsed);
     }
 
     fn pool<T: Any>(&self) -> &Pool {

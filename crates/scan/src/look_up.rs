@@ -1,21 +1,18 @@
 //! Finds keys in the id index: one round of reads, in all of its objects at once.
 
+mod in_object;
+
 use std::{collections::HashMap, sync::Arc};
 
-use futures::{StreamExt, future::OptionFuture, stream};
-use itertools::Itertools;
-use stratum_format::{Bloom, Key, KeyClass};
-use stratum_model::{Entry, Kind, TimeRange, TimeRanges};
+use futures::{StreamExt, stream};
+use stratum_format::{Key, KeyClass};
+use stratum_model::{Entry, Kind, TimeRanges};
 use stratum_plan::Postings;
 
-use crate::Scan;
-use crate::error::Result;
+use self::in_object::in_object;
+use crate::{Result, Scan};
 
 const OBJECTS_AT_ONCE_MAX: usize = 1024;
-/// For fewer traces, their blocks are less to read than an object's filter.
-const FILTERED_TRACES_MIN: usize = 3;
-/// A block takes microseconds. Twenty traces have one in each of 700 objects, and must not queue for a core so often.
-const BLOCKS_UNDER_PERMIT_MIN: usize = 32;
 
 pub(crate) struct Found {
     pub postings: HashMap<Key, Postings>,
@@ -60,9 +57,11 @@ pub(crate) async fn look_up(
         match outcome {
             Ok(found) => {
                 scan.counters.index_hits.add(found.len());
-                found.into_iter().for_each(|(key, service, times)| {
-                    hits.entry(key).or_default().push((service, times))
-                });
+                for hit in found {
+                    hits.entry(hit.key)
+                        .or_default()
+                        .push((hit.service, hit.times));
+                }
             }
             Err(error) => match error.excuse_damage() {
                 Ok(()) => {
@@ -90,52 +89,4 @@ pub(crate) async fn look_up(
             .collect(),
         blind,
     })
-}
-
-async fn in_object(
-    scan: &Scan,
-    entry: &Entry,
-    keys: &[Key],
-) -> Result<Vec<(Key, String, TimeRange)>> {
-    let (query, footers) = (&scan.query, &scan.query.resources.footers);
-    let mut keys: Vec<_> = keys
-        .iter()
-        .copied()
-        .filter(|key| entry.part.contains(key.position()))
-        .collect();
-    let index = footers.index(entry, &query.reads).await?;
-    let is_trace = |key: &Key| key.class() == KeyClass::Trace;
-    if let Some(extent) = index.trace_filter() {
-        let filter = match keys.iter().copied().filter(is_trace).count() {
-            ..FILTERED_TRACES_MIN => footers.held::<Bloom>(entry),
-            _ => Some(footers.bloom(entry, extent, &query.reads).await?),
-        };
-        keys.retain(|key| {
-            !is_trace(key)
-                || filter
-                    .as_ref()
-                    .is_none_or(|filter| filter.may_contain(*key))
-        });
-    }
-
-    let blocks: Vec<_> = keys
-        .iter()
-        .filter_map(|&key| index.block_of(key))
-        .dedup()
-        .collect();
-    let extents: Vec<_> = blocks.iter().map(|&block| index.extent(block)).collect();
-    scan.counters.index_blocks_read.add(blocks.len());
-    let fetched = query
-        .resources
-        .store
-        .read(&entry.object, &extents, &query.reads)
-        .await?;
-    let mut found = Vec::new();
-    let is_much = blocks.len() >= BLOCKS_UNDER_PERMIT_MIN;
-    for (block, bytes) in blocks.into_iter().zip(fetched) {
-        let _permit = OptionFuture::from(is_much.then(|| query.cpu_permit())).await;
-        let hits = index.find(block, &bytes, &keys)?.into_iter();
-        found.extend(hits.map(|hit| (hit.key, hit.service.to_owned(), hit.times)));
-    }
-    Ok(found)
 }

@@ -89,6 +89,7 @@ mod tests {
             rederiving: None,
             setback: None,
             token_version: 0,
+            key_layout: None,
             footer: Default::default(),
         };
         catalog

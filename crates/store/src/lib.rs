@@ -300,6 +300,23 @@ impl Store {
             .await
     }
 
+    /// A range whose parts carry their own checksums, past the cache. Only its length is verified.
+    pub async fn read_range(
+        &self,
+        object: &ObjectName,
+        range: std::ops::Range<u64>,
+        reads: &Reads,
+    ) -> Result<Bytes> {
+        let extents = [Extent {
+            offset: range.start,
+            length: (range.end - range.start) as u32,
+            checksum: 0,
+        }];
+        let read =
+            (self.reader(reads)).read(object, ObjectKey::of_whole(object), &extents, None, reads);
+        Ok(read.await?.remove(0))
+    }
+
     /// A whole object, known to be `bytes` long, past the cache. Only its length is verified.
     ///
     /// No snapshot keeps it from being deleted, so only the caller can tell whether a missing one is

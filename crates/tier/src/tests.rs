@@ -33,6 +33,7 @@ pub fn entry(kind: Kind, unique: u64, time: Nanos, bytes: u64) -> Entry {
         rederiving: None,
         setback: None,
         token_version: 0,
+        key_layout: None,
         footer: Extent::default(),
     }
 }

@@ -65,6 +65,7 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         late: None,
         oldest_input: Default::default(),
         token_version: stratum_model::token::VERSION,
+        key_layout: None,
         footer: Default::default(),
     }
 }

@@ -40,6 +40,7 @@ pub(super) fn entry(file: &str) -> Arc<Entry> {
         retention_days: None,
         rederiving: None,
         token_version: stratum_model::token::VERSION,
+        key_layout: None,
         setback: None,
         group_bytes: 0,
         nested_keys: Default::default(),

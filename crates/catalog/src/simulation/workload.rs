@@ -476,6 +476,7 @@ impl Worker {
             summarized: false,
             retention_days: None,
             token_version: stratum_model::token::VERSION,
+            key_layout: None,
             rederiving: None,
             setback: None,
             group_bytes: 0,

@@ -46,6 +46,7 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         late: None,
         oldest_input: Default::default(),
         token_version: stratum_model::token::VERSION,
+        key_layout: None,
         footer: Default::default(),
     })
 }

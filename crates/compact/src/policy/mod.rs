@@ -295,6 +295,7 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         summarized: false,
         retention_days: None,
         token_version: stratum_model::token::VERSION,
+        key_layout: None,
         rederiving: None,
         setback: None,
         group_bytes: 0,

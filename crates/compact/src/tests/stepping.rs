@@ -118,7 +118,9 @@ impl Cluster {
             let footer = IndexFooter::decode(&entry, &part(entry.footer)).unwrap();
             let blocks = keys.iter().filter_map(|&key| footer.block_of(key));
             for block in BTreeSet::from_iter(blocks) {
-                let hits = footer.find(block, &part(footer.extent(block)), &keys);
+                let hits = footer
+                    .services()
+                    .find(&entry, block, &part(block.extent), &keys);
                 let hits = hits.unwrap().into_iter().map(|hit| hit.key);
                 found.extend(hits.filter(|key| entry.part.contains(key.position())));
             }

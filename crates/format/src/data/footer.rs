@@ -430,6 +430,7 @@ impl Contents {
             times: TimeRanges::covering(times.copied()),
             services: ServiceRange::new(first, services.last().unwrap_or(first)),
             footer,
+            key_layout: None,
         }
     }
 

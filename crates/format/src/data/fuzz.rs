@@ -117,8 +117,9 @@ fn blocks((entry, bytes): &Stored) -> Vec<Extent> {
         }
         Kind::Index => {
             let footer = IndexFooter::decode(entry, &footer).unwrap();
-            [footer.extent(0)]
-                .into_iter()
+            footer
+                .all_extents()
+                .take(1)
                 .chain(footer.trace_filter())
                 .collect()
         }
@@ -245,7 +246,8 @@ fn read_index(entry: &Entry, fetch: Fetch, random: &mut SmallRng) -> Result<(), 
         return Ok(());
     };
     footer
-        .find(block, &fetch(footer.extent(block))?, &[key])
+        .services()
+        .find(entry, block, &fetch(block.extent)?, &[key])
         .map(drop)
 }
 

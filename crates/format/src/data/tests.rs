@@ -615,7 +615,7 @@ fn a_merged_index_places_every_trace_to_the_second() {
             let index = IndexFooter::decode(entry, slice(bytes, entry.footer)).unwrap();
             assert!(Bloom::decode(slice(bytes, index.trace_filter().unwrap())).may_contain(key));
             let block = index.block_of(key).unwrap();
-            let service = &attribute(&origin.resource, "service.name")
+            let service = attribute(&origin.resource, "service.name")
                 .unwrap()
                 .to_text();
             let expected = IndexHit {
@@ -625,7 +625,8 @@ fn a_merged_index_places_every_trace_to_the_second() {
             };
             assert_eq!(
                 index
-                    .find(block, slice(bytes, index.extent(block)), &[key])
+                    .services()
+                    .find(entry, block, slice(bytes, block.extent), &[key])
                     .unwrap(),
                 [expected]
             );

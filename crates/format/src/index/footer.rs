@@ -1,22 +1,21 @@
-//! An index object's table of contents, and look-ups through it.
+//! An index object's table of contents.
 
 use bytes::Bytes;
-use stratum_model::{DAY, Entry, Extent, Nanos, ObjectName, TimeRange};
+use stratum_model::{Entry, Extent, ObjectName};
 use stratum_wire::message;
 
-use super::{block, posting::Posting};
-use crate::{FormatError, Key, encoded::verified, error::Damage, names::Names, sealed};
+use super::{IndexBlock, IndexServices, layout, posting::Posting};
+use crate::{FormatError, Key, encoded::verified, error::Damage, sealed};
 
 #[derive(Debug)]
 pub struct IndexFooter {
     object: ObjectName,
-    pub(super) day_start: Nanos,
     pub(super) contents: Contents,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Contents {
-    pub services: Names,
+    pub services: IndexServices,
     /// Each with its first key. A key's postings are all in one block.
     pub blocks: Vec<(u64, Extent)>,
     pub trace_filter: Option<Extent>,
@@ -24,20 +23,20 @@ pub(super) struct Contents {
 message!(Contents { 1 services, 2 blocks, 3 trace_filter });
 
 impl Contents {
-    fn extents(&self) -> impl Iterator<Item = Extent> {
+    pub fn block(&self, number: usize) -> IndexBlock {
+        let (first_key, extent) = self.blocks[number];
+        IndexBlock {
+            first_key: Key(first_key),
+            extent,
+        }
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
         self.blocks
             .iter()
             .map(|block| block.1)
             .chain(self.trace_filter)
     }
-}
-
-/// Somewhere that a key may occur.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct IndexHit<'a> {
-    pub key: Key,
-    pub service: &'a str,
-    pub times: TimeRange,
 }
 
 impl IndexFooter {
@@ -50,7 +49,6 @@ impl IndexFooter {
             .map_err(|damage| damage.of(&entry.object))?;
         Ok(Self {
             object: entry.object.clone(),
-            day_start: TimeRange::window(entry.times.hull().min, DAY).min,
             contents,
         })
     }
@@ -60,12 +58,19 @@ impl IndexFooter {
         let part = |extent| verified(&entry.object, whole, extent);
         let footer = Self::decode(entry, &part(entry.footer)?)?;
         footer.trace_filter().map(part).transpose()?;
-        (0..footer.contents.blocks.len()).try_for_each(|block| {
+        layout::check(entry, &footer.contents, whole).map_err(|it| it.of(&entry.object))?;
+        (0..footer.contents.blocks.len()).try_for_each(|number| {
+            let block = footer.contents.block(number);
             // Wanting one key has all the postings decoded, and few kept.
-            let first = Key(footer.contents.blocks[block].0);
-            let bytes = part(footer.extent(block))?;
-            footer.postings(block, &bytes, |key| key == first).map(drop)
+            let is_first = |key| key == block.first_key;
+            footer
+                .postings(block, &part(block.extent)?, is_first)
+                .map(drop)
         })
+    }
+
+    pub fn services(&self) -> &IndexServices {
+        &self.contents.services
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -78,49 +83,22 @@ impl IndexFooter {
     }
 
     /// The block to read for `key`.
-    pub fn block_of(&self, key: Key) -> Option<usize> {
-        self.contents
-            .blocks
-            .partition_point(|block| block.0 <= key.0)
-            .checked_sub(1)
-    }
-
-    pub fn extent(&self, block: usize) -> Extent {
-        self.contents.blocks[block].1
+    pub fn block_of(&self, key: Key) -> Option<IndexBlock> {
+        let after = self.contents.blocks.partition_point(|it| it.0 <= key.0);
+        Some(self.contents.block(after.checked_sub(1)?))
     }
 
     pub fn all_extents(&self) -> impl Iterator<Item = Extent> {
         self.contents.extents()
     }
 
-    /// `keys` must be in order.
-    pub fn find(
-        &self,
-        block: usize,
-        bytes: &[u8],
-        keys: &[Key],
-    ) -> Result<Vec<IndexHit<'_>>, FormatError> {
-        let postings = self.postings(block, bytes, |key| keys.binary_search(&key).is_ok())?;
-        let hit = |posting: Posting| IndexHit {
-            key: posting.key,
-            service: self.contents.services.get(posting.service),
-            times: posting.times(self.day_start),
-        };
-        Ok(postings.into_iter().map(hit).collect())
-    }
-
     pub(super) fn postings(
         &self,
-        block: usize,
+        block: IndexBlock,
         bytes: &[u8],
         is_wanted: impl Fn(Key) -> bool,
     ) -> Result<Vec<Posting>, FormatError> {
-        block::decode(
-            bytes,
-            Key(self.contents.blocks[block].0),
-            self.contents.services.len(),
-            is_wanted,
-        )
-        .map_err(|damage| damage.of(&self.object))
+        let postings = block.decode(bytes, self.services().0.len(), is_wanted);
+        postings.map_err(|damage| damage.of(&self.object))
     }
 }

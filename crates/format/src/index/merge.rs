@@ -1,6 +1,6 @@
 //! Merges index objects, a block of each at a time.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use stratum_model::{Entry, Part, TimeRanges};
@@ -24,21 +24,23 @@ pub fn merge_indexes(
     let Some((first, _)) = inputs.first() else {
         return Ok(Vec::new());
     };
+    let open = |(entry, bytes): &(Arc<Entry>, Bytes)| {
+        IndexFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)
+    };
+    let footers = inputs.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+    // In order, so that indexes of the same services have the same list.
     let mut services = Numbering::default();
+    for name in BTreeSet::from_iter(footers.iter().flat_map(|it| it.services().0.iter())) {
+        services.number(name);
+    }
     let mut cursors = Vec::new();
-    for (entry, bytes) in inputs {
-        let footer = IndexFooter::decode(entry, &verified(&entry.object, bytes, entry.footer)?)?;
-        let services = footer
-            .contents
-            .services
-            .iter()
-            .map(|name| services.number(name))
-            .collect();
+    for ((entry, bytes), footer) in inputs.iter().zip(footers) {
+        let names = footer.services().0.iter();
         cursors.push(Cursor {
             entry,
             bytes,
+            services: names.map(|name| services.number(name)).collect(),
             footer,
-            services,
             next_block: 0,
             unmerged: Vec::new(),
         });
@@ -99,12 +101,9 @@ struct Cursor<'a> {
 impl Cursor<'_> {
     fn fill(&mut self) -> Result<(), FormatError> {
         while self.unmerged.is_empty() && self.next_block < self.footer.contents.blocks.len() {
-            let bytes = verified(
-                &self.entry.object,
-                self.bytes,
-                self.footer.extent(self.next_block),
-            )?;
-            self.unmerged = self.footer.postings(self.next_block, &bytes, |_| true)?;
+            let block = self.footer.contents.block(self.next_block);
+            let bytes = verified(&self.entry.object, self.bytes, block.extent)?;
+            self.unmerged = self.footer.postings(block, &bytes, |_| true)?;
             self.next_block += 1;
         }
         Ok(())

@@ -125,6 +125,7 @@ async fn a_backlog_of_files_is_a_refusal_that_a_retry_cures() {
         late: None,
         oldest_input: Default::default(),
         token_version: stratum_model::token::VERSION,
+        key_layout: None,
         footer: Default::default(),
     };
     cluster

@@ -131,6 +131,31 @@ async fn an_id_is_read_only_where_it_is() {
 }
 
 #[tokio::test]
+async fn the_parts_of_a_dense_index_are_read_without_their_footers() {
+    let fixture = covered_logs().await;
+    for _ in 0..2 {
+        for index in fixture.entries(Signal::Logs, Kind::Index).await {
+            fixture.merge(vec![index], true).await;
+        }
+    }
+    assert_eq!(fixture.entries(Signal::Logs, Kind::Index).await.len(), 256);
+    let plain = fixture.plain();
+    for number in (0..8).chain(50_000..50_008) {
+        let id = trace_id(number);
+        let sql = format!("SELECT span_id FROM logs WHERE trace_id = '{id}' ORDER BY 1");
+        let expected =
+            super::fixture::lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+        let answer = fixture.sql(&sql).await.unwrap();
+        assert_eq!(super::fixture::lines(&answer.value.batches), expected);
+        assert!(
+            number < 50_000 || answer.stats.requests == 1,
+            "{:?}",
+            answer.stats
+        );
+    }
+}
+
+#[tokio::test]
 async fn rollups_count_errors_at_any_bounds_and_other_rows_but_for_the_edges() {
     let fixture = covered_logs().await;
     let during = format!(
