@@ -3,8 +3,13 @@
 use std::ops::Range;
 
 use memchr::memmem::Finder;
+use wide::u8x16;
 
 use super::{is_token_byte, normal_form};
+
+const LANES: usize = 16;
+/// Tells an ASCII letter from its capital.
+const CASE_BIT: u8 = 0x20;
 
 /// A needle that has nothing to search for.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +51,9 @@ impl Needle {
 
     /// `scratch` is passed in so that a scan allocates once.
     pub fn is_in(&self, text: &str, scratch: &mut Vec<u8>) -> bool {
+        if !self.may_be_in(text.as_bytes()) {
+            return false;
+        }
         // One pass lowers the case and learns whether that was all that there was to do.
         let mut is_special = 0;
         scratch.clear();
@@ -58,6 +66,33 @@ impl Needle {
             scratch.make_ascii_lowercase();
         }
         self.is_in_lower_case(scratch)
+    }
+
+    /// Rules most texts out in one pass, without a copy: those that are their own normal form, and nowhere
+    /// have the needle's first, middle and last byte at their distances.
+    #[inline]
+    fn may_be_in(&self, text: &[u8]) -> bool {
+        let needle = self.as_bytes();
+        let starts = (text.len() + 1).saturating_sub(needle.len());
+        // Otherwise some bytes would be neither a first nor a last, and not be seen to be special.
+        if starts < LANES.max(needle.len()) {
+            return true;
+        }
+        let (middle, last) = (needle.len() / 2, needle.len() - 1);
+        let folded = |bytes: u8x16| bytes | u8x16::splat(CASE_BIT);
+        let wanted = |place: usize| folded(u8x16::splat(needle[place]));
+        let (first_wanted, middle_wanted, last_wanted) = (wanted(0), wanted(middle), wanted(last));
+        let load = |at: usize| u8x16::from(*text[at..].first_chunk::<LANES>().expect("it fits"));
+        let mut all = u8x16::splat(0);
+        for step in 0..starts.div_ceil(LANES) {
+            let start = (step * LANES).min(starts - LANES);
+            let (firsts, middles, lasts) = (load(start), load(start + middle), load(start + last));
+            all |= folded(firsts).simd_eq(first_wanted)
+                & folded(middles).simd_eq(middle_wanted)
+                & folded(lasts).simd_eq(last_wanted);
+            all |= normal_form::are_special(firsts) | normal_form::are_special(lasts);
+        }
+        all.to_bitmask() != 0 || normal_form::may_hide_words(text)
     }
 
     /// For text that is normalized and in lower case already.
@@ -132,6 +167,20 @@ mod tests {
 
     proptest::proptest! {
         #![proptest_config(proptest::prelude::ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn a_text_is_searched_as_its_normal_form_is(
+            needle in "[abK]{1,3}( [ab]{1,18})?",
+            before in "[xyZ ]{0,40}",
+            within in r#"(a|B|k|\u{212a}| |\x1b\[0m|\\n){0,5}"#,
+            after in "[xyZ ]{0,40}",
+        ) {
+            let (needle, text) = (Needle::new(&needle).unwrap(), format!("[\"{before}{within}{after}\"]"));
+            for text in [&text, &text[2..text.len() - 2]] {
+                let normal = normal_form::normalize(text.as_bytes()).to_ascii_lowercase();
+                proptest::prop_assert_eq!(needle.is_in(text, &mut Vec::new()), needle.is_in_lower_case(&normal));
+            }
+        }
 
         #[test]
         fn no_overlapping_match_is_skipped(needle in "a(a|\\.a){0,5}", text in "(a|\\.a|\\.){0,20}") {

@@ -17,6 +17,8 @@
 
 use std::{borrow::Cow, sync::LazyLock};
 
+use wide::u8x16;
+
 use super::is_token_byte;
 
 /// Raised whenever some text gets other tokens. Bloom filters, templates, indexes and summaries carry
@@ -53,6 +55,12 @@ fn has_special(text: &[u8]) -> bool {
 #[inline(always)]
 pub(super) fn is_special(byte: u8) -> bool {
     !byte.is_ascii() | (byte == ESCAPE)
+}
+
+/// [`is_special`] of each byte, as its highest bit.
+#[inline(always)]
+pub(super) fn are_special(bytes: u8x16) -> u8x16 {
+    bytes | bytes.simd_eq(u8x16::splat(ESCAPE))
 }
 
 /// Whether it looks like JSON, with an escape that matters to a search.
