@@ -58,12 +58,15 @@ impl Scan {
             let scan = scan.runtime_filtered().await?;
             let top_k = scan.top.map(|top| Arc::new(TopK::new(top)));
             let mut morsels = Morsels::new(&scan, top_k.clone(), output, results);
-            let mut pruner = Pruner::new(scan);
+            scan.log_start();
+            let mut pruner = Pruner::new(scan.clone());
             let newest = pruner.take_newest();
             match top_k {
-                Some(top_k) => in_waves(pruner, newest, &top_k, &mut morsels).await,
-                None => all_at_once(&Arc::new(pruner), newest, &mut morsels).await,
+                Some(top_k) => in_waves(pruner, newest, &top_k, &mut morsels).await?,
+                None => all_at_once(&Arc::new(pruner), newest, &mut morsels).await?,
             }
+            scan.log_step(format_args!("ended: {}", scan.counters));
+            Ok(())
         })
     }
 
@@ -287,7 +290,15 @@ impl<O: Reducer> Morsels<O> {
 
     async fn start_all(&mut self, mut candidates: Vec<Candidate>, step: Step) -> Result<()> {
         candidates.sort_by_key(|it| (Arc::as_ptr(&it.footer) as usize, it.group));
+        let groups = candidates.len();
         let mut morsels = self.planner.cut(candidates, step);
+        if groups > 0 {
+            let bytes = || morsels.iter().map(Morsel::bytes).sum::<usize>();
+            (self.planner.scan).log_step(format_args!(
+                "planned {step:?} of {groups} row groups, {} bytes",
+                bytes()
+            ));
+        }
         // The best rows first, so that they rule out the others.
         morsels.sort_by_cached_key(|morsel| std::cmp::Reverse(morsel.promise()));
         for morsel in morsels {

@@ -53,6 +53,7 @@ mod selected;
 mod small_files;
 mod spills;
 mod splits;
+mod timeline;
 mod top_k;
 mod trace_bloom;
 mod waves;

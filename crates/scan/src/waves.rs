@@ -105,6 +105,7 @@ async fn find_first_rows<O: Reducer>(
         let (groups, found_before) = (wave.len(), top_k.len());
         morsels.start_wave(wave).await?;
         try_join(morsels.finish(), waves.open_ahead()).await?;
+        (waves.unread.pruner.scan).log_step(format_args!("wave: {} rows", top_k.len()));
         let is_full = top_k.len() == top_k.top.rows;
         waves.is_rare = is_mostly_absent || !is_full && 2 * (top_k.len() - found_before) <= groups;
         waves.has_searched = true;
@@ -131,6 +132,11 @@ impl<'a> Waves<'a> {
         let searched_before = scan.query.coverage().rows_searched;
         let unindexed = async {
             let left = scan.ask_window(newest, None, Some(top_k)).await?;
+            scan.log_step(format_args!(
+                "window: {} rows, {} files left",
+                top_k.len(),
+                left.len()
+            ));
             Result::<_>::Ok([left, pruner.uncovered_files().await].concat())
         };
         let starts_with_index = scan.filter.is_for_index();

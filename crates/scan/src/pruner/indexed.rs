@@ -91,7 +91,9 @@ impl Pruner {
         let stored = (query.snapshot).totals_of(&query.tenant, filter.signal, Kind::Data);
         let rows = stored.rows / side_by_side as u64;
         query.count_as_left(rows);
+        let count = indexes.len();
         let found = look_up(&self.scan, keys, indexes, side_by_side).await?;
+        self.scan.log_step(format_args!("asked {count} indexes"));
         query.count_as_ruled_out(rows);
 
         let postings = filter.condition.postings(&found.postings);

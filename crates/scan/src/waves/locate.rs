@@ -301,6 +301,14 @@ impl<'a> Locator<'a> {
             }
         }
         places.extend(unsettled.lock().drain(..).map(|place| (place, None)));
+        self.scan.log_step(format_args!(
+            "counted {} s by {} s: {} places, {} unsure, {} rows",
+            times.max.saturating_sub(times.min) / SECOND + 1,
+            width / SECOND,
+            places.len(),
+            places.iter().filter(|it| it.0.rows == 0).count(),
+            places.iter().map(|it| it.0.rows).sum::<u64>()
+        ));
         Ok(places)
     }
 

@@ -65,7 +65,12 @@ impl Unread {
 
     pub async fn open(&mut self, size: Size) -> Result<()> {
         let files = (self.files).take(&self.pruner, size.files, size.rows, size.horizon);
+        let count = files.len();
         let mut opened = open_all(&self.pruner, files, false).try_concat().await?;
+        (self.pruner.scan).log_step(format_args!(
+            "opened {count} files: {} row groups",
+            opened.len()
+        ));
         self.groups.append(&mut opened);
         self.drop_below(self.bar);
         Ok(())
@@ -106,6 +111,7 @@ impl Unread {
                 .pruner
                 .by_words(self.groups.drain(..ahead).collect())
                 .await?;
+            (self.pruner.scan).log_step(format_args!("bloom filters: {} of {ahead}", passed.len()));
             sort(&mut passed);
             self.filtered.extend(passed.iter().map(name));
             (count, is_mostly_absent) = (self.count(size, &passed), 2 * passed.len() < ahead);
