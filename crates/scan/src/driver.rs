@@ -43,6 +43,10 @@ const FILE_BATCHES_MAX: usize = 24;
 const MORSEL_BYTES_MAX: usize = 4 << 20;
 /// Below this, a second round trip costs more than the bytes that it could save.
 const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
+/// A node fetches about this much in the time of a round of GETs to a remote bucket. Less is read at once.
+const ROUND_BYTES: usize = 32 << 20;
+/// A first wave is a guess, and mostly all that a search needs, so it has time to spare.
+const BLIND_ROUND_BYTES: usize = 6 << 20;
 /// Of a larger wave, only a part is expected to have any of the first rows.
 const REREAD_BYTES_GUESS: usize = 16 << 20;
 const LOOK_UP_GROUPS_MAX: usize = 24;
@@ -114,12 +118,16 @@ async fn all_at_once<O: Reducer>(
             .try_flatten_stream();
         let unindexed = stream::select(of_left, open_all(pruner, files, true));
         let mut opened = stream::select(unindexed, open_covered(pruner));
+        let mut planned_bytes = 0;
         while let Some(candidates) = opened.try_next().await? {
-            let step = match planner.is_worth_two_reads(&candidates) {
+            let step = match planner.is_worth_two_reads(&candidates, 0)
+                || planner.tests_traces_first(&candidates, planned_bytes)
+            {
                 true => Step::FilterFirst,
                 false => Step::Whole,
             };
             for morsel in planner.cut(candidates, step) {
+                planned_bytes += morsel.bytes;
                 let _ = planned.send(morsel).await;
             }
         }
@@ -184,8 +192,9 @@ impl<O: Reducer> Planner<O> {
         extents.iter().map(|extent| extent.length as usize).sum()
     }
 
-    /// Whether to fetch the output's columns only where the filter has left rows.
-    fn is_worth_two_reads(&self, candidates: &[Candidate]) -> bool {
+    /// Whether to fetch the output's columns only where the filter has left rows. It is not if they have only
+    /// `round_bytes` in all.
+    fn is_worth_two_reads(&self, candidates: &[Candidate], round_bytes: usize) -> bool {
         let (filter, output) = (&self.scan.filter, &self.output);
         let drops_rows = filter.tests_more()
             || self.top_k.is_some()
@@ -213,7 +222,20 @@ impl<O: Reducer> Planner<O> {
             }
             None => all,
         };
-        FILTER_FIRST_BYTES_MIN < all && to_filter.sum::<usize>() + again * 2 / 3 < all
+        FILTER_FIRST_BYTES_MIN.max(round_bytes) < all
+            && to_filter.sum::<usize>() + again * 2 / 3 < all
+    }
+
+    /// Of a look-up that has planned so many bytes before these candidates of one file. A service's second lies
+    /// in several files until they are merged, so most of the row groups that the index leads to lack the trace.
+    fn tests_traces_first(&self, candidates: &[Candidate], planned_bytes: usize) -> bool {
+        let store = &self.scan.query.resources.store;
+        let is_cheap =
+            |file: &Entry| planned_bytes > ROUND_BYTES / 2 || store.is_in_tier(&file.object);
+        self.scan.filter.tests_only_traces()
+            && candidates
+                .first()
+                .is_some_and(|it| it.file.covered && is_cheap(&it.file))
     }
 
     /// Candidates of one file must come together, in its order.
@@ -275,9 +297,15 @@ impl<O: Reducer> Morsels<O> {
         }
     }
 
-    /// Reads them whole if that costs little more than finding their first rows.
-    pub async fn start_wave(&mut self, wave: Vec<Candidate>) -> Result<()> {
-        match self.planner.is_worth_two_reads(&wave) {
+    /// Reads them whole if that costs little more than finding their first rows. It `is_blind` if nothing
+    /// has yet been learnt of where those are.
+    pub async fn start_wave(&mut self, wave: Vec<Candidate>, is_blind: bool) -> Result<()> {
+        let round_bytes = match self.planner.scan.query.resources.store.is_remote() {
+            true if is_blind => BLIND_ROUND_BYTES,
+            true => ROUND_BYTES,
+            false => 0,
+        };
+        match self.planner.is_worth_two_reads(&wave, round_bytes) {
             true => self.start_all(wave, Step::Find).await,
             false => self.start_all(wave, Step::Whole).await,
         }

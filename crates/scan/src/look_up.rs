@@ -32,12 +32,12 @@ pub(crate) fn indexes_of(scan: &Scan, keys: &[Key]) -> Vec<Arc<Entry>> {
     entries
 }
 
-/// `keys` are in order. It is one of so many look-ups that run `side_by_side`.
+/// `keys` are in order. With the look-ups that run beside it, there are so many entries `in_all`.
 pub(crate) async fn look_up(
     scan: &Scan,
     keys: &[Key],
     mut entries: Vec<Arc<Entry>>,
-    side_by_side: usize,
+    in_all: usize,
 ) -> Result<Found> {
     let search = |entry: Arc<Entry>| async move { (in_object(scan, &entry, keys).await, entry) };
     let seeks_tokens = keys.iter().any(|key| key.class() == KeyClass::Id);
@@ -46,9 +46,10 @@ pub(crate) async fn look_up(
         blind.push(outdated.times.clone());
         scan.query.resources.repairs.report_outdated(outdated);
     }
+    let at_once = (OBJECTS_AT_ONCE_MAX * entries.len() / in_all.max(1)).max(1);
     let mut outcomes = stream::iter(entries)
         .map(search)
-        .buffer_unordered(OBJECTS_AT_ONCE_MAX.div_ceil(side_by_side))
+        .buffer_unordered(at_once)
         .boxed();
 
     let mut hits: HashMap<Key, Vec<_>> = keys.iter().map(|&key| (key, Vec::new())).collect();

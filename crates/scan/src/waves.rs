@@ -1,51 +1,48 @@
 //! The first few rows, by time or by duration, with little else read.
 //!
 //! 1. Row groups are read in waves, the most promising first (`unread`). Each wave raises the bar (`top_k`),
-//!    which rules out others. How many rows it found tells how far the next should reach (`horizon`).
-//! 2. If matches are rare or may be in any service, and much is left, summaries say where the rest are
-//!    (`locate`). Files are opened meanwhile, and counting stops once it could save less than it costs.
+//!    which rules out others. How many rows it found tells how far the next should reach (`size`, `horizon`).
+//! 2. If much is left, summaries say where the matches are (`locate`). That takes as long as a wave, so the two
+//!    run side by side (`counting`). A wave waits for counts only if matches are rare, or may be in any service.
 //! 3. A row that leads now may yet be beaten, and its other columns are most of its cost. So a large
 //!    wave only *finds* rows. A row group is read again, for whole rows, once nothing that is unread
 //!    could beat its best. This is late materialization.
 
+mod counting;
 mod horizon;
 mod locate;
+mod size;
 mod unopened;
 mod unread;
 
-use std::{pin::pin, sync::Arc};
+use std::{mem, sync::Arc};
 
 use futures::{
     TryStreamExt,
-    future::{OptionFuture, maybe_done, try_join},
+    future::{OptionFuture, try_join},
 };
 use stratum_model::{Entry, TimeRange};
 
-use self::{locate::Locator, unread::Unread};
+use self::{
+    counting::Counting,
+    locate::{Locator, Unknown},
+    size::{GROWTH, GROWTH_MAX, Size},
+    unread::Unread,
+};
 use crate::{
     Reducer, Result,
-    driver::{Morsels, OPENS_MAX, open_all},
+    driver::{Morsels, open_all},
     pruner::Pruner,
-    top_k::{First, Top, TopK},
+    top_k::{First, TopK},
 };
 
-/// How many times larger a wave is than the last, when there is nothing to go by, and at most.
-const GROWTH: usize = 6;
-const GROWTH_MAX: usize = 48;
 /// Files that are opened while something else is awaited, in case they are needed.
 const OPENED_AHEAD_MAX: usize = 128;
 /// A few rows say little of how often others come.
 const ROWS_TO_EXTRAPOLATE_MIN: usize = 8;
-
-/// A wave has at least so many row groups and so many rows, and first opens so many more files.
-#[derive(Clone, Copy)]
-struct Size {
-    groups: usize,
-    rows: usize,
-    files: usize,
-    /// It also has all that reach this score.
-    horizon: i64,
-}
+/// A few services' segments are counted beside the first wave if their files have fewer rows than this. Larger
+/// ones cost more than the wave, which mostly makes them needless.
+const EARLY_COUNTED_ROWS_MAX: usize = 400_000_000;
 
 /// The `newest` files are put to the window.
 pub(crate) async fn in_waves<O: Reducer>(
@@ -76,7 +73,7 @@ pub(crate) async fn last_wave<O: Reducer>(
         let mut wave = open_all(pruner, files, true).try_concat().await?;
         let beaten = wave.extract_if(.., |it| top_k.top.promise_of_group(it) < top_k.bar());
         (pruner.scan.query).count_as_ruled_out(beaten.map(|it| u64::from(it.row_count())).sum());
-        morsels.start_wave(wave).await?;
+        morsels.start_wave(wave, false).await?;
         morsels.finish().await?;
     }
     morsels.reread(top_k.take_winners(i64::MIN)).await?;
@@ -93,23 +90,9 @@ async fn find_first_rows<O: Reducer>(
     let mut waves = Waves::start(pruner, newest, top_k).await?;
     while let Some(promise) = waves.unread.promise_above(top_k.bar()) {
         morsels.reread(top_k.take_winners(promise)).await?;
-        if waves.narrow(promise).await? {
-            continue;
+        if !waves.narrow(promise).await? {
+            waves.read_wave(promise, morsels).await?;
         }
-        let size = waves.size_below(promise);
-        waves.unread.open(size).await?;
-        let (wave, is_mostly_absent) = waves
-            .unread
-            .next_wave(size, top_k.bar(), waves.is_rare)
-            .await?;
-        let (groups, found_before) = (wave.len(), top_k.len());
-        morsels.start_wave(wave).await?;
-        try_join(morsels.finish(), waves.open_ahead()).await?;
-        (waves.unread.pruner.scan).log_step(format_args!("wave: {} rows", top_k.len()));
-        let is_full = top_k.len() == top_k.top.rows;
-        waves.is_rare = is_mostly_absent || !is_full && 2 * (top_k.len() - found_before) <= groups;
-        waves.has_searched = true;
-        waves.size = waves.size.next(top_k.len(), top_k.top.rows);
     }
     morsels.reread(top_k.take_winners(i64::MIN)).await
 }
@@ -118,18 +101,17 @@ async fn find_first_rows<O: Reducer>(
 struct Waves<'a> {
     top_k: &'a TopK,
     unread: Unread,
-    locator: Locator<'a>,
+    counting: Counting<'a>,
     size: Size,
     has_asked_index: bool,
-    /// Whether any rows have been tested, and whether those had few matches.
-    has_searched: bool,
+    /// How many have been read, and whether the last had few matches.
+    waves: usize,
     is_rare: bool,
 }
 
 impl<'a> Waves<'a> {
     async fn start(mut pruner: Pruner, newest: Vec<Arc<Entry>>, top_k: &'a TopK) -> Result<Self> {
         let (scan, top) = (pruner.scan.clone(), top_k.top);
-        let searched_before = scan.query.coverage().rows_searched;
         let unindexed = async {
             let left = scan.ask_window(newest, None, Some(top_k)).await?;
             scan.log_step(format_args!(
@@ -152,143 +134,163 @@ impl<'a> Waves<'a> {
         } else {
             (unindexed.await?, Vec::new())
         };
-        let has_searched = scan.query.coverage().rows_searched > searched_before;
-        let mut size = Size::first(top, &pruner);
-        if has_searched && top.first != First::Slowest && !pruner.has_found_ids {
-            // The window was the first wave.
-            size.groups *= GROWTH;
-        }
         Ok(Self {
             top_k,
-            size,
+            size: Size::first(top, &pruner),
             has_asked_index: starts_with_index || scan.filter.keys_to_look_up().is_empty(),
-            has_searched,
-            is_rare: top_k.len() == 0 && !pruner.has_found_ids,
+            waves: 0,
+            is_rare: false,
             unread: Unread::new(pruner, top, files, groups),
-            locator: Locator::new(scan, top_k),
+            counting: Counting::new(Locator::new(scan, top_k)),
         })
     }
 
-    /// Asks the index and summaries, if it is time to, and opens files meanwhile. Returns whether it did.
+    /// Nothing that is unread is above `promise`.
+    async fn read_wave<O: Reducer>(
+        &mut self,
+        promise: i64,
+        morsels: &mut Morsels<O>,
+    ) -> Result<()> {
+        let (size, top_k, found_before) = (self.size_below(promise), self.top_k, self.top_k.len());
+        let Self {
+            unread, counting, ..
+        } = self;
+        let Pruner {
+            scan,
+            has_found_ids,
+            ..
+        } = unread.pruner.clone();
+        let is_blind = self.waves == 0 && !has_found_ids && scan.located.is_none();
+        // A few services have few files, and a filter may well need those of a further wave.
+        let opens_ahead = is_blind && scan.filter.tests_more() && unread.pruner.names_services();
+        let ahead = if opens_ahead {
+            OPENED_AHEAD_MAX.min(top_k.top.rows)
+        } else {
+            0
+        };
+        let read = async {
+            unread.open_for(size).await?;
+            let (wave, is_mostly_absent) =
+                unread.next_wave(size, top_k.bar(), self.is_rare).await?;
+            let (groups, size) = (wave.len(), self.size.of(&wave));
+            morsels.start_wave(wave, is_blind).await?;
+            let is_open_ended = async { morsels.finish().await.map(|()| top_k.bar() == i64::MIN) };
+            unread.open_ahead(ahead, is_open_ended).await?;
+            Result::<_>::Ok((groups, size, is_mostly_absent))
+        };
+        let (groups, size, is_mostly_absent) = counting.beside(read).await?;
+        scan.log_step(format_args!("wave: {} rows", top_k.len()));
+        let (found, missing) = (top_k.len() - found_before, top_k.top.rows - top_k.len());
+        self.is_rare = is_mostly_absent || missing > 0 && 2 * found <= groups;
+        self.size = size.next(found, missing);
+        self.waves += 1;
+        Ok(())
+    }
+
+    /// Asks the index and summaries, if it is time to. Returns whether it waited for either.
     async fn narrow(&mut self, promise: i64) -> Result<bool> {
-        let pruner = self.unread.pruner.clone();
-        let counts = self.is_time_to_count();
-        let asks_index = !self.has_asked_index
-            && (counts || !pruner.names_services() || pruner.scan.filter.names_ids());
-        // What no row so far has had is likelier an id than a pod, and then counts are of no use.
-        let counts = counts && !(asks_index && pruner.names_services() && self.top_k.len() == 0);
-        if !counts && !asks_index {
+        let (pruner, top_k) = (self.unread.pruner.clone(), self.top_k);
+        let (filter, wanted) = (&pruner.scan.filter, top_k.top.window(top_k.bar()));
+        // The first wave of the slowest only gives a bar, and any services will do.
+        let can_wait = top_k.top.first == First::Slowest && self.waves == 0 && !filter.seeks_ids();
+        let asks_index = !can_wait && !mem::replace(&mut self.has_asked_index, true);
+        let mut size = self.size_below(promise);
+        // Only the index can tell an id from a pod, and summaries hide ids.
+        let may_be_id = asks_index && filter.seeks_ids() && !filter.seeks_plain_words();
+        if !may_be_id && !self.counting.is_under_way() && self.is_time_to_count() {
+            self.counting.start(Unknown {
+                times: self.unread.summarized_times().intersection(wanted),
+                promise,
+                expected: size.horizon,
+                waves: self.waves,
+            });
+        }
+        self.has_asked_index |= can_wait && self.counting.is_under_way();
+        let waits =
+            self.counting.is_ready() || self.counting.is_under_way() && !self.is_wave_promising();
+        if !waits && !asks_index {
             return Ok(false);
         }
-        self.has_asked_index |= asks_index;
-        let wanted = self.top_k.top.window(self.top_k.bar());
-        let indexed = OptionFuture::from(asks_index.then(|| pruner.indexed(wanted)));
-        let (size, summarized) = (self.size_below(promise), self.unread.summarized_times());
-        // Until it is known which services to read, most files would be opened in vain.
-        let opens = counts && (pruner.names_services() || self.locator.has_counted());
-        let is_absent = self.has_searched && self.top_k.len() == 0;
 
         let Self {
-            unread, locator, ..
+            unread, counting, ..
         } = self;
-        let had_counted = locator.has_counted();
-        let located = async {
-            if !counts {
-                return Ok(None);
-            }
-            let times = summarized.intersection(wanted);
-            let mut counted = pin!(maybe_done(locator.step(
-                times,
-                promise,
-                size.horizon,
-                is_absent
-            )));
+        let had_counted = counting.locator.has_counted();
+        // Until it is known which services to read, most files would be opened in vain.
+        let opens = !counting.is_ready() && (pruner.names_services() || had_counted);
+        let counted = async {
             if opens {
-                let size = Size {
-                    files: size.files.max(OPENED_AHEAD_MAX),
-                    ..size
+                size.files = if waits {
+                    size.files.max(OPENED_AHEAD_MAX)
+                } else {
+                    size.files
                 };
-                let meanwhile = async {
-                    counted.as_mut().await;
-                    std::future::pending().await
-                };
-                tokio::select! {
-                    biased;
-                    () = meanwhile => {}
-                    opened = unread.open(size) => opened?,
-                }
-                if !unread.is_worth_counting() {
-                    return Ok(None);
+                counting.beside(unread.open(size)).await?;
+                if waits && !counting.is_ready() && !unread.is_worth_counting(had_counted) {
+                    counting.abandon();
                 }
             }
-            counted.as_mut().await;
-            counted.take_output().expect("it is done")
+            OptionFuture::from(waits.then(|| counting.finish()))
+                .await
+                .transpose()
         };
-        let (indexed, located) = try_join(async { indexed.await.transpose() }, located).await?;
-        let mut pruner = indexed.unwrap_or(pruner);
-        if let Some(located) = located {
-            pruner.scan.located = Some(located.into());
-            self.size.rows = if had_counted { self.size.rows } else { 0 };
-        }
+        let indexed = OptionFuture::from(asks_index.then(|| pruner.indexed(wanted)));
+        let (indexed, counted) = try_join(async { indexed.await.transpose() }, counted).await?;
+        let pruner = indexed.unwrap_or(pruner);
         if pruner.has_found_ids {
-            self.size = Size::first(self.top_k.top, &pruner);
+            self.size = Size::first(top_k.top, &pruner);
+        } else if !had_counted && self.counting.locator.sure_places() > 0 {
+            self.size = Size::LEAST;
         }
-        self.unread.narrow(pruner).map(|()| true)
+        self.unread.narrow(pruner, counted.flatten()).map(|()| true)
     }
 
-    /// Opens the files that the next wave would, if there may well be one. A few services have few.
-    async fn open_ahead(&mut self) -> Result<()> {
-        let pruner = &self.unread.pruner;
-        let is_open_ended = pruner.scan.filter.tests_more() && self.top_k.bar() == i64::MIN;
-        if !is_open_ended || !pruner.names_services() {
-            return Ok(());
+    /// Whether the next wave may well end the search, or reads only what counts could not rule out.
+    fn is_wave_promising(&self) -> bool {
+        match self.top_k.top.first {
+            _ if self.counting.locator.has_counted() => false,
+            First::Slowest => self.waves == 0,
+            _ => self.unread.pruner.names_services() && !self.is_rare && self.waves < 2,
         }
-        let files = OPENED_AHEAD_MAX.min(self.top_k.top.rows);
-        self.unread
-            .open(Size {
-                rows: 0,
-                files,
-                ..self.size
-            })
-            .await
     }
 
-    /// What is common in a service is found sooner than it is counted, and counts would rule out none of its
-    /// periods. Summaries hide ids, and could add nothing to the index.
     fn is_time_to_count(&mut self) -> bool {
-        let (pruner, top_k) = (&self.unread.pruner, self.top_k);
-        let could_help = match top_k.top.first {
+        let (pruner, locator) = (self.unread.pruner.clone(), &self.counting.locator);
+        let could_help = match self.top_k.top.first {
+            _ if !locator.has_step_after(self.waves) => false,
             _ if pruner.has_found_ids && !pruner.scan.filter.seeks_plain_words() => false,
-            _ if self.locator.has_counted() => true,
-            First::Slowest => self.has_searched,
-            _ if pruner.names_services() || !pruner.scan.filter.tests_more() => {
-                self.has_searched && self.is_rare
+            _ if locator.has_counted() => true,
+            First::Slowest => true,
+            // What is common in a service is found sooner than it is counted.
+            _ if self.waves > 0
+                && (pruner.names_services() || !pruner.scan.filter.tests_more()) =>
+            {
+                self.is_rare || self.waves > 1
             }
-            _ => true,
+            _ if !pruner.scan.filter.tests_more() => false,
+            _ if !pruner.names_services() || locator.needs_only_terms() => true,
+            _ => !self.unread.has_summarized_rows(EARLY_COUNTED_ROWS_MAX),
         };
-        could_help && !self.locator.is_done() && self.unread.is_worth_counting()
+        could_help && self.unread.is_worth_counting(locator.has_counted())
     }
 
     /// Of the next wave, if nothing that is unread is above `promise`.
     fn size_below(&self, promise: i64) -> Size {
         let (top, settled) = (self.top_k.top, self.top_k.count_above(promise));
+        let locator = &self.counting.locator;
         if top.first == First::Slowest {
             // What counts have left is needed, but for the places that they could not judge.
-            let places = self.locator.sure_places();
-            let (groups, files) = (
-                self.size.groups.max(GROWTH * places),
-                self.size.files.max(places),
-            );
+            let places = locator.sure_places();
             return Size {
-                groups,
-                files,
+                groups: self.size.groups.max(GROWTH * places),
+                files: self.size.files.max(GROWTH * places),
                 ..self.size
             };
         }
         // With some to spare.
-        let missing = (top.rows - settled) * 3 / 2 + 1;
-        let horizon = if self.locator.has_counted() {
-            self.locator.horizon(promise, missing)
+        let missing = (top.rows - settled) * 3 / 2 + 1 + top.rows / 8;
+        let horizon = if locator.has_counted() {
+            locator.horizon(promise, missing)
         } else if settled >= ROWS_TO_EXTRAPOLATE_MIN.max(missing / GROWTH_MAX) {
             // The better half may include rows from a clock that is ahead.
             let mut scores = self.top_k.scores();
@@ -303,41 +305,6 @@ impl<'a> Waves<'a> {
         Size {
             horizon,
             ..self.size
-        }
-    }
-}
-
-impl Size {
-    fn first(top: Top, pruner: &Pruner) -> Self {
-        let (groups, rows, files) = match top.first {
-            // An id's row groups are few, and each has a hit or two.
-            _ if pruner.has_found_ids => (top.rows.clamp(8, 64), 0, OPENS_MAX),
-            // Without a filter, each of these has one of the slowest, and no other has.
-            First::Slowest => (top.rows.clamp(4, 256), 0, OPENS_MAX),
-            // It is a guess how many rows will pass.
-            _ if pruner.scan.filter.tests_more() => (8, top.rows * 200, 32),
-            _ => (4, top.rows * 3, 32),
-        };
-        Self {
-            groups,
-            rows,
-            files,
-            horizon: i64::MAX,
-        }
-    }
-
-    /// Large enough to finish, if matches go on as they began, with some to spare.
-    fn next(self, found: usize, wanted: usize) -> Self {
-        let growth = match wanted - found {
-            0 => GROWTH,
-            _ if found == 0 => GROWTH,
-            missing => (3 * missing).div_ceil(2 * found).clamp(2, GROWTH_MAX),
-        };
-        Self {
-            groups: self.groups.saturating_mul(growth),
-            rows: self.rows.saturating_mul(growth),
-            files: (self.files * growth.max(GROWTH)).min(16 * OPENS_MAX),
-            ..self
         }
     }
 }

@@ -172,6 +172,11 @@ impl Store {
         self.bucket.backend.write_limit.was_met()
     }
 
+    /// Whether a GET crosses the network, and so takes tens of milliseconds.
+    pub fn is_remote(&self) -> bool {
+        self.bucket.backend.remote.is_some()
+    }
+
     pub fn has_cache(&self) -> bool {
         self.cache.is_some()
     }

@@ -14,6 +14,7 @@ use stratum_plan::{
 use super::Pruner;
 use crate::{
     Result, Scan,
+    footer_cache::KEPT_PEERS_MAX,
     look_up::{indexes_of, look_up},
 };
 
@@ -39,7 +40,8 @@ impl Pruner {
             narrower.unasked = Vec::from_iter(unasked.map(|index| index.times.hull()));
             join_overlaps(&mut narrower.unasked);
         }
-        narrower.with_postings(&keys, indexes, 1).await
+        let in_all = indexes.len();
+        narrower.with_postings(&keys, indexes, in_all).await
     }
 
     /// Pruners that know what the index does, and share the covered files' rows between them. For ids there
@@ -53,8 +55,10 @@ impl Pruner {
         let days = indexes_of(&self.scan, &keys)
             .into_iter()
             .into_group_map_by(day_of);
-        let at_once = days.len().clamp(1, DAYS_AT_ONCE_MAX);
-        let newest_first = days.into_iter().sorted_by_key(|it| it.0).rev();
+        let stretches = Vec::from_iter(days.into_iter().flat_map(apart_from_newest));
+        let at_once = stretches.len().clamp(1, DAYS_AT_ONCE_MAX);
+        let in_all = stretches.iter().map(|it| it.1.len()).sum();
+        let newest_first = stretches.into_iter().sorted_by_key(|it| it.0).rev();
         let each = newest_first.map(|(within, indexes)| {
             let (of_day, keys) = (
                 Self {
@@ -63,7 +67,7 @@ impl Pruner {
                 },
                 keys.clone(),
             );
-            async move { of_day.with_postings(&keys, indexes, at_once).await }
+            async move { of_day.with_postings(&keys, indexes, in_all).await }
         });
         stream::iter(each.collect_vec())
             .buffer_unordered(at_once)
@@ -79,20 +83,20 @@ impl Pruner {
         times
     }
 
-    /// `indexes` must be all that have the `keys` of any wanted row.
+    /// `indexes` must be all that have the `keys` of any wanted row. The scan asks so many `in_all`.
     async fn with_postings(
         self,
         keys: &[Key],
         indexes: Vec<Arc<Entry>>,
-        side_by_side: usize,
+        in_all: usize,
     ) -> Result<Self> {
         let Scan { query, filter, .. } = &self.scan;
         // Until the index has answered, any row may be left to search.
         let stored = (query.snapshot).totals_of(&query.tenant, filter.signal, Kind::Data);
-        let rows = stored.rows / side_by_side as u64;
-        query.count_as_left(rows);
         let count = indexes.len();
-        let found = look_up(&self.scan, keys, indexes, side_by_side).await?;
+        let rows = stored.rows.div_ceil(in_all.max(1) as u64) * count as u64;
+        query.count_as_left(rows);
+        let found = look_up(&self.scan, keys, indexes, in_all).await?;
         self.scan.log_step(format_args!("asked {count} indexes"));
         query.count_as_ruled_out(rows);
 
@@ -115,4 +119,22 @@ impl Pruner {
             ..self
         })
     }
+}
+
+/// Cuts a day after the last of its small parts, which are read from the bucket. The newer indexes are mostly
+/// at hand, and their rows need not wait.
+fn apart_from_newest(
+    (day, indexes): (TimeRange, Vec<Arc<Entry>>),
+) -> Vec<(TimeRange, Vec<Arc<Entry>>)> {
+    let small = indexes.iter().filter(|it| it.part.peers() > KEPT_PEERS_MAX);
+    let last = small.map(|it| it.times.hull().max).max();
+    let older = day.intersection(TimeRange::until(last.unwrap_or(day.max)));
+    let with_indexes = |times: TimeRange| {
+        let own = indexes
+            .iter()
+            .filter(|it| !times.is_empty() && it.times.overlaps(times));
+        Some((times, Vec::from_iter(own.cloned()))).filter(|it| !it.1.is_empty())
+    };
+    let both = [older, day.without(older)[1]];
+    both.into_iter().filter_map(with_indexes).collect()
 }

@@ -14,7 +14,7 @@
 
 mod slowest;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
@@ -30,6 +30,7 @@ use stratum_plan::{
 };
 use stratum_summary::DurationBucket;
 
+pub(super) use self::slowest::Tier;
 use super::horizon::Spread;
 use crate::{
     Result, Scan,
@@ -44,6 +45,8 @@ const FINEST: Nanos = 10 * SECOND;
 const GROWTH: Nanos = 32;
 /// In a few services, a round trip costs more than the finer counts of so long a time.
 const SHORT: Nanos = 3 * HOUR;
+/// A search that has found nothing in so many rows has few counts, and reads them all at once.
+const ABSENT_AFTER_ROWS: u64 = 1_000_000;
 /// A common word has a count in every period of thousands of services, and enough rows in one period.
 const SHORT_IN_ANY_SERVICE: Nanos = 20 * SECOND;
 /// Each costs a few requests. Rows that are spread over more are left to footers and bloom filters.
@@ -57,14 +60,57 @@ const BYTES_PER_PLACE: usize = 160;
 type Counted = (Place, Option<i64>);
 
 /// Counts a scan's rows in steps, each of which says more closely where the first are.
+#[derive(Clone)]
 pub(super) struct Locator<'a> {
     scan: Scan,
     top_k: &'a TopK,
-    /// What the last step left.
-    places: Option<Vec<Counted>>,
-    /// How many of the first rows are in the times that the first step counted, or after them.
+    next: Step,
+    /// Those of the rows that pass, once they have been counted.
+    places: Option<Arc<[Counted]>>,
+    /// How many of the first rows are in the times that were first counted, or after them.
     missing: usize,
-    is_done: bool,
+}
+
+#[derive(Clone)]
+enum Step {
+    /// For the slowest in any service: which services have a value.
+    FindServices(Predicate),
+    /// Then how slow any spans of those are, or of all.
+    Bound(Option<Arc<slowest::Services>>),
+    /// Then, if a wave after so many has left much, those services' hours.
+    CountBounded(Arc<[Counted]>, usize),
+    Count,
+    Refine,
+    Done,
+}
+
+/// What is still unread when a step begins.
+#[derive(Clone, Copy)]
+pub(super) struct Unknown {
+    /// Holds its summarized rows.
+    pub times: TimeRange,
+    /// None of it is above this.
+    pub promise: i64,
+    /// Enough rows should reach this score, unless it is the greatest.
+    pub expected: i64,
+    /// So many have been read.
+    pub waves: usize,
+}
+
+/// What a step has learnt.
+pub(super) struct Narrowing {
+    pub located: Arc<Located>,
+    /// If there are any, they share all those places, the most promising first.
+    pub tiers: Vec<Tier>,
+}
+
+impl Narrowing {
+    fn to(places: &[Counted]) -> Self {
+        Self {
+            located: Arc::new(places.iter().map(|it| it.0.clone()).collect()),
+            tiers: Vec::new(),
+        }
+    }
 }
 
 /// What to count, by service, period and severity.
@@ -74,74 +120,91 @@ struct Question {
     times: TimeRange,
     /// Of the periods.
     width: Nanos,
-    /// Whether to count by duration too, and only the spans that may reach the bar.
-    is_by_duration: bool,
+    /// Unless it is 0, spans are counted by duration too, and only those that may reach the bar. A place's
+    /// faster spans are then counted with the last of so many of its slowest buckets.
+    buckets_max: usize,
 }
 
 impl Question {
     fn in_services(self, names: &[String]) -> Self {
-        let names = names.iter().map(|name| name.as_str().into());
-        let test = Predicate::In(Fixed::Service.into(), names.collect());
         Self {
-            predicate: Predicate::all([self.predicate, test]),
+            predicate: Predicate::all([self.predicate, is_among(names)]),
             ..self
         }
     }
 }
 
+fn is_among(services: &[String]) -> Predicate {
+    let names = services.iter().map(|name| name.as_str().into());
+    Predicate::In(Fixed::Service.into(), names.collect())
+}
+
 impl<'a> Locator<'a> {
     pub fn new(scan: Scan, top_k: &'a TopK) -> Self {
-        Self {
+        let mut locator = Self {
             scan,
             top_k,
+            next: Step::Count,
             places: None,
             missing: top_k.top.rows,
-            is_done: false,
+        };
+        if top_k.top.first == First::Slowest {
+            locator.next = locator.first_step_for_slowest();
         }
+        locator
     }
 
     pub fn has_counted(&self) -> bool {
         self.places.is_some()
     }
 
-    /// Whether it has no further step. It has none after one that was dropped.
-    pub fn is_done(&self) -> bool {
-        self.is_done
+    pub fn give_up(&mut self) {
+        self.next = Step::Done;
+    }
+
+    /// Whether it has a step to take once so many `waves` have been read.
+    pub fn has_step_after(&self, waves: usize) -> bool {
+        match &self.next {
+            Step::FindServices(_) | Step::Refine => true,
+            Step::Bound(_) => self.can_bound(waves),
+            Step::CountBounded(bounds, after) => waves > *after && self.are_loose(bounds),
+            Step::Count => waves > 0 || self.top_k.top.first != First::Slowest,
+            Step::Done => false,
+        }
+    }
+
+    /// Whether counts by term are likely to settle the predicate, which reads no service's segments.
+    pub fn needs_only_terms(&self) -> bool {
+        let plan = self.plan(self.question(self.scan.request.times, HOUR));
+        let has_term = |plan: &SummaryPlan| plan.leaves.iter().any(|it| it.term.is_some());
+        plan.is_some_and(|(_, plan)| plan.has_one_condition() && has_term(&plan))
+    }
+
+    fn counted_places(&self) -> impl Iterator<Item = &Place> {
+        self.places
+            .iter()
+            .flat_map(|all| all.iter().map(|it| &it.0))
     }
 
     /// How many places surely have some of the first rows.
     pub fn sure_places(&self) -> usize {
-        self.places
-            .iter()
-            .flatten()
-            .filter(|it| it.0.rows > 0)
-            .count()
+        self.counted_places().filter(|it| it.rows > 0).count()
     }
 
     /// The score that so many counted `rows` below `promise` reach, or that all do.
     pub fn horizon(&self, promise: i64, rows: usize) -> i64 {
         let (top, unread) = (self.top_k.top, self.top_k.top.up_to(promise));
-        let places = self.places.iter().flatten().map(|it| &it.0);
+        let places = self.counted_places();
         let sure = places.filter(|it| it.rows > 0 && it.times.overlaps(unread));
         let spreads = Vec::from_iter(sure.map(|it| Spread::new(top, it.times, unread, it.rows)));
         let last = spreads.iter().map(|it| it.worst).min();
         last.map_or(i64::MAX, |last| last.max(Spread::horizon(&spreads, rows)))
     }
 
-    /// Where the first rows are, of those that summarized files have in `times` and up to `promise`. `None` if
-    /// summaries cannot judge the predicate.
-    ///
-    /// Enough are `expected` to reach that score, unless it is the greatest. It `is_absent` from what has been
-    /// searched.
-    pub async fn step(
-        &mut self,
-        times: TimeRange,
-        promise: i64,
-        expected: i64,
-        is_absent: bool,
-    ) -> Result<Option<Located>> {
-        self.is_done = true;
-        let top = self.top_k.top;
+    /// Says more closely where the first of the `unknown` rows are. `None` if summaries cannot.
+    pub async fn step(&mut self, unknown: Unknown) -> Result<Option<Narrowing>> {
+        let Unknown { times, promise, .. } = unknown;
+        let (top, step) = (self.top_k.top, mem::replace(&mut self.next, Step::Done));
         // Whole periods are the cheapest to count. The rows that come before those have all been found.
         let unread = top.promise(TimeRange::window(top.score(promise), FINEST));
         if !self.has_counted() {
@@ -154,29 +217,35 @@ impl<'a> Locator<'a> {
         if self.plan(self.question(times, HOUR)).is_none() {
             return Ok(None);
         }
-        let places = match (&self.places, top.first) {
-            (Some(coarse), _) => Some(self.refined(coarse.clone()).await?),
-            (None, First::Slowest) => self.slowest(times).await?,
-            (None, _) => self.nearest(times, expected, is_absent).await?,
+        let places = match step {
+            Step::FindServices(value) => match self.services_with(value, times).await? {
+                Some(narrowing) => return Ok(Some(narrowing)),
+                None => self.slowest(times).await?,
+            },
+            Step::Bound(services) if self.top_k.bar() > 0 => {
+                return self.bound(services, times, unknown.waves).await;
+            }
+            Step::CountBounded(bounds, _) => self.best_first(&bounds).await?,
+            Step::Refine => Some(self.refined().await?),
+            _ if top.first == First::Slowest => self.slowest(times).await?,
+            _ => self.nearest(times, unknown.expected).await?,
         };
         let Some(places) = places else {
             return Ok(None);
         };
-        self.is_done = self.has_counted() || !places.iter().any(|it| is_coarse(&it.0));
-        let places = self.places.insert(places);
-        Ok(Some(places.iter().map(|it| it.0.clone()).collect()))
+        if !self.has_counted() && places.iter().any(|it| is_coarse(&it.0)) {
+            self.next = Step::Refine;
+        }
+        Ok(Some(Narrowing::to(self.places.insert(places.into()))))
     }
 
     /// The places of the first rows in `times`. Each stage is counted while the one before it is, since
     /// its round trips cost more than its counts.
-    async fn nearest(
-        &self,
-        times: TimeRange,
-        expected: i64,
-        is_absent: bool,
-    ) -> Result<Option<Vec<Counted>>> {
+    async fn nearest(&self, times: TimeRange, expected: i64) -> Result<Option<Vec<Counted>>> {
+        let searched = self.scan.query.coverage().rows_searched;
+        let is_absent = self.top_k.len() == 0 && searched >= ABSENT_AFTER_ROWS;
         let (top, length) = (self.top_k.top, times.max.saturating_sub(times.min));
-        let mut stage = if self.scan.filter.services().is_some() || is_absent {
+        let mut stage = if self.scan.filter.services().is_some() {
             if length <= SHORT {
                 (SHORT, FINEST)
             } else {
@@ -203,7 +272,7 @@ impl<'a> Locator<'a> {
             );
         }
         let stages = Vec::from_iter(questions.into_iter().map(|it| self.places(it)));
-        let mut stages = stream::iter(stages).buffered(2);
+        let mut stages = stream::iter(stages).buffered(if is_absent { 4 } else { 2 });
         let mut places = Vec::new();
         while let Some(mut more) = stages.try_next().await? {
             places.append(&mut more);
@@ -226,7 +295,8 @@ impl<'a> Locator<'a> {
 
     /// The same rows, in the finest periods. An hour that has no sure row stays as it is, since finer
     /// counts tell no more than coarse ones.
-    async fn refined(&self, mut places: Vec<Counted>) -> Result<Vec<Counted>> {
+    async fn refined(&self) -> Result<Vec<Counted>> {
+        let mut places = self.places.as_deref().unwrap_or_default().to_vec();
         let coarse = places.iter().filter(|it| is_coarse(&it.0));
         let mut hours: BTreeMap<_, _> = coarse.map(|it| (it.0.times, Vec::new())).collect();
         if hours.len() > REFINED_HOURS_MAX {
@@ -239,7 +309,7 @@ impl<'a> Locator<'a> {
         let again = hours.into_iter().map(|(hour, services)| {
             let names: Option<Vec<_>> = services.into_iter().unique().collect();
             let question = self.question(hour, FINEST);
-            let is_few = |it: &Vec<_>| question.is_by_duration || it.len() <= NAMED_SERVICES_MAX;
+            let is_few = |it: &Vec<_>| question.buckets_max > 0 || it.len() <= NAMED_SERVICES_MAX;
             self.places(match names.filter(is_few) {
                 Some(names) => question.in_services(&names),
                 None => question,
@@ -256,13 +326,22 @@ impl<'a> Locator<'a> {
             predicate: self.scan.request.predicate.clone(),
             times,
             width,
-            is_by_duration: self.top_k.top.first == First::Slowest,
+            buckets_max: if self.top_k.top.first == First::Slowest {
+                usize::MAX
+            } else {
+                0
+            },
         }
     }
 
     /// Every place where summarized files may have a row that passes.
     async fn places(&self, question: Question) -> Result<Vec<Counted>> {
-        let Question { times, width, .. } = question;
+        let Question {
+            times,
+            width,
+            buckets_max,
+            ..
+        } = question;
         let unknown = |times| Place {
             service: None,
             times,
@@ -295,9 +374,16 @@ impl<'a> Locator<'a> {
                     let counts = counts.values().iter().enumerate();
                     places.extend(counts.map(|(row, &rows)| (place(row, rows as u64), None)));
                 }
-                None => places.extend(counts_of_values(states.column(3)).map(
-                    |(row, value, rows)| (place(row, rows), Some(bucket_start(value as i64))),
-                )),
+                None => {
+                    for (row, buckets) in &counts_of_values(states.column(3)).chunk_by(|it| it.0) {
+                        let buckets = buckets.map(|(_, value, rows)| (value as i64, rows));
+                        let buckets = slowest_buckets(buckets.collect(), buckets_max).into_iter();
+                        places
+                            .extend(buckets.map(|(value, rows)| {
+                                (place(row, rows), Some(bucket_start(value)))
+                            }));
+                    }
+                }
             }
         }
         places.extend(unsettled.lock().drain(..).map(|place| (place, None)));
@@ -318,10 +404,10 @@ impl<'a> Locator<'a> {
             predicate,
             times,
             width,
-            is_by_duration,
+            buckets_max,
         } = question;
         let (signal, mut tests) = (self.scan.request.signal, vec![predicate]);
-        let measure = if is_by_duration {
+        let measure = if buckets_max > 0 {
             let least = Some(bucket_start(self.top_k.bar())).filter(|&least| least > 0);
             tests.extend(least.map(|least| {
                 Predicate::Compare(Fixed::Duration.into(), Comparison::AtLeast, least.into())
@@ -386,6 +472,15 @@ impl<'a> Locator<'a> {
         places.retain(|(_, least)| least.is_none_or(|least| least >= bar));
         true
     }
+}
+
+/// Takes durations with their counts. The last that is kept gets the counts of all those that are not.
+fn slowest_buckets(mut buckets: Vec<(i64, u64)>, count: usize) -> Vec<(i64, u64)> {
+    if buckets.len() > count {
+        buckets.sort_unstable_by(|a, b| b.cmp(a));
+        buckets[count - 1].1 += buckets.drain(count..).map(|it| it.1).sum::<u64>();
+    }
+    buckets
 }
 
 /// The least duration that summaries count together with this one.

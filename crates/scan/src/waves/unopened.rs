@@ -8,7 +8,7 @@ use std::{cmp::Reverse, sync::Arc};
 use stratum_catalog::Partition;
 use stratum_model::{Entry, Nanos, TimeRange};
 
-use super::horizon::Spread;
+use super::{horizon::Spread, locate::Tier};
 use crate::{
     pruner::Pruner,
     top_k::{First, Top},
@@ -24,6 +24,8 @@ pub(super) struct Unopened {
     pub files: Vec<Arc<Entry>>,
     /// Those that are not, the most promising last.
     partitions: Vec<Arc<Partition>>,
+    /// For the slowest, once counts have bounded them.
+    tiers: Vec<Tier>,
 }
 
 impl Unopened {
@@ -36,6 +38,7 @@ impl Unopened {
             bounds,
             files: Vec::new(),
             partitions,
+            tiers: Vec::new(),
         };
         all.add(others);
         all
@@ -60,17 +63,28 @@ impl Unopened {
 
     /// The best score that any could hold. `None` if none is left.
     pub fn promise(&mut self, pruner: &Pruner) -> Option<i64> {
-        let best = self.peek(pruner, 1).first()?.times.hull();
-        Some(self.rank(best).0)
+        let best = self.peek(pruner, 1).first()?.clone();
+        Some(self.rank_of(&best).0)
+    }
+
+    /// From now on a file promises only as much as the first of these that it may have a span of.
+    pub fn rank_by(&mut self, tiers: Vec<Tier>) {
+        self.tiers = tiers;
+        let files = std::mem::take(&mut self.files);
+        self.add(files);
+    }
+
+    /// If there are tiers, the promise of the one after those that have been taken.
+    pub fn next_tier(&self) -> Option<i64> {
+        let best = self.files.first().map_or(i64::MIN, |it| self.rank_of(it).0);
+        (!self.tiers.is_empty()).then_some(best)
     }
 
     /// The most promising, up to `count`.
-    fn peek(&mut self, pruner: &Pruner, count: usize) -> &[Arc<Entry>] {
+    pub fn peek(&mut self, pruner: &Pruner, count: usize) -> &[Arc<Entry>] {
         while let Some(next) = self.partitions.last().map(|it| self.rank(it.times)) {
             // No file that is still to be listed comes before these.
-            let settled = self
-                .files
-                .partition_point(|it| self.rank(it.times.hull()) >= next);
+            let settled = self.files.partition_point(|it| self.rank_of(it) >= next);
             if settled >= count {
                 break;
             }
@@ -94,7 +108,12 @@ impl Unopened {
         rows: usize,
         horizon: i64,
     ) -> Vec<Arc<Entry>> {
-        let (top, bounds, mut seen) = (self.top, self.bounds, count);
+        if !self.tiers.is_empty() {
+            let (best, seen) = (self.promise(pruner), self.peek(pruner, TAKEN_MAX).len());
+            let count = self.files[..seen].partition_point(|it| Some(self.rank_of(it).0) == best);
+            return self.files.drain(..count).collect();
+        }
+        let (top, bounds, mut seen) = (self.top, self.bounds, count.max(1));
         loop {
             let files = self.peek(pruner, seen);
             let spread = |it: &Arc<Entry>| Spread::new(top, it.times.hull(), bounds, it.rows);
@@ -134,10 +153,12 @@ impl Unopened {
         sum >= weight
     }
 
-    /// Drops those that have no row within `times`.
-    pub fn keep_within(&mut self, pruner: &Pruner, times: TimeRange) {
-        let times = times.intersection(self.bounds);
-        let files = self.files.extract_if(.., |it| !it.times.overlaps(times));
+    /// Drops those that have no row which reaches `bar`.
+    pub fn drop_below(&mut self, pruner: &Pruner, bar: i64) {
+        let times = self.top.window(bar).intersection(self.bounds);
+        let reaching = self.files.partition_point(|it| self.rank_of(it).0 >= bar);
+        let beaten = self.files.split_off(reaching).into_iter();
+        let files = beaten.chain(self.files.extract_if(.., |it| !it.times.overlaps(times)));
         let partitions = self
             .partitions
             .extract_if(.., |it| !it.times.overlaps(times));
@@ -148,9 +169,15 @@ impl Unopened {
     fn add(&mut self, mut files: Vec<Arc<Entry>>) {
         if !files.is_empty() {
             files.append(&mut self.files);
-            files.sort_by_cached_key(|it| Reverse(self.rank(it.times.hull())));
+            files.sort_by_cached_key(|it| Reverse(self.rank_of(it)));
             self.files = files;
         }
+    }
+
+    fn rank_of(&self, file: &Entry) -> (i64, Nanos) {
+        let (promise, newest) = self.rank(file.times.hull());
+        let tier = self.tiers.iter().find(|it| it.places.may_be_in(file));
+        (tier.map_or(promise, |it| it.promise), newest)
     }
 
     fn rank(&self, times: TimeRange) -> (i64, Nanos) {

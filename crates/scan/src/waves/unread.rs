@@ -1,16 +1,19 @@
 //! What may still hold one of the first rows: files to open, and row groups to read.
 
-use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+use std::{cmp::Reverse, collections::HashSet, pin::pin, sync::Arc};
 
-use futures::TryStreamExt;
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{Either, join_all, select},
+};
 use stratum_format::Group;
 use stratum_model::{Entry, TimeRange};
 
-use super::{Size, horizon::Spread, unopened::Unopened};
+use super::{Size, horizon::Spread, locate::Narrowing, unopened::Unopened};
 use crate::{
     Result,
     driver::open_all,
-    pruner::{Candidate, Pruner},
+    pruner::{Candidate, Pruner, rows_of},
     top_k::{First, Top},
 };
 
@@ -24,6 +27,10 @@ const COUNTED_SPAN_GROUPS_MIN: usize = 192;
 const GROUPS_PER_OPEN: usize = 4;
 /// A wave takes no more than this for the sake of its horizon, which is a guess.
 const HORIZON_GROUPS_MAX: usize = 2048;
+/// Footers say which row groups have slow spans, so finer counts can only save opening so many files.
+const RECOUNTED_SPAN_FILES_MIN: usize = 512;
+/// A wave takes all that is left if that is no more than half as much again. A small one never does.
+const LAST_WAVE_GROUPS_MIN: usize = 32;
 
 pub(super) struct Unread {
     pub pruner: Pruner,
@@ -34,6 +41,8 @@ pub(super) struct Unread {
     filtered: HashSet<(u64, usize)>,
     /// Nothing below it is kept.
     bar: i64,
+    /// How many files were last opened, and the row groups and rows that they had.
+    last_opened: Option<[usize; 3]>,
 }
 
 impl Unread {
@@ -46,6 +55,7 @@ impl Unread {
             groups,
             filtered: HashSet::new(),
             bar: i64::MIN,
+            last_opened: None,
         }
     }
 
@@ -71,15 +81,76 @@ impl Unread {
             "opened {count} files: {} row groups",
             opened.len()
         ));
+        if count > 0 {
+            self.last_opened = Some([count, opened.len(), rows_of(&opened) as usize]);
+        }
         self.groups.append(&mut opened);
         self.drop_below(self.bar);
         Ok(())
     }
 
-    /// Goes on with a pruner that knows more.
-    pub fn narrow(&mut self, pruner: Pruner) -> Result<()> {
+    /// Opens as many files as a wave should need beyond those that are open, if they are like the last.
+    pub async fn open_for(&mut self, size: Size) -> Result<()> {
+        let by_time = self
+            .last_opened
+            .filter(|_| self.top.first != First::Slowest);
+        let (Some([files, groups, rows]), Some(unopened)) =
+            (by_time, self.files.promise(&self.pruner))
+        else {
+            return self.open(size).await;
+        };
+        let mut lacking = size;
+        for group in (self.groups.iter()).filter(|it| self.top.promise_of_group(it) >= unopened) {
+            lacking.groups = lacking.groups.saturating_sub(1);
+            lacking.rows = lacking.rows.saturating_sub(group.row_count() as usize);
+        }
+        let files_for = |lacking: usize, had: usize| lacking.saturating_mul(2 * files) / had.max(1);
+        let needed = files_for(lacking.groups, groups).max(files_for(lacking.rows, rows));
+        lacking.files = size.files.min(needed);
+        self.open(lacking).await
+    }
+
+    /// Fetches the footers of the next so many `files` until it is known whether they `are_needed`.
+    pub async fn open_ahead(
+        &mut self,
+        files: usize,
+        are_needed: impl Future<Output = Result<bool>>,
+    ) -> Result<()> {
+        let (query, next) = (
+            self.pruner.scan.query.clone(),
+            self.files.peek(&self.pruner, files).to_vec(),
+        );
+        // Whoever needs a footer will meet any error again.
+        let fetch = |file| query.resources.footers.data(file, &query.reads).map(drop);
+        let fetching = join_all(Vec::from_iter(next.iter().map(|file| fetch(file))));
+        let are_needed = match select(pin!(are_needed), fetching).await {
+            Either::Left((Ok(true), fetching)) => fetching.map(|_| true).await,
+            Either::Left((are_needed, _)) => are_needed?,
+            Either::Right((_, are_needed)) => are_needed.await?,
+        };
+        match are_needed && files > 0 {
+            true => {
+                self.open(Size {
+                    files,
+                    ..Size::LEAST
+                })
+                .await
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// Goes on with a pruner that knows more, and with what has been `counted`.
+    pub fn narrow(&mut self, pruner: Pruner, counted: Option<Narrowing>) -> Result<()> {
         self.pruner = pruner;
-        self.pruner.narrow(&mut self.files.files, &mut self.groups)
+        let (located, tiers) = counted.map(|it| (it.located, it.tiers)).unzip();
+        self.pruner.scan.located = located.or(self.pruner.scan.located.take());
+        self.pruner
+            .narrow(&mut self.files.files, &mut self.groups)?;
+        if let Some(tiers) = tiers {
+            self.files.rank_by(tiers);
+        }
+        Ok(())
     }
 
     /// Unless counts have said where a word is, bloom filters are worth their round trip if it `is_rare`, or
@@ -126,14 +197,20 @@ impl Unread {
             Spread::new(self.top, it.times, it.wanted_times(), it.row_count().into())
         };
         let spreads = Vec::from_iter(candidates.iter().take(HORIZON_GROUPS_MAX).map(spread));
-        let needed = Spread::needed(self.top, &spreads, size.rows, size.horizon);
-        needed.max(size.groups).min(candidates.len())
+        let needed = match self.files.next_tier() {
+            Some(next) => candidates.partition_point(|it| self.top.promise_of_group(it) > next),
+            None => Spread::needed(self.top, &spreads, size.rows, size.horizon),
+        };
+        match needed.min(HORIZON_GROUPS_MAX).max(size.groups) {
+            count @ LAST_WAVE_GROUPS_MIN.. if candidates.len() / 3 * 2 <= count => candidates.len(),
+            count => count.min(candidates.len()),
+        }
     }
 
     fn drop_below(&mut self, bar: i64) {
         let top = self.top;
         self.bar = bar;
-        self.files.keep_within(&self.pruner, top.window(bar));
+        self.files.drop_below(&self.pruner, bar);
         let groups = self
             .groups
             .extract_if(.., |it| top.promise_of_group(it) < bar);
@@ -141,9 +218,21 @@ impl Unread {
         self.pruner.scan.query.count_as_ruled_out(rows.sum());
     }
 
-    /// Whether much of it is summarized.
-    pub fn is_worth_counting(&mut self) -> bool {
+    /// Whether its unopened summarized files have so many, of any services.
+    pub fn has_summarized_rows(&mut self, rows: usize) -> bool {
+        (self.files).summarized_reach(&self.pruner, rows, |file| file.rows as usize)
+    }
+
+    /// Whether so much of it is summarized that counts, or finer ones if it `has_counted`, could save time.
+    pub fn is_worth_counting(&mut self, has_counted: bool) -> bool {
         let groups_min = match self.top.first {
+            First::Slowest if has_counted => {
+                return (self.files).summarized_reach(
+                    &self.pruner,
+                    RECOUNTED_SPAN_FILES_MIN,
+                    |_| 1,
+                );
+            }
             First::Slowest => COUNTED_SPAN_GROUPS_MIN,
             _ => COUNTED_GROUPS_MIN,
         };
