@@ -3,6 +3,15 @@
 //! Each job gets a new one, and none of Tokio's blocking pool: a thread cannot get its priority back,
 //! and shutdown would wait for a long merge.
 
+use std::{
+    panic::resume_unwind,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use stratum_memory::job::Account;
+use stratum_summary::Task;
 use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::error::JobError;
@@ -45,6 +54,28 @@ impl Priority {
         started.map_err(std::io::Error::other)??;
         (receiver.await).map_err(|_| JobError::Bug("a merge panicked".into()))
     }
+}
+
+/// Runs one of a job's `tasks` on this thread, and each other on a new one, which has the same priority and
+/// `account`. Their time is added to `helped`.
+pub(crate) fn side_by_side(mut tasks: Vec<Task>, account: &Arc<Account>, helped: &Mutex<Duration>) {
+    let own = tasks.pop();
+    std::thread::scope(|scope| {
+        let help = |task| {
+            scope.spawn(move || {
+                let began = Instant::now();
+                account
+                    .run(task)
+                    .map(|()| *helped.lock() += began.elapsed())
+            })
+        };
+        let helpers = Vec::from_iter(tasks.into_iter().map(help));
+        own.into_iter().for_each(|task| task());
+        for helper in helpers {
+            let outcome = helper.join().unwrap_or_else(|panic| resume_unwind(panic));
+            outcome.unwrap_or_else(|exceeded| resume_unwind(Box::new(exceeded)));
+        }
+    })
 }
 
 /// Only Linux keeps a niceness for each thread.

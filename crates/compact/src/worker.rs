@@ -11,11 +11,13 @@ use std::sync::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::FormatError;
 use stratum_memory::job::{Account, Pool};
 use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, Setback, TimeRange};
 use stratum_store::{Store, StoreError};
+use stratum_summary::SummaryOptions;
 use tokio::{
     sync::Semaphore,
     time::{Duration, Instant},
@@ -27,7 +29,7 @@ use crate::{
     error::JobError,
     merge::{Output, check_rows, merge},
     policy::{Job, Limits, Setbacks, Step},
-    threads::Priority,
+    threads::{Priority, side_by_side},
 };
 
 /// Enough to fetch a first merge in a round trip or two, and few enough to leave the network to
@@ -54,6 +56,7 @@ pub(crate) struct Progress {
     /// Set when its inputs are here at the latest, and cleared when its outputs are made.
     pub wants_core: AtomicBool,
     pub is_computing: AtomicBool,
+    /// On all its threads together.
     pub computed_in: OnceLock<Duration>,
 }
 
@@ -192,15 +195,29 @@ impl Worker {
         };
         let (limits, rules, job) = (self.limits, self.rules.clone(), job.clone());
         progress.wants_core.store(true, Relaxed);
-        let _core = self.cores[usize::from(progress.priority.is_live())]
-            .acquire()
-            .await;
+        let cores = &self.cores[usize::from(progress.priority.is_live())];
+        let _core = cores.acquire().await;
+        let threads = match progress.priority.is_live() {
+            true => job.threads_max().min(1 + cores.available_permits()),
+            false => 1,
+        };
         progress.is_computing.store(true, Relaxed);
         let (step, started) = (job.name(), Instant::now());
         let group_bytes = Limits::group_bytes(self.memory.bytes_max());
+        let (account, helped) = (memory.clone(), Arc::<Mutex<Duration>>::default());
+        let helping = helped.clone();
         let work = move || {
             let outputs = match rate {
-                Some(rows_per_second) => derive(&job, &inputs, keep_since, rows_per_second),
+                Some(rows_per_second) => {
+                    let options = SummaryOptions {
+                        keep_since,
+                        rows_per_second,
+                        memory_bytes: job.summary_memory_bytes(),
+                        threads,
+                        run: &|tasks| side_by_side(tasks, &account, &helping),
+                    };
+                    derive(&job, &inputs, &options)
+                }
                 None => merge(&job, &inputs, keep_since, &rules, limits, group_bytes),
             };
             let outputs = outputs.map_err(|error| with_reply(error, &inputs))?;
@@ -214,7 +231,9 @@ impl Worker {
         progress.wants_core.store(false, Relaxed);
         progress.is_computing.store(false, Relaxed);
         let outputs = outputs???;
-        progress.computed_in.get_or_init(|| started.elapsed());
+        progress
+            .computed_in
+            .get_or_init(|| started.elapsed() + *helped.lock());
         metrics::histogram!("stratum_compact_job_seconds", "step" => step)
             .record(started.elapsed());
         Ok(outputs)

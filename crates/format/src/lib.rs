@@ -29,8 +29,8 @@ pub use column::{AttributeMap, Column, Fixed, Storage};
 pub use data::{
     Described, EqualRows, Footer, Group, GroupReader, MergeOptions, RowHashes, Segment, check_file,
     describe, encode_file, encode_flush, flush_without_repeats, index_and_roll_up, lineage_in,
-    merge_files, rows_by_service, sample_times, verify_checksums, visit_file, visit_rows,
-    without_repeats,
+    merge_files, rows_by_service, sample_times, verify_checksums, visit_by_service, visit_file,
+    visit_rows, without_repeats,
 };
 pub use encoded::EncodedFile;
 pub use error::FormatError;

@@ -46,7 +46,7 @@ mod text;
 mod tile;
 mod truth;
 
-pub use builder::Summarizer;
+pub use builder::{Summarizer, SummaryOptions, Task, summarize};
 pub use duration::DurationBucket;
 pub use field::{Field, FieldValue};
 pub use interner::{Arena, Interner};

@@ -15,7 +15,10 @@ use super::{
     job::{Files, Job, Step, bytes},
     limits::{Limits, memory_to_derive},
     ranges::{self, Division},
-    waiting::{DENSE_ROWS, DENSE_SUMMARY_WAIT, Observer, QUIET_WAIT, THIN_SUMMARY_WAIT},
+    waiting::{
+        DENSE_ROWS, DENSE_SUMMARY_WAIT, DENSEST_ROWS, DENSEST_SUMMARY_WAIT, Observer, QUIET_WAIT,
+        THIN_SUMMARY_WAIT,
+    },
 };
 
 /// A day with fewer is scanned in about the time of a look-up in a summary.
@@ -40,7 +43,8 @@ impl<'a> Unsummarized<'a> {
 
     pub fn plan(&self, is_writing: bool, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
         let wait = match self.are_dense() {
-            true => DENSE_SUMMARY_WAIT,
+            true => (DENSEST_SUMMARY_WAIT * DENSEST_ROWS as Nanos / rows(&self.0) as Nanos)
+                .clamp(DENSEST_SUMMARY_WAIT, DENSE_SUMMARY_WAIT),
             false => THIN_SUMMARY_WAIT,
         };
         let free = self.0.iter().copied();

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use stratum_model::{Derivatives, Entry};
+use stratum_model::{Derivatives, Entry, Signal};
 
 use super::{limits, ranges::Boundary};
 
 pub(super) type Files<'a> = Vec<&'a Arc<Entry>>;
+
+/// A fifth of a summary's work is done by one thread, so more would gain little.
+const SUMMARY_THREADS_MAX: usize = 4;
 
 /// What a job is for, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +75,18 @@ impl Job {
     /// Whether every query of its times scans its rows until it is done.
     pub fn is_awaited_by_queries(&self) -> bool {
         self.step <= Step::Summarize
+    }
+
+    /// How many cores it can use. Spans are summarized in a tenth of the time of logs.
+    pub fn threads_max(&self) -> usize {
+        match (
+            self.step,
+            self.inputs[0].signal,
+            self.summary_shortfall_bytes,
+        ) {
+            (Step::Summarize, Signal::Logs, 0) => SUMMARY_THREADS_MAX,
+            _ => 1,
+        }
     }
 
     /// What it reads.

@@ -157,6 +157,31 @@ pub fn visit_file(
     Ok(())
 }
 
+/// As [`visit_file`], for several files. Row groups come in the order of the first service that is taken of each,
+/// which `visit` is told. So it has then seen every row of the services before that one.
+pub fn visit_by_service(
+    inputs: &[(Arc<Entry>, Bytes)],
+    columns: &[Fixed],
+    takes_service: impl Fn(&str) -> bool,
+    mut visit: impl FnMut(&str, &Rows),
+) -> Result<(), FormatError> {
+    let files = inputs
+        .iter()
+        .map(|(entry, bytes)| WholeFile::open(entry, bytes));
+    let (files, mut groups) = (files.collect::<Result<Vec<_>, _>>()?, Vec::new());
+    for (number, file) in files.iter().enumerate() {
+        let segments = file.footer.segments(Severities::of(file.footer.signal()));
+        let taken = segments.filter(|(_, segment)| takes_service(segment.service));
+        groups.extend(taken.map(|(group, segment)| (segment.service, number, group)));
+    }
+    groups.dedup_by_key(|it| (it.1, it.2));
+    groups.sort_unstable();
+    for (service, file, group) in groups {
+        visit(service, &files[file].rows(group, columns)?);
+    }
+    Ok(())
+}
+
 /// The times of about `count` rows, spread evenly over whole files.
 pub fn sample_times(inputs: &[(Arc<Entry>, Bytes)], count: u64) -> Result<Vec<Nanos>, FormatError> {
     let stride = inputs

@@ -52,7 +52,9 @@ pub use cover::index_and_roll_up;
 pub use flush::{encode_file, encode_flush};
 pub use footer::{Footer, Group, Segment};
 pub use lineage::{Described, describe, lineage_in};
-pub use merge::{MergeOptions, merge_files, rows_by_service, sample_times, visit_file};
+pub use merge::{
+    MergeOptions, merge_files, rows_by_service, sample_times, visit_by_service, visit_file,
+};
 pub use reader::GroupReader;
 pub use repeats::{EqualRows, RowHashes, flush_without_repeats, visit_rows, without_repeats};
 pub use whole_file::{check_file, verify_checksums};

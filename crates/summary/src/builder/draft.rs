@@ -16,12 +16,14 @@ pub(super) struct Draft {
     /// By position. A record is the length of its key, the number of its cells, the key and the cells.
     /// A key comes once for each service, in the order of their labels.
     piles: Vec<Vec<u8>>,
+    bytes: usize,
 }
 
 impl Default for Draft {
     fn default() -> Self {
         Self {
             piles: vec![Vec::new(); POSITIONS],
+            bytes: 0,
         }
     }
 }
@@ -38,6 +40,7 @@ impl Draft {
         for cells in cells.chunk_by(|a, b| window(a) == window(b)) {
             let key_length = 2 + term.len() + WINDOW_BYTES;
             let more = 4 + key_length + CELL_BYTES * cells.len();
+            self.bytes += more;
             if pile.capacity() - pile.len() < more {
                 // Doubling would leave a third of the memory unused.
                 pile.reserve_exact(more + pile.len() / 2);
@@ -58,20 +61,40 @@ impl Draft {
         }
     }
 
-    pub fn write(self, writer: &mut Writer) {
-        let mut cells = Vec::new();
-        for pile in self.piles {
-            let mut rest = &pile[..];
-            let records = Vec::from_iter(std::iter::from_fn(|| next_record(&mut rest)));
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes / 4 * 5
+    }
+
+    /// Each draft comes with the writer's number for each of its labels.
+    pub fn write(mut drafts: Vec<(Self, Vec<u32>)>, writer: &mut Writer) {
+        let (mut cells, mut order) = (Vec::<Cell>::new(), Vec::new());
+        for position in 0..POSITIONS {
+            let piles = drafts
+                .iter_mut()
+                .map(|it| std::mem::take(&mut it.0.piles[position]));
+            let (piles, mut records) = (Vec::from_iter(piles), Vec::new());
+            for (pile, (_, labels)) in piles.iter().zip(&drafts) {
+                let mut rest = &pile[..];
+                records.extend(
+                    std::iter::from_fn(|| next_record(&mut rest)).map(|it| (it.0, it.1, labels)),
+                );
+            }
             let key = |it: &(u128, usize)| records[it.1].0;
-            let mut order = Vec::from_iter(records.iter().map(|it| leading_bytes(it.0)).zip(0..));
+            order.clear();
+            order.extend(records.iter().map(|it| leading_bytes(it.0)).zip(0..));
             order.sort_unstable();
             for alike in order.chunk_by_mut(|a, b| a.0 == b.0) {
                 alike.sort_by_key(key);
                 for same in alike.chunk_by(|a, b| key(a) == key(b)) {
                     cells.clear();
+                    let mut is_in_order = true;
                     for &(_, record) in same {
-                        cells.extend(records[record].1.iter().map(read_cell));
+                        let ((_, own, labels), start) = (records[record], cells.len());
+                        cells.extend(own.iter().map(|it| read_cell(it, labels)));
+                        is_in_order &= start == 0 || cells[start - 1].label < cells[start].label;
+                    }
+                    if !is_in_order {
+                        Cell::add_up(&mut cells);
                     }
                     let (key, cells) = (key(&same[0]), &cells[..]);
                     writer.push(Row { key, cells }).expect("it was made here");
@@ -95,9 +118,9 @@ fn next_record<'a>(pile: &mut &'a [u8]) -> Option<(&'a [u8], &'a [[u8; CELL_BYTE
     ))
 }
 
-fn read_cell(&[a, b, c, d, e, f, g, h, i, j]: &[u8; CELL_BYTES]) -> Cell {
+fn read_cell(&[a, b, c, d, e, f, g, h, i, j]: &[u8; CELL_BYTES], labels: &[u32]) -> Cell {
     Cell {
-        label: u32::from_le_bytes([a, b, c, d]),
+        label: labels[u32::from_le_bytes([a, b, c, d]) as usize],
         period: u16::from_le_bytes([e, f]),
         count: i32::from_le_bytes([g, h, i, j]).into(),
     }

@@ -6,10 +6,14 @@
 //!    have few values (`fields`).
 //! 3. Each service's rows become its segments (`shapes`). Its terms are worked out once for each
 //!    template (`text_terms`), and take the template's counts (`terms`).
-//! 4. The terms of all services are sorted together, and written (`draft`).
+//! 4. The terms of all services are sorted together, and written (`draft`, `day`).
+//!
+//! `pieces` takes the first three steps a few services at a time, and on several threads.
 
+mod day;
 mod draft;
 mod fields;
+mod pieces;
 mod service;
 mod shapes;
 mod terms;
@@ -20,13 +24,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use stratum_format::{EncodedFile, Fixed, FormatError, Rows, visit_file};
-use stratum_model::{DAY, Entry, Nanos, Part, Signal, TimeRanges};
+use stratum_model::{DAY, Entry, Nanos, Signal};
 
+pub use self::pieces::{SummaryOptions, Task, summarize};
 use self::{
-    draft::Draft,
+    day::DayDraft,
     service::{STEP_BYTES, Scratch, ServiceRows},
 };
-use crate::{Gap, Resolution, interner::Arena, table::Writer};
+use crate::Resolution;
 
 /// Makes one summary for each UTC day that its rows fall in.
 pub struct Summarizer {
@@ -50,44 +55,30 @@ impl Summarizer {
 
     /// Counts the rows of a whole data file.
     pub fn add_file(&mut self, entry: &Entry, bytes: &Bytes) -> Result<(), FormatError> {
-        self.add_services(entry, bytes, &|_| true)
+        visit_file(
+            entry,
+            bytes,
+            self.columns(),
+            |_| true,
+            |rows| self.add(rows, &|_| true, &mut |_| {}),
+        )
     }
 
-    /// Counts the rows of some services in a whole data file, and decodes few others.
-    pub fn add_services(
-        &mut self,
-        entry: &Entry,
-        bytes: &Bytes,
-        takes: &dyn Fn(&str) -> bool,
-    ) -> Result<(), FormatError> {
-        self.add_in_steps(entry, bytes, takes, |_| {})
-    }
-
-    /// The same, with a call of `before_step` ahead of each row group, and whenever it has grown by a few
-    /// megabytes within one. That may take what has been counted so far.
-    pub fn add_in_steps(
-        &mut self,
-        entry: &Entry,
-        bytes: &Bytes,
-        takes: &dyn Fn(&str) -> bool,
-        mut before_step: impl FnMut(&mut Self),
-    ) -> Result<(), FormatError> {
+    fn columns(&self) -> &'static [Fixed] {
         use Fixed::*;
-        let columns: &[Fixed] = match self.signal {
+        match self.signal {
             Signal::Logs => &[Time, Service, Host, Level, Body],
             Signal::Spans => &[Time, Service, Host, Status, Name, Kind, Duration, Events],
-        };
-        visit_file(entry, bytes, columns, takes, |rows| {
-            self.add(rows, takes, &mut before_step)
-        })
+        }
     }
 
     /// About the most that it takes, if it is finished now.
-    pub fn memory_bytes(&self) -> usize {
+    fn memory_bytes(&self) -> usize {
         let services = self.days.values().flat_map(BTreeMap::values);
         services.map(ServiceRows::memory_bytes).sum()
     }
 
+    /// Calls `before_step` first, and whenever it has grown by a few megabytes. That may take what has been counted.
     fn add(
         &mut self,
         rows: &Rows,
@@ -122,11 +113,23 @@ impl Summarizer {
     }
 
     /// `rows_per_second` is how fast the store takes rows of the same times, if that is known.
-    pub fn finish(self, rows_per_second: f64) -> Vec<EncodedFile> {
-        let finest = self.finest_resolution(rows_per_second);
-        let days = self.days.into_iter();
-        days.flat_map(|(day, services)| summarize(self.signal, day, services, finest))
-            .collect()
+    pub fn finish(mut self, rows_per_second: f64) -> Vec<EncodedFile> {
+        let mut drafts = Drafts::new(self.signal, self.finest_resolution(rows_per_second));
+        self.draft_before(None, &mut drafts);
+        Drafts::write(vec![drafts])
+    }
+
+    /// Moves to the `drafts` the services whose names come before the `end`, or all.
+    fn draft_before(&mut self, end: Option<&str>, drafts: &mut Drafts) {
+        for (&day, services) in &mut self.days {
+            while let Some(first) = services.first_entry()
+                && end.is_none_or(|end| first.key().as_str() < end)
+            {
+                let (name, rows) = first.remove_entry();
+                let new = || DayDraft::new(drafts.signal, day, drafts.finest);
+                drafts.days.entry(day).or_insert_with(new).add(&name, rows);
+            }
+        }
     }
 
     /// It is one for all the rows, so that a few strays do not leave gaps among dense periods.
@@ -138,58 +141,33 @@ impl Summarizer {
     }
 }
 
-fn summarize(
+/// What has been made of the services whose rows have all been counted.
+struct Drafts {
     signal: Signal,
-    day: Nanos,
-    services: BTreeMap<String, ServiceRows>,
     finest: Option<Resolution>,
-) -> Vec<EncodedFile> {
-    // Rows are moved to the starts of their periods, so a gap must reach back to those.
-    let kept_by = finest.unwrap_or(Resolution::TenSeconds);
-    let times_of = |service: &ServiceRows| {
-        TimeRanges::covering(
-            service
-                .periods(kept_by)
-                .map(|period| kept_by.times_of(day, period)),
-        )
-    };
-    let times: Vec<_> = services.values().map(times_of).collect();
-    let all_times = TimeRanges::covering(times.iter().flat_map(TimeRanges::ranges).copied());
-    let (kept, left_out): (Vec<_>, Vec<_>) = Resolution::ALL
-        .into_iter()
-        .partition(|&it| finest.is_some_and(|finest| it >= finest));
-    let mut gaps = Vec::new();
-    let mut leave_gaps =
-        |resolutions: &[Resolution], service: Option<&String>, times: &TimeRanges| {
-            for &resolution in resolutions {
-                gaps.extend(times.ranges().iter().map(|&times| Gap {
-                    resolution,
-                    service: service.cloned(),
-                    times,
-                }));
-            }
-        };
-    leave_gaps(&left_out, None, &all_times);
+    days: BTreeMap<Nanos, DayDraft>,
+}
 
-    let (mut draft, mut labels) = (Draft::default(), Arena::default());
-    let (mut segments, mut all_services) = (Vec::new(), shapes::AllServices::default());
-    if let Some(finest) = finest {
-        for ((name, mut service), times) in services.into_iter().zip(&times) {
-            service.coarsen(finest);
-            let values = fields::choose(&service);
-            segments.extend(shapes::segments(&name, &service, &values));
-            if signal == Signal::Spans {
-                all_services.add(&name, &service);
-            }
-            if !terms::add(&name, &service, &values, &mut labels, &mut draft) {
-                leave_gaps(&kept, Some(&name), times);
-            }
+impl Drafts {
+    fn new(signal: Signal, finest: Option<Resolution>) -> Self {
+        let days = BTreeMap::new();
+        Self {
+            signal,
+            finest,
+            days,
         }
     }
-    let mut writer = Writer::new(signal, all_times, labels, gaps, vec![Part::WHOLE]);
-    draft.write(&mut writer);
-    segments.extend(all_services.segments());
-    segments.sort_by_cached_key(|it| (it.entry.name.position(), it.entry.name.clone()));
-    segments.into_iter().for_each(|it| writer.push_segment(it));
-    writer.finish()
+
+    fn memory_bytes(&self) -> usize {
+        self.days.values().map(DayDraft::memory_bytes).sum()
+    }
+
+    /// One summary for each day that any of them has.
+    fn write(all: Vec<Self>) -> Vec<EncodedFile> {
+        let mut days = BTreeMap::<_, Vec<_>>::new();
+        for (day, draft) in all.into_iter().flat_map(|it| it.days) {
+            days.entry(day).or_default().push(draft);
+        }
+        days.into_values().flat_map(DayDraft::write).collect()
+    }
 }

@@ -77,6 +77,11 @@ impl AllServices {
         }
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        let cubes = self.cubes.values().flatten();
+        cubes.map(|it| 3 * size_of_val(&it.cells[..])).sum()
+    }
+
     pub fn segments(self) -> impl Iterator<Item = EncodedSegment> {
         self.cubes
             .into_iter()
