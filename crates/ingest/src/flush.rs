@@ -46,6 +46,7 @@ use crate::{
     copies::Promise,
     cpu_pool::CpuPool,
     duplicates::Duplicates,
+    in_flight::InFlight,
     intake::Request,
     pressure::Pressure,
     retry_check::{Claim, RetryChecker},
@@ -90,6 +91,7 @@ pub(crate) struct Flusher {
     /// For the small batches of fast SDKs, which cannot wait behind a large one.
     pub express_encoding: CpuPool,
     pub pressure: Pressure,
+    pub in_flight: InFlight,
 }
 
 /// One batch on its way.
@@ -126,6 +128,10 @@ impl Flusher {
             Err(BACKLOGGED)
         } else if self.encoding.is_behind(tenant) {
             Err(WriteError::Overloaded("files are waiting to be encoded"))
+        } else if self.in_flight.is_full(tenant) {
+            Err(WriteError::Overloaded(
+                "earlier writes are waiting for the bucket or the catalog",
+            ))
         } else {
             Ok(())
         }

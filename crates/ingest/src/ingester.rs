@@ -84,6 +84,7 @@ impl Ingester {
                 encoding: CpuPool::new(config.cores),
                 express_encoding: CpuPool::new(config.cores),
                 pressure: Pressure::new(Instant::now()),
+                in_flight: Default::default(),
             },
             budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),
             linger: Linger::new(config.flush_interval),

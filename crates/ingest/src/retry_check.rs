@@ -8,6 +8,9 @@
 //! 3. Its footer, and the row groups that overlap those rows, must match their checksums. A row group
 //!    is not read again for a minute, unless its file has been written since. A small file is read whole.
 //!
+//! For live records the third step has an allowance (`read_allowance`). Beyond that it is left out: their
+//! files were uploaded minutes ago, when the bucket verified every byte. Older records always get all three.
+//!
 //! If that takes too long, the request's next try goes on where this one got to (`slow_retry_checks`). It looks
 //! again at the files that were found sound, to see that they have not been written or deleted since.
 //!
@@ -17,14 +20,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    hash::{BuildHasher, RandomState},
+    hash::{BuildHasher, Hash, RandomState},
     sync::Arc,
     time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, Revision, RowRange};
+use stratum_catalog::{Catalog, LIVE_AGE_MAX, Revision, RowRange};
 use stratum_dedup::Known;
 use stratum_format::{Footer, FormatError, Rows, Severities};
 use stratum_model::{Entry, Extent, ObjectName, SECOND, Signal, Tenant, TimeRange, TimeRanges};
@@ -37,6 +40,7 @@ use tokio::{
 use crate::{
     WriteError,
     intake::Request,
+    read_allowance::ReadAllowance,
     slow_retry_checks::{Check, Checks, SlowRetryChecks, UNFINISHED_LIFETIME},
     times::Times,
 };
@@ -56,6 +60,10 @@ const BYTES_AT_ONCE_MAX: u32 = 8 << 20;
 const SMALL_FILE_BYTES: u32 = 256 << 10;
 /// A disk can spoil a file without a write.
 const VERDICT_LIFETIME: Duration = Duration::from_mins(1);
+/// For how long a file that was seen is taken to be there, once the allowance is spent.
+const SIGHTING_LIFETIME: Duration = Duration::from_secs(10);
+/// Decoding a footer and searching it costs as much as reading so many times its bytes.
+const FOOTER_COST: u64 = 32;
 /// About two megabytes. Beyond this all are forgotten.
 const VERDICTS_MAX: usize = 8192;
 
@@ -66,6 +74,8 @@ pub(crate) struct Claim {
     times_by_service: BTreeMap<String, Times>,
     /// Those at which they may be under another service. Only the presence of such files is checked.
     times_of_any_service: Times,
+    /// Of all services together, which rules most files out.
+    times: Times,
 }
 
 impl Claim {
@@ -86,6 +96,7 @@ impl Claim {
         let sorted = |(name, times): (&str, _)| (name.to_owned(), Times::of(times));
         (!by_service.is_empty()).then(|| Self {
             signal: request.signal,
+            times: Times::of(by_service.values().flatten().copied().collect()),
             times_by_service: by_service.into_iter().map(sorted).collect(),
             times_of_any_service: Times::of(of_any),
         })
@@ -96,16 +107,23 @@ impl Claim {
     }
 
     fn has_service_in(&self, file: &Entry) -> bool {
-        let mut services = self.times_by_service.iter();
-        services.any(|(name, times)| file.services.may_contain(name) && times.meet(&file.times))
+        self.times.meet(&file.times)
+            && (file.services.among(&self.times_by_service)).any(|it| it.1.meet(&file.times))
     }
 
-    fn groups_in<'a>(&'a self, footer: &'a Footer) -> impl Iterator<Item = usize> + 'a {
-        self.times_by_service.iter().flat_map(|(name, times)| {
-            let segments = footer.segments_of(name, Severities(u16::MAX));
-            let segments = segments.filter(|(_, segment)| times.overlaps(segment.times));
-            segments.map(|(group, _)| group)
-        })
+    fn groups_in<'a>(
+        &'a self,
+        file: &'a Entry,
+        footer: &'a Footer,
+    ) -> impl Iterator<Item = usize> + 'a {
+        let services = file.services.among(&self.times_by_service);
+        services
+            .filter(|it| it.1.meet(&file.times))
+            .flat_map(|(name, times)| {
+                let segments = footer.segments_of(name, Severities(u16::MAX));
+                let segments = segments.filter(|(_, segment)| times.overlaps(segment.times));
+                segments.map(|(group, _)| group)
+            })
     }
 }
 
@@ -122,13 +140,13 @@ fn row_range(tenant: &Tenant, claims: &[Arc<Claim>]) -> RowRange {
     let of_any_service = |it: &Arc<Claim>| it.times_of_any_service.iter().next().is_some();
     let services = match claims.iter().any(of_any_service) {
         true => BTreeSet::new(),
-        false => all().map(|(name, _)| name.clone()).collect(),
+        false => all().map(|(name, _)| name).collect(),
     };
     RowRange {
         tenant: tenant.clone(),
         signal: claims[0].signal,
-        times: TimeRanges::covering(all().flat_map(|(_, times)| times.iter())),
-        services: services.into_iter().collect(),
+        times: TimeRanges::covering(claims.iter().flat_map(|it| it.times.iter())),
+        services: services.into_iter().cloned().collect(),
         stored_by: None,
     }
 }
@@ -145,6 +163,8 @@ struct RetryCheck {
     claims: Vec<Arc<Claim>>,
     history: Option<Revision>,
     is_resumed: bool,
+    /// A claim with rows of these times is live.
+    live_times: TimeRange,
     groups_at_once: Semaphore,
 }
 
@@ -158,6 +178,8 @@ impl RetryChecker {
                 store,
                 memory: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
                 verdicts: Mutex::default(),
+                allowance: ReadAllowance::new(),
+                sightings: Mutex::default(),
             }),
             hasher: RandomState::new(),
             slow: Mutex::default(),
@@ -202,6 +224,13 @@ impl RetryChecker {
             claims,
             history,
             is_resumed: earlier.is_some(),
+            live_times: self
+                .catalog
+                .clock()
+                .map_or(TimeRange::EMPTY, |it| TimeRange {
+                    min: it.now - LIVE_AGE_MAX,
+                    max: it.now + LIVE_AGE_MAX,
+                }),
             groups_at_once: Semaphore::new(GROUPS_AT_ONCE_MAX),
         });
         let mut checks = earlier.unwrap_or_default();
@@ -348,6 +377,9 @@ struct Reader {
     memory: Semaphore,
     /// When each row group was found sound, by its file, that file's tag and its number.
     verdicts: Mutex<HashMap<(ObjectName, String, usize), Instant>>,
+    allowance: ReadAllowance,
+    /// When each file that was not read was seen at its full length.
+    sightings: Mutex<HashMap<ObjectName, Instant>>,
 }
 
 impl Reader {
@@ -365,6 +397,12 @@ impl Reader {
         retry_check: &RetryCheck,
     ) -> Result<Option<String>, StoreError> {
         let (object, claims) = (&file.object, &retry_check.claims);
+        let mut resting = claims.iter().filter(|it| it.may_rest_on(file));
+        let is_live = resting.all(|it| it.times.overlaps(retry_check.live_times));
+        let may_read = |bytes| !is_live || self.allowance.try_spend(bytes);
+        if !may_read(file.bytes.min(FOOTER_COST * u64::from(file.footer.length))) {
+            return self.check_presence(file).await.map(|()| None);
+        }
         if !claims.iter().any(|it| it.has_service_in(file)) {
             return Ok(Some(self.head(file).await?.tag));
         }
@@ -384,15 +422,28 @@ impl Reader {
             let read = self.store.read_uncached(object, &footer, reads).await?;
             let footer =
                 Footer::decode(file, &read[0]).map_err(|error| unreadable(object, error))?;
-            let groups = BTreeSet::from_iter(claims.iter().flat_map(|it| it.groups_in(&footer)));
+            let groups =
+                BTreeSet::from_iter(claims.iter().flat_map(|it| it.groups_in(file, &footer)));
             let extents = |group: usize| Vec::from_iter(footer.groups()[group].extents());
             Ok(Vec::from_iter(
                 groups.into_iter().map(|it| (it, extents(it))),
             ))
         };
-        let (found, groups) = futures::try_join!(self.head(file), groups)?;
+        let (found, mut groups) = futures::try_join!(self.head(file), groups)?;
+        let key = |group| (object.clone(), found.tag.clone(), group);
+        groups.retain(|(group, _)| !self.was_found_sound(&key(*group)));
+        if !may_read(
+            groups
+                .iter()
+                .flat_map(|it| &it.1)
+                .map(|it| u64::from(it.length))
+                .sum(),
+        ) {
+            metrics::counter!("stratum_ingest_unread_files_total").increment(1);
+            return Ok(None);
+        }
         let checks = Vec::from_iter(groups.into_iter().map(|(group, extents)| {
-            let key = (object.clone(), found.tag.clone(), group);
+            let key = key(group);
             async move {
                 let _turn = retry_check.groups_at_once.acquire().await;
                 self.check_group(key, extents, reads).await
@@ -421,20 +472,44 @@ impl Reader {
             .iter()
             .fold(0, |sum, it| it.length.saturating_add(sum));
         let _held = self.reserve(bytes).await;
-        let found_sound = self.verdicts.lock().get(&key).copied();
-        if found_sound.is_some_and(|at| at.elapsed() < VERDICT_LIFETIME) {
+        if self.was_found_sound(&key) {
             return Ok(());
         }
         self.store.read_uncached(&key.0, &extents, reads).await?;
-        let mut verdicts = self.verdicts.lock();
-        if verdicts.len() >= VERDICTS_MAX {
-            verdicts.clear();
+        note_now(&self.verdicts, key);
+        Ok(())
+    }
+
+    fn was_found_sound(&self, key: &(ObjectName, String, usize)) -> bool {
+        (self.verdicts.lock().get(key)).is_some_and(|at| at.elapsed() < VERDICT_LIFETIME)
+    }
+
+    async fn check_presence(&self, file: &Entry) -> Result<(), StoreError> {
+        let seen = self.sightings.lock().get(&file.object).copied();
+        if seen.is_none_or(|at| at.elapsed() >= SIGHTING_LIFETIME) {
+            self.head(file).await?;
+            metrics::counter!("stratum_ingest_unread_files_total").increment(1);
+            note_now(&self.sightings, file.object.clone());
         }
-        verdicts.insert(key, Instant::now());
         Ok(())
     }
 
     async fn reserve(&self, bytes: u32) -> impl Send {
         self.memory.acquire_many(bytes.min(BYTES_AT_ONCE_MAX)).await
+    }
+}
+
+fn note_now<K: Eq + Hash>(times: &Mutex<HashMap<K, Instant>>, key: K) {
+    let mut times = times.lock();
+    if times.len() >= VERDICTS_MAX {
+        times.clear();
+    }
+    times.insert(key, Instant::now());
+}
+
+#[cfg(test)]
+impl RetryChecker {
+    pub fn overspend(&self) {
+        assert!(self.reader.allowance.try_spend(u64::MAX));
     }
 }

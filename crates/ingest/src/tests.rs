@@ -98,6 +98,7 @@ impl Cluster {
             encoding: CpuPool::new(1),
             express_encoding: CpuPool::new(1),
             pressure: Pressure::new(Instant::now()),
+            in_flight: Default::default(),
         }
     }
 
