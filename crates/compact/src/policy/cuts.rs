@@ -22,6 +22,10 @@ use super::{
 
 /// Exporters batch for some seconds, so a row that far from the others is ordinary.
 const MARGIN_MIN: Nanos = 10 * SECOND;
+/// Among so many rows, those of such exporters widen the middle itself. A handful of others would only make
+/// each file overlap the ten seconds before it.
+const DENSE_ROWS_MIN: u64 = 100_000;
+const DENSE_MARGIN_MIN: Nanos = 2 * SECOND;
 /// A day with fewer rows in a first merge is thin. A month of such days is rewritten in 60 ms at most.
 const THIN_DAY_ROWS: u64 = 1_000;
 /// Fewer thin days cost little more than the file that would hold them back.
@@ -52,7 +56,10 @@ impl Cuts {
             times.sort_unstable();
             let (early, late) = (times[times.len() / 10], times[times.len() * 9 / 10]);
             let span = late.saturating_sub(early);
-            let margin = span.saturating_mul(2).max(MARGIN_MIN);
+            let margin = span.saturating_mul(2).max(match job.rows() {
+                DENSE_ROWS_MIN.. => DENSE_MARGIN_MIN,
+                _ => MARGIN_MIN,
+            });
             bulk = TimeRange {
                 min: early.saturating_sub(margin),
                 max: late.saturating_add(margin),

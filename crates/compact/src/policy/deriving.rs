@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
-use stratum_model::{Entry, Kind, Rederiving};
+use stratum_model::{Entry, Kind, Nanos, Rederiving};
 
 use super::{
     job::{Files, Job, Step, bytes},

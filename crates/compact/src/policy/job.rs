@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stratum_model::{Derivatives, Entry, Signal};
+use stratum_model::{Derivatives, Entry};
 
 use super::{limits, ranges::Boundary};
 
@@ -43,6 +43,8 @@ pub(crate) struct Job {
     pub boundaries: Arc<[Boundary]>,
     /// What its summary must do without, for the job to fit in a small compactor.
     pub summary_shortfall_bytes: u64,
+    /// What it gets besides in a large one, so as to make one summary and not several.
+    pub summary_bonus_bytes: u64,
     /// Whether it is to have all of the compactor's memory, since it has failed with less.
     pub runs_alone: bool,
 }
@@ -55,6 +57,7 @@ impl Job {
             range_bytes_max: u64::MAX,
             boundaries: Arc::default(),
             summary_shortfall_bytes: 0,
+            summary_bonus_bytes: 0,
             runs_alone: false,
         }
     }
@@ -77,15 +80,11 @@ impl Job {
         self.step <= Step::Summarize
     }
 
-    /// How many cores it can use. Spans are summarized in a tenth of the time of logs.
+    /// How many cores it can use.
     pub fn threads_max(&self) -> usize {
-        match (
-            self.step,
-            self.inputs[0].signal,
-            self.summary_shortfall_bytes,
-        ) {
-            (Step::Summarize, Signal::Logs, 0) => SUMMARY_THREADS_MAX,
-            _ => 1,
+        match self.summary_bonus_bytes {
+            0 => 1,
+            _ => SUMMARY_THREADS_MAX,
         }
     }
 
@@ -115,7 +114,9 @@ impl Job {
 
     /// What its summary may take while it is built.
     pub fn summary_memory_bytes(&self) -> u64 {
-        limits::summary_memory(self.rows()) + limits::summary_memory_extra(self.rows())
+        limits::summary_memory(self.rows())
+            + limits::summary_memory_extra(self.rows())
+            + self.summary_bonus_bytes
             - self.summary_shortfall_bytes
     }
 
@@ -124,6 +125,8 @@ impl Job {
         if self.wanted().summary {
             let excess = self.memory_bytes().saturating_sub(memory_bytes);
             self.summary_shortfall_bytes = excess.min(self.summary_memory_bytes() / 8 * 7);
+            let spare = (memory_bytes / 4).saturating_sub(self.memory_bytes());
+            self.summary_bonus_bytes = spare.min(2 * limits::summary_memory(self.rows()));
         }
         self
     }
@@ -138,7 +141,8 @@ impl Job {
         let summarizes =
             matches!(self.step, Step::Summarize | Step::Rederive) && self.wanted().summary;
         let extra = u64::from(summarizes) * limits::summary_memory_extra(self.rows());
-        limits::row_group_memory(self.rows()) + extra + of_inputs - self.summary_shortfall_bytes
+        limits::row_group_memory(self.rows()) + extra + of_inputs + self.summary_bonus_bytes
+            - self.summary_shortfall_bytes
     }
 }
 

@@ -43,7 +43,16 @@ fn checked(file: &EncodedFile, covered: bool) -> Stored {
 fn run(step: Step, inputs: &[Stored]) -> Vec<Stored> {
     let job = Job::new(step, &Vec::from_iter(inputs.iter().map(|it| &it.0)));
     let outputs = match step {
-        Step::Summarize => derive(&job, inputs, 0, 1e6),
+        Step::Summarize => {
+            let options = stratum_summary::SummaryOptions {
+                keep_since: 0,
+                rows_per_second: 1e6,
+                memory_bytes: job.summary_memory_bytes(),
+                threads: 1,
+                run: &|tasks| tasks.into_iter().for_each(|task| task()),
+            };
+            derive(&job, inputs, &options)
+        }
         _ => merge(&job, inputs, 0, &[], Limits::within(8 << 30), usize::MAX),
     };
     outputs
