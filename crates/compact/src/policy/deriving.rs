@@ -9,6 +9,7 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
+use stratum_catalog::LIVE_AGE_MAX;
 use stratum_model::{Entry, Kind, Nanos, Rederiving};
 
 use super::{
@@ -41,12 +42,28 @@ impl<'a> Unsummarized<'a> {
         rows(&self.0) >= DENSE_ROWS
     }
 
-    pub fn plan(&self, is_writing: bool, limits: Limits, observer: &mut impl Observer) -> Vec<Job> {
-        let wait = match self.are_dense() {
-            true => (DENSEST_SUMMARY_WAIT * DENSEST_ROWS as Nanos / rows(&self.0) as Nanos)
+    /// Only for live rows is a short wait worth its cost.
+    fn wait(&self, now: Nanos) -> Nanos {
+        let live = self
+            .0
+            .iter()
+            .filter(|it| it.times.hull().max >= now - LIVE_AGE_MAX);
+        let live_rows = live.map(|it| it.rows).sum::<u64>().max(1);
+        match self.are_dense() {
+            true => (DENSEST_SUMMARY_WAIT * DENSEST_ROWS as Nanos / live_rows as Nanos)
                 .clamp(DENSEST_SUMMARY_WAIT, DENSE_SUMMARY_WAIT),
             false => THIN_SUMMARY_WAIT,
-        };
+        }
+    }
+
+    pub fn plan(
+        &self,
+        is_writing: bool,
+        now: Nanos,
+        limits: Limits,
+        observer: &mut impl Observer,
+    ) -> Vec<Job> {
+        let wait = self.wait(now);
         let free = self.0.iter().copied();
         let free = free.filter(|file| file.rederiving.is_none() && !observer.is_taken(file));
         // Smaller than a merge, so as to take only a few seconds.

@@ -89,7 +89,7 @@ pub(crate) fn plan_newest(
         files.retain(|file| day.setbacks.inputs_max(file) > 0);
         let dense = Some(Unsummarized::among(&files, limits)).filter(Unsummarized::are_dense);
         dense.map_or_else(Vec::new, |it| {
-            it.plan(day.is_writing, limits.live(), observer)
+            it.plan(day.is_writing, now, limits.live(), observer)
         })
     })
 }
@@ -118,6 +118,7 @@ fn plan_by_day<O: Observer>(
         .sorted_by_key(|&((day, class), _)| (-day, class))
     {
         let day = Day {
+            now,
             is_over: day < now.div_euclid(DAY),
             is_writing,
             limits,
@@ -137,6 +138,7 @@ fn is_data(entry: &&Arc<Entry>) -> bool {
 /// What the plan for the covered files of one day and retention class goes by.
 #[derive(Clone, Copy)]
 struct Day {
+    now: Nanos,
     is_over: bool,
     is_writing: bool,
     limits: Limits,
@@ -147,7 +149,7 @@ impl Day {
     fn plan(self, mut files: Files, observer: &mut impl Observer) -> Vec<Job> {
         files.retain(|file| file.summarized || self.setbacks.inputs_max(file) > 0);
         let unsummarized = Unsummarized::among(&files, self.limits);
-        let mut jobs = unsummarized.plan(self.is_writing, self.limits.live(), observer);
+        let mut jobs = unsummarized.plan(self.is_writing, self.now, self.limits.live(), observer);
         let are_held = unsummarized.are_dense() || !jobs.is_empty();
         files.retain(|file| self.setbacks.inputs_max(file) > 1);
         for pool in pools::of_day(files, self.limits) {

@@ -10,12 +10,12 @@ use std::{
 };
 
 use itertools::Itertools;
-use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex, rngs::SmallRng, seq::SliceRandom};
 use stratum_model::{
     DAY, Entry, HOUR, MINUTE, Nanos, SECOND, ServiceRange, TimeRange, TimeRanges, Version,
 };
 
-use super::{Cuts, Job, Limits, Observer, Step, backlog, made_up_file, plan};
+use super::{Cuts, Job, Limits, Observer, Step, backlog, levels::is_final, made_up_file, plan};
 use crate::{
     Config,
     derive::described_anew,
@@ -93,6 +93,11 @@ struct Report {
     settled_files: usize,
     /// The same, once settled, for any 15 minutes that hold data.
     settled_files_per_query: usize,
+    /// The same in 99 cases of 100, for a service and a time that are drawn by their rows. Large files of that service
+    /// alone are left out: 15 minutes of the busiest of Kestrel's are 4 GB, and so 25 of those.
+    settled_shared_files_per_query: usize,
+    /// Those of `newest_files` of the last hour that are merged, and span over half an hour.
+    late_files: usize,
     /// The same, for all the time that a quiet service has data.
     settled_files_per_quiet_service: usize,
     /// The same, for one instant of four services, as a trace is.
@@ -282,6 +287,15 @@ impl World {
     }
 
     fn files_to_read(&self, service: u32, until: Nanos, length: Nanos) -> usize {
+        self.files_of(service, until, length).count()
+    }
+
+    fn files_of(
+        &self,
+        service: u32,
+        until: Nanos,
+        length: Nanos,
+    ) -> impl Iterator<Item = &Arc<Entry>> {
         let (name, times) = (
             &NAMES[service as usize],
             TimeRange {
@@ -291,8 +305,7 @@ impl World {
         );
         self.files
             .iter()
-            .filter(|file| file.times.overlaps(times) && file.services.may_contain(name))
-            .count()
+            .filter(move |file| file.times.overlaps(times) && file.services.may_contain(name))
     }
 }
 
@@ -367,7 +380,7 @@ impl Workload {
         if let Order::Shuffled = self.history_order {
             places.shuffle(random);
         }
-        let mut newest = [Vec::new(), Vec::new()];
+        let (mut newest, mut late) = ([Vec::new(), Vec::new()], Vec::new());
         while !places.is_empty() {
             let due =
                 ((world.now - START) as f64 / SECOND as f64 * self.flushes_per_second) as usize;
@@ -384,7 +397,17 @@ impl Workload {
             world.tick(config, self.tick);
             if places.len() < self.flushes() / 5 {
                 newest[0].push(world.files_to_read(service(random), world.now, 15 * MINUTE));
-                newest[1].push(world.files_to_read(service(random), world.now, HOUR));
+                let files = world
+                    .files_of(service(random), world.now, HOUR)
+                    .collect_vec();
+                let is_long = |times: TimeRange| times.max - times.min > HOUR / 2;
+                newest[1].push(files.len());
+                late.push(
+                    files
+                        .iter()
+                        .filter(|it| it.covered && is_long(it.times.hull()))
+                        .count(),
+                );
             }
         }
         let last_write = world.now;
@@ -397,8 +420,25 @@ impl Workload {
             assert!(world.now < last_write + HOUR, "merging does not end");
         }
         world.check_settled();
-        // Only those of files with several merges have been joined. Unless all count so, one large file
-        // with fewer merges can have a tenth of the sample.
+        let all = Vec::from_iter(
+            world
+                .files
+                .iter()
+                .flat_map(|it| &world.contents[&it.object.unique].1),
+        );
+        let by_rows = WeightedIndex::new(all.iter().map(|it| it.rows)).unwrap();
+        let shared_files = |grain: &Grain| {
+            let files = world.files_of(grain.service, grain.time, 15 * MINUTE);
+            files
+                .filter(|it| !is_final(it, Limits::within(self.memory_bytes)))
+                .count()
+        };
+        let by_rows = random.clone().sample_iter(by_rows).take(1_000);
+        let by_rows = by_rows
+            .map(|it| shared_files(all[it]))
+            .sorted_unstable()
+            .collect_vec();
+        // Here each minute of each service counts alike.
         let grains_of = |file: &Arc<Entry>| {
             let grains = world.contents[&file.object.unique].1.iter();
             grains.dedup_by(|a, b| a.is_alike(b))
@@ -423,6 +463,8 @@ impl Workload {
                     .map(|grain| world.files_to_read(grain.service, grain.time, 15 * MINUTE))
                     .collect(),
             ),
+            settled_shared_files_per_query: by_rows[990],
+            late_files: ninth_decile(late),
             settled_files_per_quiet_service: ninth_decile((1_000..1_200).map(of_quiet).collect()),
             settled_files_per_trace: ninth_decile(grains.chunks(4).map(of_trace).collect()),
             summary_seconds: ninth_decile(world.summary_seconds.clone()),
@@ -457,6 +499,7 @@ fn check(
     );
     assert!(outcome.settle_seconds <= seconds);
     assert!(outcome.settled_files <= files && outcome.settled_files_per_query <= per_query);
+    assert!(outcome.settled_shared_files_per_query <= 2 * per_query);
     outcome
 }
 
@@ -570,7 +613,8 @@ fn kestrel() {
         4,
     );
     assert!(report.settled_files_per_quiet_service <= 3 && report.settled_files_per_trace <= 12);
-    assert!(report.summary_seconds <= 30 && report.puts_per_second <= 22);
+    assert!(report.summary_seconds <= 16 && report.puts_per_second <= 22);
+    assert!(report.late_files <= 45);
 }
 
 /// As long as its widest pool, that of late rows. A month is 120 of these; docs/sizing.md has the figures.

@@ -38,10 +38,10 @@ pub(super) const LARGE_QUIET_DIVISOR: u64 = 5_000;
 /// How long a file waits for others of its services, to be summarized with them. Every query scans
 /// it meanwhile.
 pub(super) const DENSE_SUMMARY_WAIT: Nanos = 20 * SECOND;
-/// It shrinks to this as the rows without a summary grow from half of [`DENSEST_ROWS`] to those. Halving it
+/// It shrinks to this as the live rows without a summary grow from half of [`DENSEST_ROWS`] to those. Halving it
 /// makes summaries a third larger until they are merged. journal/summary-lag.md has the figures.
 pub(super) const DENSEST_SUMMARY_WAIT: Nanos = 10 * SECOND;
-pub(super) const DENSEST_ROWS: u64 = 2_000_000;
+pub(super) const DENSEST_ROWS: u64 = 3_000_000;
 /// The same, while a day has fewer than [`DENSE_ROWS`] waiting, which take milliseconds to scan.
 pub(super) const THIN_SUMMARY_WAIT: Nanos = 60 * SECOND;
 pub(super) const DENSE_ROWS: u64 = 200_000;

@@ -242,7 +242,7 @@ mod tests {
 
     #[test]
     fn too_little_memory_makes_more_summaries_but_hardly_larger_ones() {
-        let [ample, tight] = [1 << 30, 2 << 20].map(|memory_bytes| {
+        let [ample, tight] = [1 << 30, 512 << 10].map(|memory_bytes| {
             let all = summaries(memory_bytes, 1, 0);
             (all.len(), all.iter().map(|it| it.1.len()).sum::<usize>())
         });
