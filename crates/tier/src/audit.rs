@@ -37,8 +37,12 @@ pub(crate) async fn audit(
 async fn check(catalog: &Catalog, store: &Store, entry: &Entry, extent: Extent) {
     let reads = Reads::unpinned();
     reads.hedge_sparingly();
-    // It reports damage by itself.
-    let read = store.read_uncached(&entry.object, &[extent], &reads).await;
+    // Either reports damage by itself. Some reads have no checksum, as that of a whole object.
+    let (object, Extent { offset, length, .. }) = (&entry.object, extent);
+    let read = match extent.checksum {
+        0 => (store.get_part(object, offset, length, &reads).await).map(drop),
+        _ => (store.read_uncached(object, &[extent], &reads).await).map(drop),
+    };
     if let Err(missing @ StoreError::Missing(_)) = read
         && is_listed(catalog, entry).await
     {

@@ -210,6 +210,13 @@ async fn the_loss_of_an_object_is_reported_though_its_copy_answers() {
     (cluster.bucket.delete(std::slice::from_ref(&lost)).await).unwrap();
     assert_eq!(cluster.read_all(&node).await.len(), 2);
     tokio::time::sleep(Duration::from_secs(30)).await;
+    // This read has no checksum.
+    (node
+        .store
+        .get_part(&sound, 0, 1000, &Reads::default())
+        .await)
+        .unwrap();
+    tokio::time::sleep(Duration::from_secs(90)).await;
     let reported = [lost, sound].map(|it| cluster.bucket.has_reported_loss_of(&it));
     assert_eq!(reported, [true, false]);
 }
