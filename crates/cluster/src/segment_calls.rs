@@ -33,7 +33,7 @@ impl QueryPeers {
         };
         let memory = query.reserve("reply");
         let call = self.call(peer, &task, query, &memory);
-        let reply = timeout(TIMEOUTS_WAITED * self.timeout, call).await;
+        let reply = timeout(self.timeout.saturating_mul(TIMEOUTS_WAITED), call).await;
         let reply = reply.unwrap_or(Err(TaskFailure::Overdue));
         let outcome = reply.and_then(|it| it.outcome.map_err(TaskFailure::Refused));
         let name = outcome.as_ref().map_or_else(TaskFailure::name, |_| "done");
