@@ -36,7 +36,7 @@ use tower::ServiceExt;
 use crate::{
     AppState,
     access::{
-        Principal, Quota, Scope,
+        Principal, Scope,
         policy::{Delivery, Kind, Policy},
     },
     body::read_bytes,
@@ -209,10 +209,9 @@ async fn forward(
     spent: Duration,
 ) -> Option<Response> {
     let principal: &Principal = head.extensions.get()?;
-    let headers = head
-        .headers
-        .iter()
-        .filter(|(name, _)| [ACCEPT, CONTENT_TYPE].contains(name));
+    let headers = head.headers.iter().filter(|(name, _)| {
+        [ACCEPT, CONTENT_TYPE].contains(name) || name.as_str().starts_with("mcp-")
+    });
     let envelope = Envelope {
         method: head.method.to_string(),
         uri: head.uri.path_and_query()?.to_string(),
@@ -284,8 +283,8 @@ fn open(envelope: Envelope, is_filtered: bool) -> Option<Request> {
             .collect(),
         services: is_filtered.then_some(envelope.services).into(),
         person: envelope.person.into(),
-        // The node that let it in is counting it.
-        quota: Quota::default(),
+        // With no quota, since the node that let it in is counting it.
+        ..Principal::default()
     };
     let mut request = Request::builder()
         .method(&*envelope.method)

@@ -17,6 +17,7 @@ mod forwarding;
 mod inputs;
 mod jaeger;
 mod lazy;
+mod mcp;
 mod openapi;
 mod otlp;
 mod outcome;

@@ -24,7 +24,7 @@ use crate::{
     access::{Principal, guard, policy},
     admin, alerts, body_budget,
     failure::Failure,
-    flight, forwarding, inputs, jaeger,
+    flight, forwarding, inputs, jaeger, mcp,
     openapi::{DescribedRouter, Routes},
     otlp, outcome, progressive, saved, search, sql,
 };
@@ -60,6 +60,7 @@ pub(crate) fn declared() -> Routes {
         sql::routes,
         flight::routes,
         jaeger::routes,
+        mcp::routes,
         saved::routes,
         alerts::routes,
         admin::routes,

@@ -17,6 +17,7 @@ mod suspects;
 mod table;
 
 use axum::extract::State;
+use futures::future::BoxFuture;
 
 #[cfg(test)]
 pub use self::context::on_own_thread;
@@ -74,4 +75,38 @@ async fn handle<T: Route>(
     let mut request: Request<T> = read_json(body).await?;
     request.watch = watch;
     run(&node, &principal, request).await
+}
+
+/// The routes that a caller within the node can choose among.
+pub enum View {
+    Rows,
+    Table,
+    Patterns,
+    Fields,
+    Suspects,
+}
+
+/// As [`run`], given the request as its route takes it over HTTP.
+pub async fn run_as(
+    view: View,
+    node: &AppState,
+    principal: &Principal,
+    request: serde_json::Value,
+) -> Result<JsonReply, Failure> {
+    fn start<'a, T: Route>(
+        node: &'a AppState,
+        principal: &'a Principal,
+        request: serde_json::Value,
+    ) -> BoxFuture<'a, Result<JsonReply, Failure>> {
+        let request = serde_json::from_value(request).map_err(Failure::invalid);
+        Box::pin(async { run::<T>(node, principal, request?).await })
+    }
+    let start = match view {
+        View::Rows => start::<rows::PageRequest>,
+        View::Table => start::<TableRequest>,
+        View::Patterns => start::<patterns::PatternsRequest>,
+        View::Fields => start::<samples::FieldsRequest>,
+        View::Suspects => start::<suspects::SuspectsRequest>,
+    };
+    start(node, principal, request).await
 }

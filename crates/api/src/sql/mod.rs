@@ -2,13 +2,13 @@
 
 mod cells;
 
-use axum::{extract::State, response::Response};
+use axum::extract::State;
 use http::Method;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_model::SnapshotNumber;
-use stratum_query::{Answer, QueryOptions, Stats, Table};
+use stratum_query::{Answer, QueryOptions, Stats, Table, Watch};
 use tokio::time::Instant;
 
 pub use self::cells::{Cell, Cells, Rows, Unit, type_name};
@@ -22,10 +22,11 @@ use crate::{
     failure::Failure,
     openapi::{DescribedRouter, Operation},
     progressive::{QueryBody, start_again},
+    reply_budget::JsonReply,
 };
 
 #[derive(Clone, Deserialize, JsonSchema)]
-struct Request {
+pub struct Request {
     /// One SELECT, in Apache DataFusion's dialect.
     sql: String,
     /// The default is 30 seconds. The store's --query-timeout-max caps it.
@@ -102,12 +103,33 @@ async fn run(
     State(node): State<AppState>,
     principal: Principal,
     QueryBody { body, watch }: QueryBody,
-) -> Result<Response, Failure> {
-    let request: Request = read_json(body).await?;
+) -> Result<JsonReply, Failure> {
+    answer(&node, &principal, read_json(body).await?, watch).await
+}
+
+impl Request {
+    /// On the default terms.
+    pub fn of(sql: String) -> Self {
+        Self {
+            sql,
+            timeout_ms: None,
+            allow_partial: None,
+            snapshot: None,
+        }
+    }
+}
+
+/// As the route gives it. Dropping the future stops the statement.
+pub async fn answer(
+    node: &AppState,
+    principal: &Principal,
+    request: Request,
+    watch: Option<Watch>,
+) -> Result<JsonReply, Failure> {
     let timeout = node.timeout(request.timeout_ms)?;
     let (deadline, again) = (Instant::now() + timeout, start_again(watch.clone()));
     node.query_cut_off_after(
-        &principal,
+        principal,
         timeout + DEADLINE_GRACE,
         again,
         async move |queries| {
@@ -122,7 +144,7 @@ async fn run(
                 .engine
                 .sql_with(&queries.tenant, &request.sql, options)
                 .await?;
-            queries.replies.respond(&reply(&answer))
+            queries.replies.write(&reply(&answer))
         },
     )
     .await

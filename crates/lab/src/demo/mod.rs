@@ -13,7 +13,7 @@ use indicatif::{HumanCount, ProgressBar};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::traffic::Traffic;
+pub use self::traffic::Traffic;
 use crate::client::Fleet;
 use crate::cluster::{Cluster, Node, NodeSpec, Store};
 use crate::kestrel::{self, Signal, Stream};

@@ -18,7 +18,7 @@ const SEED: u64 = 1;
 const SLICES_IN_FLIGHT: usize = 6;
 
 /// The past is sent at once, and the present as it happens.
-pub(super) struct Traffic {
+pub struct Traffic {
     pub history: Stream,
     live: Stream,
     shop: Shop,

@@ -3,6 +3,7 @@
 
 mod everyday;
 mod flight;
+mod mcp;
 
 use std::path::Path;
 use std::process::Command;

@@ -1,0 +1,169 @@
+//! Cuts an answer to what a model can read.
+//!
+//! Invariant: whatever of an answer's list is left out or shortened, its `cut` says so.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::{
+    Deserializer,
+    de::{IgnoredAny, SeqAccess, Visitor},
+};
+use serde_json::{Map, Value, value::RawValue};
+
+/// About 6,000 tokens.
+const LIST_BYTES_MAX: usize = 20_000;
+/// The top of a stack trace fits.
+const TEXT_BYTES_MAX: usize = 1000;
+/// Of a route's answer, what a reader needs beside its list. The rest is for drawing and paging.
+const KEPT: [&str; 15] = [
+    "columns",
+    "units",
+    "skipped",
+    "total",
+    "distinct",
+    "from",
+    "to",
+    "start",
+    "step_ms",
+    "stale",
+    "partial",
+    "sampled",
+    "only_commonest",
+    "shortlist",
+    "related",
+];
+
+/// `answer` is a JSON object, whose member `list` is an array.
+pub fn excerpt(answer: &[u8], list: &str) -> serde_json::Result<String> {
+    let answer: BTreeMap<&str, &RawValue> = serde_json::from_slice(answer)?;
+    let json_of = |name: &str| answer.get(name).map_or("null", |it| it.get());
+    let says_something = |name: &&str| !["null", "false"].contains(&json_of(name));
+    let mut told = Map::new();
+    for name in KEPT.into_iter().filter(says_something) {
+        let mut value: Value = serde_json::from_str(json_of(name))?;
+        shorten(&mut value);
+        if !(value.as_array()).is_some_and(|all| all.iter().all(Value::is_null)) {
+            told.insert(name.to_owned(), value);
+        }
+    }
+    let first =
+        serde_json::Deserializer::from_str(json_of(list)).deserialize_seq(First::default())?;
+    let (shown, all) = (first.items.len(), first.items.len() + first.left_out);
+    let has_more = ["next", "more"].iter().any(says_something)
+        || json_of("distinct")
+            .parse()
+            .is_ok_and(|distinct: usize| distinct > all);
+    let cuts = [
+        (shown < all).then(|| format!("Only the first {shown} of {all} {list} fit: ask for less.")),
+        has_more.then(|| format!("There are more {list} than `limit`.")),
+        (first.is_shortened)
+            .then(|| format!("Texts that end in … are cut at {TEXT_BYTES_MAX} bytes.")),
+    ];
+    let cuts = Vec::from_iter(cuts.into_iter().flatten());
+    if !cuts.is_empty() {
+        told.insert("cut".to_owned(), cuts.join(" ").into());
+    }
+    told.insert(list.to_owned(), first.items.into());
+    let told = Some(serde_json::to_string(&told)?).filter(|it| it.len() <= 2 * LIST_BYTES_MAX);
+    told.ok_or_else(|| serde::de::Error::custom("the answer has too many columns"))
+}
+
+/// The start of a list. The rest is only counted, since as a tree it could take gigabytes.
+#[derive(Default)]
+struct First {
+    items: Vec<Value>,
+    left_out: usize,
+    is_shortened: bool,
+}
+
+impl<'de> Visitor<'de> for First {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a list")
+    }
+
+    fn visit_seq<S: SeqAccess<'de>>(mut self, mut list: S) -> Result<Self, S::Error> {
+        /// No stored record is longer, but a row that SQL makes may be.
+        const ITEM_BYTES_MAX: usize = 2 << 20;
+        let mut bytes = 0;
+        while let Some(json) = list.next_element::<&RawValue>()? {
+            let json = Some(json.get()).filter(|it| it.len() <= ITEM_BYTES_MAX);
+            let mut item = json.and_then(|it| serde_json::from_str::<Value>(it).ok());
+            let is_shortened = item.as_mut().is_some_and(shorten);
+            bytes += item.as_ref().map_or(0, |it| it.to_string().len() + 1);
+            let Some(item) = item.filter(|_| bytes <= LIST_BYTES_MAX) else {
+                self.left_out = 1;
+                while list.next_element::<IgnoredAny>()?.is_some() {
+                    self.left_out += 1;
+                }
+                break;
+            };
+            self.is_shortened |= is_shortened;
+            self.items.push(item);
+        }
+        Ok(self)
+    }
+}
+
+/// Drops an object's nulls too. Returns whether a text was cut.
+fn shorten(value: &mut Value) -> bool {
+    match value {
+        Value::String(text) if text.len() > TEXT_BYTES_MAX => {
+            text.truncate(text.floor_char_boundary(TEXT_BYTES_MAX));
+            text.push('…');
+            true
+        }
+        Value::Array(items) => items.iter_mut().fold(false, |any, it| shorten(it) | any),
+        Value::Object(members) => {
+            members.retain(|_, it| !it.is_null());
+            members
+                .values_mut()
+                .fold(false, |any, it| shorten(it) | any)
+        }
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn told(answer: Value) -> Value {
+        let text = excerpt(answer.to_string().as_bytes(), "rows").unwrap();
+        assert!(text.len() < LIST_BYTES_MAX + 500);
+        text.parse().unwrap()
+    }
+
+    #[test]
+    fn it_says_what_it_cuts() {
+        let whole = json!({ "rows": [[1, null]], "stale": true, "partial": false, "next": null, "sql": "x" });
+        assert_eq!(told(whole), json!({ "rows": [[1, null]], "stale": true }));
+        for (answer, cut) in [
+            (
+                json!({ "rows": vec!["x".repeat(97); 300] }),
+                "Only the first 200 of 300 rows fit",
+            ),
+            (
+                json!({ "rows": [1], "next": "cursor" }),
+                "There are more rows",
+            ),
+            (json!({ "rows": [1], "distinct": 2 }), "There are more rows"),
+            (
+                json!({ "rows": [{ "body": "€".repeat(400) }] }),
+                "Texts that end in …",
+            ),
+            (
+                json!({ "rows": [vec![0; 50_000], 1] }),
+                "Only the first 0 of 2 rows fit",
+            ),
+        ] {
+            assert!(
+                told(answer)["cut"].as_str().unwrap().starts_with(cut),
+                "{cut}"
+            );
+        }
+    }
+}
