@@ -35,9 +35,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
+    NodeKeys,
     discard::{BareSocket, Unwanted},
     eviction::{EVICTION_PAUSE, Evictable},
     exchange::Exchanges,
+    handshake::{self, HasSharedKey},
     lobby::Lobby,
     request_budget::{self, RequestBudget},
     standing::{Paced, Standing},
@@ -73,8 +75,8 @@ pub type CredentialCheck = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 #[derive(Clone)]
 pub struct Listening {
     pub tls: Option<Arc<ServerConfig>>,
-    /// The handshake demands the client's credential.
-    pub handshake_authenticates: bool,
+    /// On the port for peers, whose handshake demands the client's key.
+    pub node_keys: Option<Arc<NodeKeys>>,
     pub idle_timeout: Duration,
     /// If none of them can be closed, newcomers wait in the kernel's queue.
     pub connections_max: usize,
@@ -90,7 +92,7 @@ impl Default for Listening {
     fn default() -> Self {
         Self {
             tls: None,
-            handshake_authenticates: false,
+            node_keys: None,
             idle_timeout: Duration::from_secs(120),
             connections_max: 16_384,
             anonymous_max: 1024,
@@ -255,20 +257,30 @@ impl Port {
                 stream,
                 unwanted: unwanted.clone(),
             };
-            return self.converse(stream, standing, unwanted, client).await;
+            return self
+                .converse(stream, standing, unwanted, client, None)
+                .await;
+        };
+        let handshake = async {
+            let handshake = TlsAcceptor::from(tls.clone()).accept(stream);
+            match &self.listening.node_keys {
+                Some(keys) => handshake::accept(keys, handshake).await,
+                None => Ok((handshake.await?, None)),
+            }
         };
         let shaken = select! {
             biased;
-            shaken = TlsAcceptor::from(tls.clone()).accept(stream) => shaken,
+            shaken = handshake => shaken,
             () = sleep(self.opening_time_max()) => return count_closed(IDLE),
             () = self.stop.cancelled() => return,
         };
         match shaken {
-            Ok(stream) => {
-                if self.listening.handshake_authenticates {
+            Ok((stream, shared)) => {
+                if self.listening.node_keys.is_some() {
                     standing.authenticate();
                 }
-                self.converse(stream, standing, unwanted, client).await;
+                self.converse(stream, standing, unwanted, client, shared)
+                    .await;
             }
             Err(error) => {
                 count_closed("handshake");
@@ -283,6 +295,7 @@ impl Port {
         standing: &Arc<Standing>,
         unwanted: Unwanted,
         client: Option<IpAddr>,
+        shared: Option<HasSharedKey>,
     ) {
         let exchanges = Exchanges::new(self.listening.idle_timeout);
         let routes = TowerToHyperService::new(self.routes.clone());
@@ -292,6 +305,9 @@ impl Port {
             request.extensions_mut().insert(standing.clone());
             if let Some(address) = client {
                 request.extensions_mut().insert(address);
+            }
+            if let Some(shared) = shared {
+                request.extensions_mut().insert(shared);
             }
             let (budget, others) = (&self.listening.requests, exchanges.under_way());
             let needs_charge = others > 0 && request.version() >= Version::HTTP_2;

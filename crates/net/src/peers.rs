@@ -1,11 +1,7 @@
-//! Calls between nodes: HTTP over TLS 1.3, in which both ends prove that they know the cluster's
-//! secret.
+//! Calls between nodes: HTTP over TLS, in which both ends prove who they are (`handshake`, `node_keys`).
+//! There is nothing to configure or renew.
 //!
-//! Every node derives the same Ed25519 key from the secret, presents it as a raw public key (RFC
-//! 7250), and accepts no other. So there is nothing to configure or renew, the secret never
-//! travels, and no clock or host name matters.
-//!
-//! Every copy of a store has that secret. So a call also bears the token of the caller's copy, and a
+//! Every copy of a store has the same secret, and may list the same keys. So a call also bears the token of the caller's copy, and a
 //! node with another token refuses it.
 
 use std::{
@@ -19,37 +15,22 @@ use std::{
 use axum::{
     Router,
     extract::Request,
-    http::StatusCode,
+    http::{StatusCode, header::CONNECTION},
     middleware::{Next, from_fn},
-    response::Response,
+    response::{IntoResponse, Response},
 };
-use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme,
-    client::{
-        AlwaysResolvesClientRawPublicKeys,
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-    },
-    crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key},
-    pki_types::{
-        CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
-    },
-    server::{
-        AlwaysResolvesServerRawPublicKeys,
-        danger::{ClientCertVerified, ClientCertVerifier},
-    },
-    sign::CertifiedKey,
-    version::TLS13,
-};
+use rustls::{ClientConfig, ServerConfig};
 use stratum_telemetry::TRACEPARENT;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
+use tower::util::MapFutureLayer;
 use tracing::{Instrument, Span};
 
-use crate::Listening;
+use crate::{
+    Listening, NodeKeys, Reader,
+    handshake::{self, HasSharedKey},
+};
 
-/// What stands before the 32 bytes of an Ed25519 private key in PKCS #8 (RFC 8410).
-const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 const PLACE: &str = "stratum-place";
 
 /// Clones share their connections.
@@ -58,15 +39,31 @@ pub struct Peers {
     client: reqwest::Client,
     calling: ClientConfig,
     server: Arc<ServerConfig>,
+    keys: Arc<NodeKeys>,
     handshakes_max: usize,
     /// Zero, which every node accepts, for callers whose messages carry the token themselves.
     place: Arc<AtomicU64>,
 }
 
 impl Peers {
+    /// For a caller that has only the cluster's secret.
     pub fn new(secret: &str) -> Self {
-        let (client, server) = tls(secret, secret).expect("any 32 bytes are an Ed25519 key");
-        Self::with(client, Arc::new(server))
+        Self::of(NodeKeys::new(secret), false)
+    }
+
+    /// For a node, which publishes its key.
+    pub fn of_node(keys: Arc<NodeKeys>) -> Self {
+        Self::of(keys, true)
+    }
+
+    fn of(keys: Arc<NodeKeys>, is_node: bool) -> Self {
+        let (client, server) =
+            handshake::configs(&keys, is_node).expect("the provider has TLS 1.3");
+        Self::with(client, Arc::new(server), keys)
+    }
+
+    pub fn keys(&self) -> &Arc<NodeKeys> {
+        &self.keys
     }
 
     /// A connection runs on the threads that opened it, so callers that may be starved must not
@@ -74,7 +71,7 @@ impl Peers {
     pub fn with_own_connections(&self) -> Self {
         Self {
             place: self.place.clone(),
-            ..Self::with(self.calling.clone(), self.server.clone())
+            ..Self::with(self.calling.clone(), self.server.clone(), self.keys.clone())
         }
     }
 
@@ -83,16 +80,21 @@ impl Peers {
         self.place.store(token, Relaxed);
     }
 
-    fn with(calling: ClientConfig, server: Arc<ServerConfig>) -> Self {
+    fn with(calling: ClientConfig, server: Arc<ServerConfig>, keys: Arc<NodeKeys>) -> Self {
+        let judge = keys.clone();
         let client = reqwest::Client::builder()
             .no_proxy()
             .tls_backend_preconfigured(calling.clone())
+            .connector_layer(MapFutureLayer::new(move |it| {
+                handshake::connect(judge.clone(), it)
+            }))
             .connect_timeout(Duration::from_secs(2))
             .pool_idle_timeout(Duration::from_secs(20));
         Self {
             client: client.build().expect("these settings are valid"),
             calling,
             server,
+            keys,
             handshakes_max: Listening::default().anonymous_max,
             place: Arc::default(),
         }
@@ -117,7 +119,7 @@ impl Peers {
             .fold(post, |post, it| post.header(TRACEPARENT, it))
     }
 
-    /// Never ends. Only nodes of this cluster get as far as `routes`.
+    /// Never ends. Only nodes of this cluster get as far as `routes`, but for those that are open to a [`Reader`].
     pub async fn serve(self, listener: TcpListener, routes: Router) {
         let check_place = move |request: Request, next: Next| {
             let theirs = request.headers().get(PLACE);
@@ -130,9 +132,11 @@ impl Peers {
                 }
             }
         };
+        let keys = self.keys.clone();
+        let limit_readers = move |request, next| limit_readers(keys.clone(), request, next);
         let listening = Listening {
             tls: Some(self.server),
-            handshake_authenticates: true,
+            node_keys: Some(self.keys),
             anonymous_max: self.handshakes_max,
             ..Listening::default()
         };
@@ -141,6 +145,7 @@ impl Peers {
                 listener,
                 routes
                     .layer(from_fn(check_place))
+                    .layer(from_fn(limit_readers))
                     .layer(from_fn(continue_trace)),
                 CancellationToken::new(),
             )
@@ -158,143 +163,120 @@ async fn continue_trace(request: Request, next: Next) -> Response {
     next.run(request).instrument(span).await
 }
 
-/// The two secrets differ only for the impostors in tests.
-fn tls(own_secret: &str, trusted_secret: &str) -> Result<(ClientConfig, ServerConfig), Error> {
-    let provider = Arc::new(aws_lc_rs::default_provider());
-    let public_key = derive_key(trusted_secret)?.end_entity_cert()?.to_vec();
-    let trusted = Arc::new(OnlyKey {
-        public_key,
-        algorithms: provider.signature_verification_algorithms,
-    });
-    let own = Arc::new(derive_key(own_secret)?);
-    let client = ClientConfig::builder_with_provider(provider.clone())
-        .with_protocol_versions(&[&TLS13])?
-        .dangerous()
-        .with_custom_certificate_verifier(trusted.clone())
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-            own.clone(),
-        )));
-    let server = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&TLS13])?
-        .with_client_cert_verifier(trusted)
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
-    Ok((client, server))
-}
-
-fn derive_key(secret: &str) -> Result<CertifiedKey, Error> {
-    let seed = blake3::derive_key("stratum 2027-01-01 key between nodes", secret.as_bytes());
-    let key =
-        aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat()))?;
-    let public_key = key
-        .public_key()
-        .ok_or(Error::NoCertificatesPresented)?
-        .to_vec();
-    Ok(CertifiedKey::new(vec![public_key.into()], key))
-}
-
-#[derive(Debug)]
-struct OnlyKey {
-    public_key: Vec<u8>,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl OnlyKey {
-    fn check(&self, presented: &[u8]) -> Result<(), Error> {
-        if presented == self.public_key {
-            Ok(())
-        } else {
-            Err(CertificateError::UnknownIssuer.into())
-        }
-    }
-}
-
-/// What rustls asks alike of the verifiers of both ends.
-macro_rules! verify_signatures {
-    () => {
-        fn verify_tls13_signature(
-            &self,
-            message: &[u8],
-            _: &CertificateDer,
-            signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            let public_key = SubjectPublicKeyInfoDer::from(&self.public_key[..]);
-            verify_tls13_signature_with_raw_key(message, &public_key, signature, &self.algorithms)
-        }
-
-        fn verify_tls12_signature(
-            &self,
-            _: &[u8],
-            _: &CertificateDer,
-            _: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            Err(PeerIncompatible::Tls12NotOfferedOrEnabled.into())
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
-        }
-
-        fn requires_raw_public_keys(&self) -> bool {
-            true
-        }
+/// It judges each request, since a connection may outlast `stratum upgrade`.
+async fn limit_readers(keys: Arc<NodeKeys>, mut request: Request, next: Next) -> Response {
+    let shared = request.extensions().get::<HasSharedKey>();
+    let Some(directory) = shared.and_then(|_| keys.limit_on_readers()) else {
+        return next.run(request).await;
     };
-}
-
-impl ServerCertVerifier for OnlyKey {
-    verify_signatures!();
-
-    fn verify_server_cert(
-        &self,
-        presented: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        self.check(presented)
-            .map(|()| ServerCertVerified::assertion())
-    }
-}
-
-impl ClientCertVerifier for OnlyKey {
-    verify_signatures!();
-
-    fn verify_client_cert(
-        &self,
-        presented: &CertificateDer,
-        _: &[CertificateDer],
-        _: UnixTime,
-    ) -> Result<ClientCertVerified, Error> {
-        self.check(presented)
-            .map(|()| ClientCertVerified::assertion())
-    }
-
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
-    }
+    request.extensions_mut().insert(Reader);
+    let response = match directory.is_open_to_readers(request.uri().path()) {
+        true => next.run(request).await,
+        false => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+    };
+    // It may be a node that is about to publish its key, and then needs a new handshake.
+    ([(CONNECTION, "close")], response).into_response()
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-    /// Knows whom to expect, but not the secret itself.
-    fn impostor() -> Peers {
-        let (client, server) = tls("guess", "secret").unwrap();
-        Peers::with(client, Arc::new(server))
+    use axum::{Extension, routing::post};
+    use futures::future::{BoxFuture, ready};
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::{Directory, KeyId};
+
+    #[derive(Default)]
+    struct Bucket {
+        keys: Mutex<Vec<KeyId>>,
+        look_ups: AtomicUsize,
+        admits_old_nodes: AtomicBool,
     }
 
-    async fn is_answered(caller: Peers, called: Peers) -> bool {
+    impl Directory for Arc<Bucket> {
+        fn lists(&self, key: KeyId) -> BoxFuture<'static, bool> {
+            self.look_ups.fetch_add(1, Relaxed);
+            Box::pin(ready(self.keys.lock().contains(&key)))
+        }
+
+        fn trusts_shared_key(&self) -> bool {
+            self.admits_old_nodes.load(Relaxed)
+        }
+
+        fn is_open_to_readers(&self, path: &str) -> bool {
+            path == "/read"
+        }
+    }
+
+    /// It presents its own key, even if it could not write that.
+    fn node(bucket: &Arc<Bucket>, secret: &str, can_write: bool) -> Peers {
+        let keys = NodeKeys::new(secret);
+        bucket.keys.lock().extend(can_write.then(|| keys.own_id()));
+        keys.note_published();
+        keys.set_directory(bucket.clone());
+        Peers::of_node(keys)
+    }
+
+    async fn serve(peers: Peers) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        tokio::spawn(called.serve(listener, Router::new()));
-        caller.post(&address, "/").send().await.is_ok()
+        let tell = async |reader: Option<Extension<Reader>>| reader.map_or("node", |_| "reader");
+        tokio::spawn(peers.serve(listener, Router::new().route("/{any}", post(tell))));
+        address
+    }
+
+    /// What it is taken for. Empty if either end refuses.
+    async fn call(caller: &Peers, address: &str, path: &str) -> String {
+        let text = async { caller.post(address, path).send().await?.text().await };
+        text.await.unwrap_or_default()
     }
 
     #[tokio::test]
-    async fn both_ends_must_know_the_secret() {
-        assert!(is_answered(Peers::new("secret"), Peers::new("secret")).await);
-        assert!(!is_answered(impostor(), Peers::new("secret")).await);
-        assert!(!is_answered(Peers::new("secret"), impostor()).await);
+    async fn both_ends_must_have_written_their_keys() {
+        let bucket = &Arc::default();
+        let (honest, address) = (
+            node(bucket, "s", true),
+            serve(node(bucket, "s", true)).await,
+        );
+        for caller in [&honest, &honest.with_own_connections()] {
+            assert_eq!(call(caller, &address, "/change").await, "node");
+        }
+        assert_eq!(bucket.look_ups.load(Relaxed), 2);
+
+        assert_eq!(call(&Peers::new("s"), &address, "/read").await, "reader");
+        for impostor in [
+            Peers::new("s"),
+            node(bucket, "s", false),
+            Peers::new("guess"),
+        ] {
+            assert_eq!(call(&impostor, &address, "/change").await, "");
+            assert_eq!(call(&honest, &serve(impostor).await, "/read").await, "");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_stranger_causes_no_look_up() {
+        let (ours, theirs) = (&Arc::<Bucket>::default(), &Arc::<Bucket>::default());
+        let address = serve(node(ours, "s", true)).await;
+        theirs.keys.lock().clone_from(&ours.keys.lock());
+        for stranger in [node(theirs, "guess", true), Peers::new("guess")] {
+            assert_eq!(call(&stranger, &address, "/read").await, "");
+        }
+        assert_eq!(ours.look_ups.load(Relaxed), 0);
+    }
+
+    #[tokio::test]
+    async fn the_secret_is_enough_until_the_store_is_upgraded() {
+        let bucket = &Arc::<Bucket>::default();
+        let (old, new) = (Peers::new("s"), node(bucket, "s", true));
+        let (at_old, at_new) = (serve(old.clone()).await, serve(new.clone()).await);
+        bucket.admits_old_nodes.store(true, Relaxed);
+        assert_eq!(call(&new, &at_old, "/change").await, "node");
+        assert_eq!(call(&old, &at_new, "/change").await, "node");
+        bucket.admits_old_nodes.store(false, Relaxed);
+        assert_eq!(call(&old, &at_new, "/change").await, "");
     }
 }

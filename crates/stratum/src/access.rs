@@ -71,7 +71,7 @@ pub fn listening(flags: &Flags, gate: Gate, memory_bytes: u64) -> anyhow::Result
     let connections_max = flags.connections_max.map_or(affordable, NonZero::get);
     Ok(Listening {
         tls,
-        handshake_authenticates: false,
+        node_keys: None,
         anonymous_max: anonymous_connections_max(memory_bytes),
         is_credential: Arc::new(move |authorization| gate.knows_key(authorization)),
         requests: RequestBudget::new(memory_bytes as usize / 8),

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use stratum_model::{ObjectName, SnapshotNumber, Version};
-use stratum_net::Peers;
+use stratum_net::{NodeKeys, Peers};
 use stratum_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -70,9 +70,11 @@ impl Catalog {
         let ClusterManifest {
             secret, settings, ..
         } = &manifest;
+        let keys = NodeKeys::new(secret);
+        system::publish_key(&keys, &*bucket).await;
         // The catalog keeps its connections to itself, so that no commit waits on one that a query
         // opened.
-        let (peers, own_peers) = (Peers::new(secret), Peers::new(secret));
+        let [peers, own_peers] = [(); 2].map(|()| Peers::of_node(keys.clone()));
         let host = Arc::new(Process::new(own_peers));
         let context = Context {
             host,
@@ -83,11 +85,14 @@ impl Catalog {
             is_new_store,
         };
         let catalog = Self::start_in(context, peers, &cancel);
-        let (keep, stop) = (
-            keep_manifest(catalog.link.clone(), manifest),
-            catalog.stop.clone(),
-        );
-        let keep = async move { stop.run_until_cancelled(keep).await.unwrap_or_default() };
+        let directory = system::KeyDirectory::new(&catalog.link, manifest.level());
+        keys.set_directory(directory.clone());
+        let Self { link, stop, .. } = catalog.clone();
+        let keep = async move {
+            let keep_key = directory.keep_published(&keys, &link);
+            let both = futures::future::join(keep_manifest(link.clone(), manifest), keep_key);
+            stop.run_until_cancelled(both).await;
+        };
         catalog.link.context.host.spawn(Box::pin(keep));
         Ok(catalog)
     }
@@ -175,14 +180,14 @@ impl Catalog {
         self.stopped.cancelled().await;
     }
 
-    /// Calls and serves the other nodes, which are whoever can read the bucket.
+    /// Calls and serves the other nodes, which are whoever can write the bucket.
     pub fn peers(&self) -> Peers {
         self.peers.clone()
     }
 
     /// For [`Peers::serve`], at the advertised address. They check nobody themselves.
     pub fn peer_routes(&self) -> axum::Router {
-        system::routes(self.link.clone())
+        system::routes(self.link.clone()).merge(system::key_routes(self.peers.keys().clone()))
     }
 
     /// Whether the node has found a leader and, if it holds the files, has loaded them. Once true,

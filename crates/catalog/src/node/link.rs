@@ -137,7 +137,7 @@ impl Link {
         })
     }
 
-    pub(super) fn leader_address(&self) -> Option<String> {
+    pub fn leader_address(&self) -> Option<String> {
         self.target.read(|(target, _)| match target {
             Target::Peer(address) => Some(address.clone()),
             _ => None,

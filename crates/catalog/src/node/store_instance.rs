@@ -35,7 +35,7 @@ use crate::{env::Host, watched::Watched};
 pub struct StoreInstance {
     standing: Watched<Standing>,
     /// By which this node's other parts call its peers, with the same token.
-    peers: Peers,
+    pub peers: Peers,
     /// A leader that has yet to be shown to share it.
     pub(super) unproven: Watched<Option<UnprovenLeader>>,
     /// Whether what this node knows of the catalog has turned out to be of another copy.

@@ -33,7 +33,7 @@ pub struct ClusterManifest {
     format: u32,
     /// Drawn at random when the store is created.
     id: String,
-    /// Whoever can read the bucket is a peer.
+    /// Keeps strangers off the port for peers. To be a node takes more: see `node_keys`.
     pub secret: String,
     pub settings: Settings,
 }

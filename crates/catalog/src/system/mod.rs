@@ -14,6 +14,7 @@ mod hedge;
 mod host;
 mod id_segments;
 mod manifest;
+mod node_keys;
 mod peers;
 mod prefetch;
 mod replay;
@@ -28,6 +29,7 @@ mod table_scan;
 pub use bucket::{StoreBucket, is_own_folder};
 pub use host::Process;
 pub use manifest::ClusterManifest;
+pub use node_keys::{KeyDirectory, key_routes, publish_key};
 pub use peers::routes;
 
 use crate::leader::Context;
