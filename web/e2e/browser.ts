@@ -16,6 +16,8 @@ const QUIET_FLAGS = [
 
 export function setUp(nodeFlags: string[] = [], cluster = new Cluster(nodeFlags)) {
   let browser: Browser | undefined;
+  /** Those that a tab may be sent to, such as an identity provider's. */
+  const otherOrigins: string[] = [];
   beforeAll(async () => {
     const executablePath = execFileSync("sh", ["-c", 'command -v "${CHROMIUM:-chromium}"'], {
       encoding: "utf8",
@@ -37,7 +39,11 @@ export function setUp(nodeFlags: string[] = [], cluster = new Cluster(nodeFlags)
     page.setDefaultTimeout(WAIT_MAX_MS);
     page.on("pageerror", (error) => faults.push(error.message));
     page.on("console", (message) => /Content.Security.Policy/i.test(message.text()) && faults.push(message.text()));
-    page.on("request", (request) => request.url().startsWith(url.origin) || faults.push(request.url()));
+    page.on(
+      "request",
+      (request) =>
+        [url.origin, ...otherOrigins].some((it) => request.url().startsWith(it)) || faults.push(request.url()),
+    );
     onTestFinished(async ({ task }) => {
       if (task.result?.state === "fail") console.error(`${page.url()} showed:\n${await page.innerText("body")}`);
       await page.close();
@@ -47,7 +53,7 @@ export function setUp(nodeFlags: string[] = [], cluster = new Cluster(nodeFlags)
     await page.goto(url.href);
     return page;
   }
-  return { cluster, open };
+  return { cluster, open, otherOrigins };
 }
 
 /** The rows of Explore that are drawn. */

@@ -69,7 +69,8 @@ impl Rule {
             filters,
             window.0,
             every.0,
-            definition.delay()
+            definition.delay(),
+            definition.services
         ]);
         let hash = blake3::hash(shared.to_string().as_bytes()).to_hex();
         let group = format!("alerts/{tenant}/{}.json", &hash[..32]).into();
@@ -134,6 +135,7 @@ pub async fn evaluate(
             .clone(),
         filters: definition.filters.clone(),
         services: services.unique().collect(),
+        limit: definition.services.clone(),
         from: end - definition.window.0,
         to: end,
     };

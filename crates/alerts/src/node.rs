@@ -29,6 +29,8 @@ pub struct Question {
     pub filters: Vec<String>,
     /// The only services to read, if it is for some.
     pub services: Option<Vec<String>>,
+    /// The rule's own `services`, beyond which it sees nothing.
+    pub limit: Option<Vec<String>>,
     pub from: Nanos,
     /// Not included.
     pub to: Nanos,

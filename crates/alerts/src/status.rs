@@ -7,7 +7,7 @@ use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Tenant;
-use stratum_saved::{Kind, Library};
+use stratum_saved::{Kind, Library, Saved};
 use stratum_search::format_time;
 
 use crate::{
@@ -84,12 +84,19 @@ impl From<&Alert> for ShownAlert {
 }
 
 /// Of each of a tenant's rules, by name. An error says how the bucket failed.
-pub async fn statuses(library: &Library, tenant: &Tenant) -> Result<Vec<RuleStatus>, String> {
+pub async fn statuses(
+    library: &Library,
+    tenant: &Tenant,
+    is_shown: impl Fn(&Saved) -> bool,
+) -> Result<Vec<RuleStatus>, String> {
     let listed = library
         .list(Kind::Alerts, Some(tenant))
         .await
         .map_err(|it| it.to_string())?;
-    let saved = listed.into_iter().filter_map(|it| it.1.ok());
+    let saved = listed
+        .into_iter()
+        .filter_map(|it| it.1.ok())
+        .filter(|it| is_shown(it));
     let (rules, mut all): (Vec<_>, Vec<_>) = saved
         .map(|it| {
             Rule::parse(&it).map(Arc::new).map_err(|why| {

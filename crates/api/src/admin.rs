@@ -55,9 +55,9 @@ async fn metrics(State(node): State<AppState>) -> impl IntoResponse {
 pub struct Status {
     /// The current version of the store.
     snapshot: u64,
-    /// Of the key's tenant.
+    /// Of the key's tenant. Not for a caller who is limited to some services.
     #[serde(flatten)]
-    own: Holdings,
+    own: Option<Holdings>,
     /// Only for a key with the scope `admin`.
     all_tenants: Option<Holdings>,
     /// Files that compaction would work on now, or is working on.
@@ -136,7 +136,7 @@ async fn status(
         .filter(|node| !node.roles.is_empty());
     Ok(Json(Status {
         snapshot: status.snapshot.0,
-        own,
+        own: (!principal.services.is_limited()).then_some(own),
         all_tenants: principal.may(Admin).then_some(all),
         compaction_backlog: status.backlog,
         compaction_debt_seconds: catalog.compaction_debt().total.as_secs(),

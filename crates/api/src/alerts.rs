@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use stratum_alerts::{Node, Notifier, Preview, Question, RuleStatus, SearchError, Table};
 use stratum_model::{HOUR, Nanos};
-use stratum_saved::{AlertRule, Document};
+use stratum_saved::{AlertRule, Document, Saved};
 use stratum_search::{format_time, parse_time};
 use tokio::sync::Notify;
 
@@ -24,6 +24,7 @@ use crate::{
     body::read_json,
     failure::Failure,
     openapi::DescribedRouter,
+    saved::services_of,
     search::{self, TableRequest},
 };
 
@@ -60,9 +61,12 @@ struct States {
 
 async fn states(
     State(node): State<AppState>,
-    Principal { tenant, .. }: Principal,
+    Principal {
+        tenant, services, ..
+    }: Principal,
 ) -> Result<Json<States>, Failure> {
-    let rules = stratum_alerts::statuses(node.library()?, &tenant).await;
+    let is_shown = |rule: &Saved| services.covers(&services_of(&rule.json));
+    let rules = stratum_alerts::statuses(node.library()?, &tenant, is_shown).await;
     Ok(Json(States {
         rules: rules.map_err(Failure::unavailable)?,
     }))
@@ -213,6 +217,7 @@ impl Node for Evaluator {
             query,
             filters,
             services,
+            limit,
             from,
             to,
         } = question;
@@ -222,6 +227,10 @@ impl Node for Evaluator {
         request.services = services;
         let principal = Principal {
             tenant,
+            // A preview sees no more than whoever asks for it.
+            services: Some(limit.into())
+                .filter(|it| self.principal.services.covers(it))
+                .unwrap_or_else(|| self.principal.services.clone()),
             ..self.principal.clone()
         };
         let reply = search::run(&self.node, &principal, request)

@@ -19,12 +19,16 @@ pub const EXPORT_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Asks for no `Content-Type`, so that a bare `curl -d` works.
 pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Failure> {
-    let bytes = read_bytes(body).await?;
-    if count_values(&bytes) > VALUES_MAX {
+    parse_json(&read_bytes(body).await?)
+}
+
+/// The same, of a body that has been read.
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    if count_values(bytes) > VALUES_MAX {
         let message = format!("the body has over {VALUES_MAX} JSON values");
         return Err(Failure::invalid(message));
     }
-    serde_json::from_slice(&bytes)
+    serde_json::from_slice(bytes)
         .map_err(|error| Failure::invalid(format!("the body is not the JSON expected: {error}")))
 }
 

@@ -139,6 +139,7 @@ impl From<WriteError> for Failure {
             WriteError::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
             WriteError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
             WriteError::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+            WriteError::ForbiddenService(_) => StatusCode::FORBIDDEN,
             WriteError::Malformed(_) => StatusCode::BAD_REQUEST,
         };
         Self::new(status, error)

@@ -8,6 +8,7 @@
 mod access;
 mod admin;
 mod alerts;
+mod audit;
 mod body;
 mod body_budget;
 mod distinct;
@@ -32,8 +33,12 @@ mod state;
 mod tail;
 mod trace_sample;
 
-pub use access::{Gate, InvalidKeys, Key, Keys, Scope, key_routes};
+pub use access::{
+    Gate, InvalidKeys, Key, Keys, Scope, key_routes,
+    sign_on::{SignOn, SignOnConfig},
+};
 pub use alerts::evaluate_alerts;
+pub use audit::{AuditWriter, audit_routes};
 pub use forwarding::peer_routes;
 pub use inputs::syslog::Syslog;
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};

@@ -34,7 +34,7 @@ use crate::{
     failure::Failure,
 };
 
-const HUNG_UP: u16 = 499;
+pub const HUNG_UP: u16 = 499;
 /// OTLP's clients drop their data on each of these.
 const FINAL_STATUSES: [u16; 7] = [400, 401, 403, 404, 405, 413, 415];
 /// Each status is logged at most so often.
@@ -80,11 +80,8 @@ pub async fn record(mut request: Request, next: Next) -> Response {
     };
     request.extensions_mut().insert(record.late.clone());
     let mut response = next.run(request).await;
+    let status = status_of(&response);
     record.failure = response.extensions_mut().remove();
-    let status = match &record.failure {
-        Some(failure) => failure.status.as_u16(),
-        None => grpc_status(response.headers()).unwrap_or(response.status().as_u16()),
-    };
     let is_whole = response.body().size_hint().exact().is_some()
         || response.headers().contains_key(CONTENT_LENGTH);
     if is_whole || status != 200 {
@@ -93,6 +90,14 @@ pub async fn record(mut request: Request, next: Next) -> Response {
     }
     let record = Some(record);
     response.map(|body| Body::new(Streamed { body, record }))
+}
+
+/// As far as its head tells, in whichever protocol.
+pub fn status_of(response: &Response) -> u16 {
+    match response.extensions().get::<Failure>() {
+        Some(failure) => failure.status.as_u16(),
+        None => grpc_status(response.headers()).unwrap_or(response.status().as_u16()),
+    }
 }
 
 /// The HTTP status for the gRPC code among these headers or trailers.

@@ -21,8 +21,8 @@ use tracing::{Instrument, Span};
 
 use crate::{
     AppState,
-    access::{Principal, guard, policy},
-    admin, alerts, body_budget,
+    access::{Principal, guard, me, policy, sign_on},
+    admin, alerts, audit, body_budget,
     failure::Failure,
     flight, forwarding, inputs, jaeger, mcp,
     openapi::{DescribedRouter, Routes},
@@ -35,7 +35,7 @@ pub fn routes(node: AppState, pages: Router) -> Router {
         http,
         grpc,
         policies,
-    } = declared();
+    } = declared(&node);
     http_layers(http, node.clone())
         .merge(grpc_layers(grpc, node))
         .merge(pages)
@@ -52,7 +52,7 @@ pub fn without_keyless_admin(routes: Router) -> Router {
     routes.layer(Extension(guard::AdminNeedsKey))
 }
 
-pub(crate) fn declared() -> Routes {
+pub(crate) fn declared(node: &AppState) -> Routes {
     let folders = [
         search::routes,
         otlp::routes,
@@ -64,8 +64,13 @@ pub(crate) fn declared() -> Routes {
         saved::routes,
         alerts::routes,
         admin::routes,
+        me::routes,
     ];
-    let router = (folders.into_iter()).fold(DescribedRouter::default(), |router, add| add(router));
+    let of_sign_on: [fn(_) -> _; _] = [sign_on::routes, audit::routes];
+    let folders = folders
+        .into_iter()
+        .chain(node.gate().sign_on.iter().flat_map(|_| of_sign_on));
+    let router = folders.fold(DescribedRouter::default(), |router, add| add(router));
     router.finish()
 }
 

@@ -1,4 +1,7 @@
 //! `/api/v1/saved/`: searches, dashboards and alert rules, each under a name. Its revision is its `ETag`.
+//!
+//! A document is about its `services`, or without them about all. For someone who is limited to some, it exists
+//! only if theirs cover those, and what they save is about their own.
 
 use axum::{
     Json,
@@ -12,8 +15,12 @@ use http::{
 };
 use itertools::Itertools;
 use schemars::JsonSchema;
-use serde::Serialize;
-use serde_json::{Map, Value, value::RawValue};
+use serde::{Deserialize, Serialize};
+use serde_json::{
+    Map, Value,
+    value::{RawValue, to_raw_value},
+};
+use stratum_model::Tenant;
 use stratum_saved::{AlertRule, Dashboard, Document, Error, Expected, Invalid, Kind, SavedSearch};
 use stratum_search::format_time;
 
@@ -22,6 +29,7 @@ use crate::{
     access::{
         Principal,
         Scope::{Edit, Read},
+        Services,
         policy::{Kind::Control, Policy},
     },
     alerts,
@@ -124,7 +132,9 @@ struct Item {
 async fn list(
     kind: Kind,
     State(node): State<AppState>,
-    Principal { tenant, .. }: Principal,
+    Principal {
+        tenant, services, ..
+    }: Principal,
 ) -> Result<Json<List>, Failure> {
     let listed = node.library()?.list(kind, Some(&tenant)).await?;
     let item = |(_, saved): (_, Result<std::sync::Arc<stratum_saved::Saved>, _>)| {
@@ -136,6 +146,7 @@ async fn list(
         })
     };
     let mut items: Vec<_> = listed.into_iter().map(item).try_collect()?;
+    items.retain(|it| services.covers(&services_of(&it.document)));
     items.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(List { items }))
 }
@@ -143,20 +154,25 @@ async fn list(
 async fn get(
     kind: Kind,
     State(node): State<AppState>,
-    Principal { tenant, .. }: Principal,
+    Principal {
+        tenant, services, ..
+    }: Principal,
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, Failure> {
     let saved = node
         .library()?
         .get(kind, &tenant, &name)
         .await?
+        .filter(|it| services.covers(&services_of(&it.json)))
         .ok_or_else(not_found)?;
     Ok(with_revision(saved.json.clone(), saved.revision))
 }
 
 async fn put<D: Document>(
     State(node): State<AppState>,
-    Principal { tenant, .. }: Principal,
+    Principal {
+        tenant, services, ..
+    }: Principal,
     Path(name): Path<String>,
     uri: Uri,
     headers: HeaderMap,
@@ -165,9 +181,11 @@ async fn put<D: Document>(
     refuse_parameters(&uri)?;
     let document: Box<RawValue> = read_json(body).await?;
     D::parse(document.get())?;
+    let document = limited_to(&services, document)?;
+    let expected = own_revision(&node, (D::KIND, &tenant, &name), &services, &headers).await?;
     let revision = node
         .library()?
-        .put(D::KIND, &tenant, &name, &document, expected(&headers)?)
+        .put(D::KIND, &tenant, &name, &document, expected)
         .await?;
     alerts::tell_of_change(&node, D::KIND);
     Ok(with_revision(document, revision))
@@ -176,20 +194,89 @@ async fn put<D: Document>(
 async fn delete(
     kind: Kind,
     State(node): State<AppState>,
-    Principal { tenant, .. }: Principal,
+    Principal {
+        tenant, services, ..
+    }: Principal,
     Path(name): Path<String>,
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<StatusCode, Failure> {
     refuse_parameters(&uri)?;
+    let expected = own_revision(&node, (kind, &tenant, &name), &services, &headers).await?;
     let was_there = node
         .library()?
-        .delete(kind, &tenant, &name, expected(&headers)?)
+        .delete(kind, &tenant, &name, expected)
         .await?;
     alerts::tell_of_change(&node, kind);
     was_there
         .then_some(StatusCode::NO_CONTENT)
         .ok_or_else(not_found)
+}
+
+/// One that cannot be read is about all.
+pub fn services_of(document: &RawValue) -> Services {
+    #[derive(Default, Deserialize)]
+    struct About {
+        #[serde(default)]
+        services: Services,
+    }
+    let object = Some(document.get()).filter(|it| it.starts_with('{'));
+    object
+        .and_then(|it| serde_json::from_str::<About>(it).ok())
+        .unwrap_or_default()
+        .services
+}
+
+/// One that is about no service is for everyone to see, and so for nobody who is limited to change.
+fn check_may_change(own: &Services, document: &RawValue, otherwise: &str) -> Result<(), Failure> {
+    let about = services_of(document);
+    let may_change = own.covers(&about) && about.patterns() != Some(&[]);
+    (may_change.then_some(())).ok_or_else(|| Failure::new(StatusCode::FORBIDDEN, otherwise))
+}
+
+/// With its author's services, if they are limited and it names none.
+fn limited_to(own: &Services, document: Box<RawValue>) -> Result<Box<RawValue>, Failure> {
+    let Some(patterns) = own.patterns() else {
+        return Ok(document);
+    };
+    let mut members: Map<_, _> = serde_json::from_str(document.get()).map_err(Failure::invalid)?;
+    if members.get("services").is_none_or(Value::is_null) {
+        members.insert("services".to_owned(), patterns.into());
+    }
+    let document = to_raw_value(&members).map_err(Failure::invalid)?;
+    check_may_change(
+        own,
+        &document,
+        "services: name some of your own, or leave this out",
+    )?;
+    Ok(document)
+}
+
+/// What a write expects to replace. For someone who is limited, that is the very revision that they
+/// were found to own, so that they overwrite nobody else's in a race.
+async fn own_revision(
+    node: &AppState,
+    (kind, tenant, name): (Kind, &Tenant, &str),
+    own: &Services,
+    headers: &HeaderMap,
+) -> Result<Expected, Failure> {
+    let expected = expected(headers)?;
+    if !own.is_limited() {
+        return Ok(expected);
+    }
+    let saved = node.library()?.get(kind, tenant, name).await?;
+    if let Some(saved) = &saved {
+        check_may_change(
+            own,
+            &saved.json,
+            "this name is taken by something that is not about your services alone",
+        )?;
+    }
+    let found = saved.map_or(Expected::Absent, |it| Expected::Revision(it.revision));
+    match [Expected::Anything, found].contains(&expected) {
+        true => Ok(found),
+        false => Err(Error::Changed.into()),
+    }
 }
 
 fn with_revision(document: Box<RawValue>, revision: u64) -> impl IntoResponse {

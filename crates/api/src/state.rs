@@ -23,6 +23,7 @@ use tracing::Instrument;
 
 use crate::{
     access::{Gate, Principal},
+    audit::Trail,
     failure::Failure,
     forwarding::time_spent,
     reply_budget::ReplyBudget,
@@ -46,6 +47,7 @@ pub struct AppState(Arc<Shared>);
 
 struct Shared {
     gate: Gate,
+    audit: Arc<Trail>,
     parts: OnceLock<Parts>,
     leaving: AtomicBool,
     /// The last two times that `/ready` succeeded, the earlier first.
@@ -97,6 +99,7 @@ impl AppState {
         let render_metrics = Box::new(render_metrics);
         Self(Arc::new(Shared {
             gate,
+            audit: Arc::default(),
             parts: OnceLock::new(),
             leaving: AtomicBool::new(false),
             said_ready: Mutex::default(),
@@ -113,7 +116,8 @@ impl AppState {
 
     /// Only the first call counts.
     pub fn open(&self, parts: Parts) {
-        self.0.parts.get_or_init(|| parts);
+        let parts = self.0.parts.get_or_init(|| parts);
+        self.0.gate.sign_on.iter().for_each(|it| it.open(parts));
     }
 
     /// From now on `/ready` tells load balancers to go elsewhere.
@@ -165,8 +169,12 @@ impl AppState {
         queries.map_or(&self.0.unanswerable, |it| &it.bodies)
     }
 
-    pub(crate) fn gate(&self) -> Gate {
-        self.0.gate.clone()
+    pub(crate) fn gate(&self) -> &Gate {
+        &self.0.gate
+    }
+
+    pub(crate) fn audit(&self) -> &Arc<Trail> {
+        &self.0.audit
     }
 
     pub(crate) fn metrics(&self) -> String {

@@ -494,7 +494,7 @@ async fn every_route_is_described() {
         .json();
     let described = description["paths"].as_object().unwrap();
     // A router cannot list its paths, but it prints them. The ones of its fallback are private.
-    let printed = format!("{:?}", routes::declared().http);
+    let printed = format!("{:?}", routes::declared(&node).http);
     let routed = printed
         .split('"')
         .filter(|text| text.starts_with('/') && *text != "/" && !text.contains("__private"));

@@ -22,6 +22,7 @@ use serde_json::Value;
 
 use crate::{
     failure::{Failure, Result},
+    login,
     output::{inert, warn},
     preview::Preview,
 };
@@ -42,9 +43,12 @@ pub struct Connection {
     /// Any node that has the role needed
     #[arg(long, env = "STRATUM_URL", default_value = "http://127.0.0.1:4318")]
     url: String,
-    /// Needed if the nodes were started with --keys
+    /// Needed if the nodes were started with --keys, unless you have run `stratum login`
     #[arg(long, env = "STRATUM_KEY", hide_env_values = true)]
     key: Option<String>,
+    /// For someone whose groups have several [default: the first]
+    #[arg(long, env = "STRATUM_TENANT")]
+    pub(crate) tenant: Option<String>,
 }
 
 #[derive(Clone)]
@@ -52,6 +56,9 @@ pub struct Client {
     http: reqwest::Client,
     url: String,
     key: Option<String>,
+    /// The token of `stratum login`, which counts if there is no key.
+    session: Option<String>,
+    tenant: Option<String>,
     /// Whether the last answer was stale, so that a run of them gets one warning.
     was_stale: Arc<AtomicBool>,
     has_told_reach: Arc<AtomicBool>,
@@ -92,7 +99,11 @@ struct Reach {
 
 impl Connection {
     pub fn new(url: String, key: Option<String>) -> Self {
-        Self { url, key }
+        Self {
+            url,
+            key,
+            tenant: None,
+        }
     }
 
     pub fn open(&self) -> Result<Client> {
@@ -107,9 +118,12 @@ impl Connection {
         } else {
             "http://"
         };
+        let url = format!("{scheme}{}", self.url.trim_end_matches('/'));
         Ok(Client {
             http,
-            url: format!("{scheme}{}", self.url.trim_end_matches('/')),
+            session: login::saved_token(&url),
+            tenant: self.tenant.clone(),
+            url,
             key: self.key.clone(),
             was_stale: Arc::default(),
             has_told_reach: Arc::default(),
@@ -121,8 +135,42 @@ impl Client {
     /// The same for all clients that write to one tenant of one store through one address. It does not give
     /// the key away.
     pub(crate) fn destination(&self) -> String {
-        let text = format!("{} {}", self.url, self.key.as_deref().unwrap_or_default());
+        let credential = self
+            .key
+            .as_deref()
+            .or(self.session.as_deref())
+            .unwrap_or_default();
+        let text = [&*self.url, credential]
+            .into_iter()
+            .chain(self.tenant.as_deref())
+            .join(" ");
         blake3::hash(text.as_bytes()).to_hex()[..16].to_owned()
+    }
+
+    pub(crate) fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Where a browser signs in, which a node tells whoever comes without a key.
+    pub(crate) async fn login_url(&self) -> Result<String> {
+        let ask = self.http.get(format!("{}/api/v1/status", self.url));
+        match (self.start(ask.timeout(TIMEOUT_DEFAULT)).await?.headers())
+            .contains_key("stratum-sign-in")
+        {
+            true => Ok(format!("{}/auth/login", self.url)),
+            false => Err(Failure::Mistake(format!(
+                "{} was not started with --oidc-issuer, so nobody signs in there",
+                self.url
+            ))),
+        }
+    }
+
+    pub(crate) async fn end_session(&self, token: &str) -> Result<()> {
+        let end = self
+            .http
+            .post(format!("{}/auth/logout", self.url))
+            .bearer_auth(token);
+        self.send(end.timeout(TIMEOUT_DEFAULT), "").await.map(drop)
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -314,7 +362,14 @@ impl Client {
             .http
             .request(method, format!("{}{path}", self.url))
             .timeout(timeout.saturating_add(GRACE));
-        self.key.iter().fold(request, RequestBuilder::bearer_auth)
+        let request = self
+            .tenant
+            .iter()
+            .fold(request, |it, tenant| it.header("stratum-tenant", tenant));
+        let credential = self.key.as_ref().or(self.session.as_ref());
+        credential
+            .into_iter()
+            .fold(request, RequestBuilder::bearer_auth)
     }
 
     async fn send(&self, request: RequestBuilder, query: &str) -> Result<Bytes> {

@@ -14,7 +14,7 @@ pub enum Failure {
     /// The same command may work later.
     #[error("{0}")]
     Unavailable(String),
-    #[error("{0}; pass --key or set STRATUM_KEY")]
+    #[error("{0}; pass --key or set STRATUM_KEY, or run `stratum login`")]
     Denied(String),
     #[error("{0}")]
     Other(String),

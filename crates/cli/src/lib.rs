@@ -11,9 +11,11 @@ macro_rules! say {
 }
 
 mod apply;
+mod audit;
 mod client;
 mod failure;
 mod ingest;
+mod login;
 mod output;
 mod patterns;
 mod preview;
@@ -52,6 +54,12 @@ pub enum Command {
     Ingest(ingest::Args),
     /// Saves searches, dashboards and alert rules from JSON files.
     Apply(apply::Args),
+    /// Signs in with a browser, so that the other commands need no key.
+    Login(login::Args),
+    /// Ends that session.
+    Logout(Connection),
+    /// Searches the audit trail, such as: stratum audit action:change --since 7d
+    Audit(audit::Args),
 }
 
 impl Command {
@@ -66,6 +74,9 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Ingest(args) => ingest::run(args).await,
             Self::Apply(args) => apply::run(args).await,
+            Self::Login(args) => login::login(args).await,
+            Self::Logout(connection) => login::logout(connection).await,
+            Self::Audit(args) => audit::run(args).await,
         };
         done.map_or_else(Failure::report, |()| ExitCode::SUCCESS)
     }

@@ -55,11 +55,14 @@ pub fn warn(message: impl std::fmt::Display) {
 pub fn footnote(what: &str, stats: &Stats) {
     if is_terminal() {
         let (read, total) = (size(stats.bytes_read), size(stats.bytes_total));
+        // Someone who is limited to some services is told no sizes.
+        let read = (stats.bytes_total > 0).then(|| format!(", read {read} of {total}"));
         say!(
             "{}",
             style(format!(
-                "{what} in {} ms, read {read} of {total}",
-                stats.elapsed_ms
+                "{what} in {} ms{}",
+                stats.elapsed_ms,
+                read.unwrap_or_default()
             ))
             .for_stderr()
             .dim()

@@ -32,6 +32,9 @@ pub struct Scope {
     pub timeout: humantime::Duration,
     #[command(flatten)]
     pub connection: Connection,
+    /// What a command adds to the query.
+    #[arg(skip)]
+    pub filters: Vec<String>,
 }
 
 impl Scope {
@@ -39,6 +42,7 @@ impl Scope {
     pub fn request(&self) -> Value {
         json!({
             "query": self.query,
+            "filters": self.filters,
             "signal": if self.spans { "spans" } else { "logs" },
             "from": self.since,
             "to": self.until,

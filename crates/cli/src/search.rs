@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["follow", "json"])]
     show_sql: bool,
     #[command(flatten)]
-    scope: Scope,
+    pub scope: Scope,
     /// A step chooses the columns.
     #[arg(skip)]
     is_tabular: bool,

@@ -38,12 +38,15 @@ pub async fn run(args: Args) -> Result<()> {
         counted(number("rows"), "record"),
         counted(number("files"), "file"),
     );
-    writeln!(
-        out,
-        "{}, {} in {files}",
-        style(rows).bold(),
-        output::size(number("bytes"))
-    )?;
+    // Someone who is limited to some services is not told.
+    if status["rows"].is_u64() {
+        writeln!(
+            out,
+            "{}, {} in {files}",
+            style(rows).bold(),
+            output::size(number("bytes"))
+        )?;
+    }
     match number("compaction_backlog") {
         _ if status["stale"] == true => writeln!(out, "Snapshot {}\n", number("snapshot"))?,
         0 => writeln!(out, "Snapshot {}, nothing to compact\n", number("snapshot"))?,

@@ -14,6 +14,9 @@ pub enum WriteError {
     /// Nothing of it was stored.
     #[error("the request is malformed: {0}")]
     Malformed(String),
+    /// Nothing of it was stored.
+    #[error("this key may not write for the service {0:?}")]
+    ForbiddenService(String),
 }
 
 impl WriteError {

@@ -44,12 +44,15 @@ pub struct Intake {
     pub(crate) cpu_limit: CpuLimit,
     /// `None` if it is not to be refused for who sent it.
     pub(crate) sender: Option<Sender>,
+    is_allowed: Option<ServiceTest>,
     parts: Vec<Rows>,
     memory: Reservation,
     part_bytes: usize,
     buffer_bytes: usize,
     row_bytes_charged: usize,
 }
+
+type ServiceTest = Box<dyn Fn(&str) -> bool + Send>;
 
 /// Whether a record is stored, or why it is not.
 pub type Verdict = Result<(), Rejection>;
@@ -101,12 +104,18 @@ impl Intake {
             first_origin_bytes: 0,
             cpu_limit: CpuLimit::for_decoding(),
             sender: None,
+            is_allowed: None,
             parts: Vec::new(),
             memory,
             part_bytes: 0,
             buffer_bytes: 0,
             row_bytes_charged: 0,
         }
+    }
+
+    /// A record of any other service then fails the whole request.
+    pub fn allow_only(&mut self, services: impl Fn(&str) -> bool + Send + 'static) {
+        self.is_allowed = Some(Box::new(services));
     }
 
     /// States how much the decoder's own buffers will hold in all, before they do.
@@ -294,6 +303,15 @@ impl Intake {
         }
         if !self.builder_has_resource {
             self.builder.set_origin(origin);
+            if self
+                .is_allowed
+                .as_ref()
+                .is_some_and(|it| !it(self.builder.service()))
+            {
+                return Err(WriteError::ForbiddenService(
+                    self.builder.service().to_owned(),
+                ));
+            }
             if let Some(sender) = &mut self.sender {
                 let age = self.clock.now.saturating_sub(time);
                 sender.begin_run(self.builder.service(), age, self.buffer_bytes)?;

@@ -150,6 +150,12 @@ impl Session {
 
     /// The only way to a [`Scan`].
     pub fn start(&self, request: ScanRequest, counters: Arc<Counters>) -> Result<Scan> {
+        // What a scan skips would tell of the rows that may not be seen.
+        let counters = if self.row_filter.is_some() {
+            Arc::default()
+        } else {
+            counters
+        };
         Scan::new(self.query.clone(), self.narrowed(request), counters)
     }
 

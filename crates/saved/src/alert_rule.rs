@@ -42,6 +42,8 @@ pub struct AlertRule {
     #[serde(default)]
     pub labels: BTreeMap<String, String>,
     pub description: Option<String>,
+    /// The services that it reads, as names with `*`. Whoever is limited to some sees it only if those cover these.
+    pub services: Option<Vec<String>>,
 }
 
 impl AlertRule {
@@ -70,8 +72,21 @@ impl Document for AlertRule {
             "query",
             "a rule judges its whole `window`, so leave out `time()`",
         )?;
+        let is_ambiguous = matches!(roles[0], Role::Count)
+            && !roles.iter().any(|it| matches!(it, Role::Group))
+            && search.stats().is_some_and(|it| !it.counts_all_rows(0));
+        require(
+            !(self.no_data && is_ambiguous),
+            "no_data",
+            "this count can be 0 while there is data: use count(), or `below`",
+        )?;
         let has_condition = self.above.is_some() || self.below.is_some() || self.no_data;
         require(has_condition, ".", "give `above`, `below` or `no_data`")?;
+        require(
+            self.services.as_ref().is_none_or(|it| !it.is_empty()),
+            "services",
+            "a rule that reads no service would never fire",
+        )?;
         require(self.window.0 >= SECOND, "window", "the least is 1s")?;
         require(self.every.0 >= SECOND, "every", "the least is 1s")?;
         self.labels.keys().try_for_each(|name| {

@@ -14,6 +14,8 @@ const COLUMNS: u8 = 12;
 #[serde(deny_unknown_fields)]
 pub struct Dashboard {
     pub description: Option<String>,
+    /// The services that it is about, as names with `*`. Whoever is limited to some sees it only if those cover these.
+    pub services: Option<Vec<String>>,
     /// The range with which it opens: RFC 3339, or such as `now-15m`.
     pub from: Option<String>,
     pub to: Option<String>,

@@ -18,6 +18,8 @@ pub struct SavedSearch {
     pub from: Option<String>,
     pub to: Option<String>,
     pub description: Option<String>,
+    /// The services that it is about, as names with `*`. Whoever is limited to some sees it only if those cover these.
+    pub services: Option<Vec<String>>,
 }
 
 impl Document for SavedSearch {

@@ -2,8 +2,8 @@
 
 use std::{fs, num::NonZero, sync::Arc};
 
-use anyhow::anyhow;
-use stratum_api::{Gate, Keys};
+use anyhow::{Context, anyhow, ensure};
+use stratum_api::{Gate, Keys, SignOn, SignOnConfig};
 use stratum_net::{Certificate, Listening, RequestBudget};
 
 use crate::{flags::Flags, machine, reload};
@@ -37,7 +37,7 @@ pub fn gate(flags: &Flags) -> anyhow::Result<Gate> {
         move || on_failure(None),
         move |[bytes]| {
             let keys: Keys = str::from_utf8(bytes)?.parse()?;
-            if keys.count() == 0 {
+            if keys.is_empty() {
                 tracing::warn!(
                     "--keys lists no key, so nobody is let in; add one with `stratum key new`"
                 );
@@ -49,7 +49,34 @@ pub fn gate(flags: &Flags) -> anyhow::Result<Gate> {
     .map_err(|error| {
         anyhow!("{error:#}. Correct the file, or make one with `stratum key new --keys FILE`")
     })?;
-    Ok(gate)
+    Ok(gate.with_sign_on(sign_on(flags)?))
+}
+
+fn sign_on(flags: &Flags) -> anyhow::Result<Option<SignOn>> {
+    let (Some(issuer), Some(client_id), Some(path)) = (
+        &flags.oidc_issuer,
+        &flags.oidc_client_id,
+        &flags.oidc_client_secret_file,
+    ) else {
+        return Ok(None);
+    };
+    let secret = fs::read_to_string(path).context("cannot read --oidc-client-secret-file")?;
+    ensure!(
+        !secret.trim().is_empty(),
+        "--oidc-client-secret-file is empty"
+    );
+    let sign_on = SignOn::new(SignOnConfig {
+        issuer: issuer.clone(),
+        client_id: client_id.clone(),
+        client_secret: secret.trim().to_owned(),
+        groups_claim: flags.oidc_groups_claim.clone(),
+        session_lifetime: flags.session_lifetime,
+        public_url: flags.public_url.clone(),
+        has_tls: flags.tls_cert.is_some(),
+    });
+    sign_on
+        .map(Some)
+        .map_err(|error| anyhow!("--oidc-issuer: {error}"))
 }
 
 pub fn listening(flags: &Flags, gate: Gate, memory_bytes: u64) -> anyhow::Result<Listening> {

@@ -133,7 +133,7 @@ pub struct Flags {
     /// Is sent each alert that begins or ends, as JSON that Slack can show
     #[arg(long, env = "STRATUM_ALERT_WEBHOOK", value_name = "URL", value_parser = http_url, hide_env_values = true)]
     pub alert_webhook: Vec<reqwest::Url>,
-    /// Where people open the web UI, for the links in alerts [default: --http]
+    /// Where people open the web UI, for the links in alerts and for signing in [default: --http]
     #[arg(long, env = "STRATUM_PUBLIC_URL", value_name = "URL", value_parser = http_url)]
     pub public_url: Option<reqwest::Url>,
     /// Traces this node's own work, and sends the spans to this OTLP/HTTP address, which may be its own
@@ -171,6 +171,41 @@ pub struct Flags {
     /// The file that `stratum key new` writes. Read again whenever it changes
     #[arg(long, env = "STRATUM_KEYS", value_name = "FILE")]
     pub keys: Option<PathBuf>,
+    /// Lets people sign in with this OpenID Connect provider. The groups in --keys say what they may do
+    #[arg(long, env = "STRATUM_OIDC_ISSUER", value_name = "URL", requires_all = ["keys", "oidc_client_id", "oidc_client_secret_file"])]
+    pub oidc_issuer: Option<String>,
+    /// What the provider calls this Stratum
+    #[arg(
+        long,
+        env = "STRATUM_OIDC_CLIENT_ID",
+        value_name = "ID",
+        requires = "oidc_issuer"
+    )]
+    pub oidc_client_id: Option<String>,
+    /// Holds its secret, which must be the same on every node
+    #[arg(
+        long,
+        env = "STRATUM_OIDC_CLIENT_SECRET_FILE",
+        value_name = "FILE",
+        requires = "oidc_issuer"
+    )]
+    pub oidc_client_secret_file: Option<PathBuf>,
+    /// The claim that lists a person's groups
+    #[arg(
+        long,
+        env = "STRATUM_OIDC_GROUPS_CLAIM",
+        value_name = "NAME",
+        default_value = "groups"
+    )]
+    pub oidc_groups_claim: String,
+    /// How long a sign-in holds
+    #[arg(long, env = "STRATUM_SESSION_LIFETIME", value_parser = parse_duration, default_value = "12h")]
+    pub session_lifetime: Duration,
+    // Off without sign-on, since it makes queries write: a store of release 0.1 would gain a tenant, rows and
+    // PUTs that nobody asked for. Turn it on where keys have names. See journal/audit-trail.md.
+    /// Records who asks and changes what. It is always on with --oidc-issuer
+    #[arg(long, env = "STRATUM_AUDIT", value_parser = BoolishValueParser::new(), requires = "keys")]
+    pub audit: bool,
     /// Lets anyone who can reach this node read and write, from beyond this machine too
     #[arg(long, env = "STRATUM_NO_AUTH", value_parser = BoolishValueParser::new())]
     pub no_auth: bool,

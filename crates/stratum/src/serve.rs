@@ -37,6 +37,7 @@ const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
 const NOTICE_TIME: Duration = Duration::from_secs(8);
 /// Of that time too, how long syslog that has arrived may take to be stored.
 const SYSLOG_TIME_MAX: Duration = Duration::from_secs(12);
+const AUDIT_TIME_MAX: Duration = Duration::from_secs(2);
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
@@ -121,6 +122,17 @@ impl Server {
         tracing::info!(http = %http.local_addr()?, grpc = %grpc.local_addr()?, %memory, "listening");
 
         let node = AppState::new(gate, render_metrics);
+        let host = flags
+            .advertise
+            .clone()
+            .unwrap_or(peer.local_addr()?.to_string());
+        let audit = (flags.audit || flags.oidc_issuer.is_some())
+            .then(|| stratum_api::AuditWriter::start(node.clone(), host));
+        let flush_audit = async || {
+            if let Some(audit) = &audit {
+                within(AUDIT_TIME_MAX, "the audit trail", audit.flush()).await;
+            }
+        };
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         let routes = stratum_api::routes(node.clone(), stratum_ui::routes());
         let for_senders = stratum_api::without_keyless_admin(routes.clone());
@@ -170,6 +182,7 @@ impl Server {
             let time_left = SYSLOG_TIME_MAX.saturating_sub(signalled.elapsed());
             within(time_left, "the last of syslog", syslog).await;
         }
+        flush_audit().await;
         if let Some(ingester) = &running.ingester {
             let time_left = FLUSH_TIME_MAX.saturating_sub(signalled.elapsed());
             within(time_left, "the last flushes", ingester.drain()).await;
@@ -183,6 +196,7 @@ impl Server {
             ),
             within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()),
         );
+        flush_audit().await;
         Ok(())
     }
 
@@ -215,7 +229,8 @@ impl Server {
         });
         let mut peer_routes = catalog
             .peer_routes()
-            .merge(stratum_api::key_routes(node.clone()));
+            .merge(stratum_api::key_routes(node.clone()))
+            .merge(stratum_api::audit_routes(node.clone()));
         let library = Arc::new(stratum_saved::Library::new(background_store.raw()));
         let (mut queries, mut alerts) = (None, None);
         if flags.has(NodeRole::Query) {

@@ -5,6 +5,10 @@ import { createSavedStore, createStore } from "../store";
 export const apiKey = createSavedStore<string>("key", "");
 /** Why the server wants a key, or another one; null while it does not. */
 export const keyRefusal = createStore<string | null>(null);
+/** Where people sign in, once a refusal has told of it. */
+export const signInPath = createStore<string | null>(null);
+/** For someone who has several. Empty means their first. */
+export const chosenTenant = createSavedStore<string>("tenant", "");
 
 /** A place in a search, in code points, with the end excluded. */
 export interface Place {
@@ -56,11 +60,12 @@ export async function request(
   signal: AbortSignal,
   body?: object,
   onPreview?: OnPreview<never>,
-  change?: { method: "PUT" | "DELETE"; headers: Record<string, string> },
+  change?: { method: "PUT" | "DELETE" | "POST"; headers: Record<string, string> },
 ) {
   const method = change?.method ?? (body ? "POST" : "GET");
   const headers = new Headers({ ...change?.headers, ...(body && { "content-type": "application/json" }) });
   if (apiKey.get()) headers.set("authorization", `Bearer ${apiKey.get()}`);
+  if (chosenTenant.get()) headers.set("stratum-tenant", chosenTenant.get());
   if (onPreview) headers.set("accept", LINES);
   const silence = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
@@ -87,7 +92,10 @@ export async function request(
   const stale = response.headers.has("stratum-stale");
   if (status < 300) return { text, headers: response.headers, stale };
   const error = failure(status, text, stale);
-  if (error.status === 401) keyRefusal.set(error.message);
+  if (error.status === 401) {
+    signInPath.set(response.headers.get("stratum-sign-in"));
+    keyRefusal.set(error.message);
+  }
   throw error;
 }
 

@@ -3,8 +3,9 @@ import { refresh } from "../url/route";
 import { requestJson } from "./request";
 
 export interface Status {
-  rows: number;
-  bytes: number;
+  /** Both are absent for someone who is limited to some services. */
+  rows?: number;
+  bytes?: number;
   nodes: unknown[];
 }
 
@@ -14,7 +15,7 @@ export function useStatus(): Status | undefined {
     queryKey: ["status"],
     async queryFn({ client, queryKey, signal }) {
       const status = await requestJson<Status>("/api/v1/status", signal);
-      if (status.rows > 0 && client.getQueryData<Status>(queryKey)?.rows === 0) refresh();
+      if (status.rows && client.getQueryData<Status>(queryKey)?.rows === 0) refresh();
       return status;
     },
     refetchInterval: ({ state }) => (state.data?.rows === 0 ? 2_000 : 30_000),

@@ -9,6 +9,7 @@ import { useShortcuts } from "../ui/shortcuts";
 import { askAgain, changed, Link, navigate, useRoute } from "../url/navigation";
 import { VIEWS, type Route, type View } from "../url/route";
 import { useUnsent } from "../url/unsent";
+import { Account } from "./Account";
 import { HelpDialog } from "./HelpDialog";
 import logo from "./logo.svg";
 
@@ -51,7 +52,8 @@ export function TopBar() {
         ))}
       </nav>
       <span className="grow clip number muted">
-        {status && `${compact(status.rows)} records · ${bytes(status.bytes)} · ${plural(status.nodes.length, "node")}`}
+        {status?.rows !== undefined && `${compact(status.rows)} records · ${bytes(status.bytes ?? 0)} · `}
+        {status && plural(status.nodes.length, "node")}
       </span>
       <button className="quiet" title="Switch between UTC and local time (u)" onClick={toggleZone}>
         {zone === "utc" ? "UTC" : "Local time"}
@@ -62,6 +64,7 @@ export function TopBar() {
         label="Switch between light and dark"
         onClick={toggleTheme}
       />
+      <Account />
       {key && <IconButton className="quiet" icon="key" label="Forget my key" onClick={forgetKey} />}
       <IconButton
         className="quiet"

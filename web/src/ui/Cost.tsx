@@ -22,8 +22,8 @@ export function Cost({ answers }: Props) {
       {known.some((answer) => answer.partial) && <b className="flag partial">Partial</b>}
       {known.some((answer) => answer.stale) && <b className="flag stale">Stale</b>}
       {known[0].related && <Reach {...known[0].related} />}
-      {duration(Math.max(1, Math.round(sum("elapsed_ms"))) * 1e6)} · read {bytes(sum("bytes_read"))} of{" "}
-      {bytes(totalBytes)}
+      {duration(Math.max(1, Math.round(sum("elapsed_ms"))) * 1e6)}
+      {totalBytes > 0 && ` · read ${bytes(sum("bytes_read"))} of ${bytes(totalBytes)}`}
     </span>
   );
 }

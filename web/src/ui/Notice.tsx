@@ -1,7 +1,7 @@
 // What stands in for a result. Each state says what to do next.
 
 import type { ReactNode } from "react";
-import { ApiError, keyRefusal, SILENT } from "../api/request";
+import { ApiError, keyRefusal, signInPath, SILENT } from "../api/request";
 import { update, useRoute } from "../url/navigation";
 import { refresh } from "../url/route";
 
@@ -26,7 +26,7 @@ export function Loading({ children }: { children: ReactNode }) {
 const ADVICE: Record<number, [title: string, advice: string]> = {
   0: ["Stratum cannot be reached", "Check your connection, or open this page on another node."],
   400: ["This cannot be run as it stands", ""],
-  401: ["A key is needed", ""],
+  401: ["You are not signed in", ""],
   403: ["This key may not read", "Ask whoever runs Stratum for a key with the read scope."],
   [SILENT]: ["This node does not answer", "Try again, or open this page on another node."],
   410: ["These results are too old to continue", "Ask again to read the store as it is now."],
@@ -46,7 +46,9 @@ export function Failure({ error, retry = refresh }: { error: Error; retry?: () =
       <pre>{error.message}</pre>
       {advice && <p>{advice}</p>}
       <div className="actions">
-        {needsKey && <button onClick={() => keyRefusal.set(error.message)}>Enter a key</button>}
+        {needsKey && (
+          <button onClick={() => keyRefusal.set(error.message)}>{signInPath.get() ? "Sign in" : "Enter a key"}</button>
+        )}
         {!needsKey && status !== 400 && <button onClick={() => retry()}>Try again</button>}
         {status === 503 && view !== "trace" && !params.partial && (
           <button onClick={() => update({ partial: "1" })}>Accept a partial answer</button>

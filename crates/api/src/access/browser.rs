@@ -1,6 +1,6 @@
 //! Keeps web pages away from a node without keys, which any page that its user opens could
-//! otherwise write to or read. A node with keys needs none of this: a browser never adds a bearer
-//! token by itself.
+//! otherwise write to or read. The same goes for a session's cookie. A key needs none of this: a browser never
+//! adds a bearer token by itself.
 
 use std::net::IpAddr;
 
@@ -9,7 +9,7 @@ use http::{HeaderMap, StatusCode, uri::Authority};
 use crate::failure::Failure;
 
 /// A page cannot set these headers, and other clients do not send them.
-pub fn check_origin(headers: &HeaderMap) -> Result<(), Failure> {
+pub fn check_origin(headers: &HeaderMap, refusal: &str) -> Result<(), Failure> {
     let is_own = match (header(headers, "sec-fetch-site"), header(headers, "origin")) {
         (Some(site), _) => site == "same-origin" || site == "none",
         (None, Some(origin)) => origin
@@ -20,9 +20,7 @@ pub fn check_origin(headers: &HeaderMap) -> Result<(), Failure> {
     if is_own {
         Ok(())
     } else {
-        Err(forbidden(
-            "a node without keys does not answer pages from another origin",
-        ))
+        Err(forbidden(&format!("{refusal} pages from another origin")))
     }
 }
 

@@ -16,9 +16,11 @@ use tokio::time::Instant;
 
 use super::{
     Principal, browser,
-    keys::{KeyHash, Keys, Scope, hash_of},
+    keys::{Key, KeyHash, Keys, Scope, hash_of},
     limits::{Quota, Usage},
     pending::PendingKeys,
+    roles::{self, AccessRole},
+    sign_on::{Session, SignOn},
 };
 use crate::failure::Failure;
 
@@ -26,9 +28,15 @@ use crate::failure::Failure;
 /// to revoke one, so after that nobody is let in.
 const UNUSABLE_TIME_MAX: Duration = Duration::from_secs(60);
 
+/// Chooses among the tenants that a caller has.
+const TENANT: &str = "stratum-tenant";
+
 /// Who is let in. Clones are the same gate.
 #[derive(Clone)]
-pub struct Gate(Mode);
+pub struct Gate {
+    mode: Mode,
+    pub(crate) sign_on: Option<Arc<SignOn>>,
+}
 
 #[derive(Clone)]
 enum Mode {
@@ -49,13 +57,28 @@ struct Keyed {
 }
 
 impl Gate {
+    fn of(mode: Mode) -> Self {
+        Self {
+            mode,
+            sign_on: None,
+        }
+    }
+
+    /// It lets people in too, by the groups in its file of keys.
+    pub fn with_sign_on(self, sign_on: Option<SignOn>) -> Self {
+        Self {
+            sign_on: sign_on.map(Arc::new),
+            ..self
+        }
+    }
+
     /// For a node that listens on loopback.
     pub fn for_this_machine() -> Self {
-        Self(Mode::ThisMachine)
+        Self::of(Mode::ThisMachine)
     }
 
     pub fn for_anyone() -> Self {
-        Self(Mode::Anyone)
+        Self::of(Mode::Anyone)
     }
 
     /// The gate, which lets nobody in so far, and the function that sets its keys, or with `None` says
@@ -64,7 +87,7 @@ impl Gate {
         read_file: impl Fn() -> Option<String> + Send + Sync + 'static,
     ) -> (Self, impl Fn(Option<Keys>) + Clone + Send + Sync + 'static) {
         let keyed = Arc::<Mutex<Keyed>>::default();
-        let gate = Self(Mode::Keys(
+        let gate = Self::of(Mode::Keys(
             keyed.clone(),
             PendingKeys::new(read_file).into(),
         ));
@@ -73,14 +96,14 @@ impl Gate {
 
     /// Fails while nobody can be let in, for want of a usable file of keys.
     pub(crate) fn check_usable(&self) -> Result<(), Failure> {
-        match &self.0 {
+        match &self.mode {
             Mode::Keys(keyed, _) => keyed.lock().check_usable(),
             _ => Ok(()),
         }
     }
 
     pub(super) async fn writers(&self) -> Vec<KeyHash> {
-        let Mode::Keys(keyed, pending) = &self.0 else {
+        let Mode::Keys(keyed, pending) = &self.mode else {
             return Vec::new();
         };
         let mut writers = HashSet::clone(&*pending.in_file().await);
@@ -91,7 +114,7 @@ impl Gate {
     /// Whether this request may have a key for writing that has yet to reach this node.
     pub(super) async fn awaits_key(&self, headers: &HeaderMap, catalog: Option<&Catalog>) -> bool {
         let (Mode::Keys(keyed, pending), Ok(secret)) =
-            (&self.0, secret_for(headers, &[Scope::Write]))
+            (&self.mode, secret_for(headers, &[Scope::Write]))
         else {
             return false;
         };
@@ -103,28 +126,56 @@ impl Gate {
         !is_revoked && pending.may_have(&key, catalog).await
     }
 
-    /// Whether this value of the header `Authorization` has a key, with whatever scopes.
+    /// Those of a person's groups that give them a role. It fails if there is none.
+    pub(super) fn listed_groups(
+        &self,
+        person: &str,
+        mut groups: Vec<String>,
+    ) -> Result<Vec<String>, Failure> {
+        let Mode::Keys(keyed, _) = &self.mode else {
+            return Ok(Vec::new());
+        };
+        let keyed = keyed.lock();
+        let roles = keyed.roles_of(person, &groups)?;
+        groups.retain(|group| roles.iter().any(|it| it.name == *group));
+        Ok(groups)
+    }
+
+    /// Whether this value of the header `Authorization` has a key or a session, with whatever scopes.
     pub fn knows_key(&self, authorization: &[u8]) -> bool {
-        match (&self.0, secret_of(authorization)) {
-            (Mode::Keys(keyed, _), Some((secret, _))) => keyed.lock().keys.find(&secret).is_some(),
+        match (&self.mode, secret_of(authorization)) {
+            (Mode::Keys(keyed, _), Some((secret, _))) => {
+                keyed.lock().keys.find(&secret).is_some()
+                    || self.sign_on.iter().any(|it| it.unseal(&secret).is_ok())
+            }
             _ => false,
         }
     }
 
-    /// For a write that comes by no route.
-    pub(crate) fn admit_writer(&self, headers: &HeaderMap) -> Result<Principal, Failure> {
-        self.admit(headers, &[Scope::Write])
-    }
-
-    /// One of `scopes` is enough.
-    pub(super) fn admit(
+    /// Who it is, with their rights on a route that takes any of these `scopes`. They may have none of them.
+    pub(crate) async fn identify(
         &self,
         headers: &HeaderMap,
         scopes: &[Scope],
     ) -> Result<Principal, Failure> {
-        match &self.0 {
+        let tenant = headers
+            .get(TENANT)
+            .map(|it| String::from_utf8_lossy(it.as_bytes()).parse());
+        let tenant: Option<Tenant> = tenant.transpose().map_err(Failure::invalid)?;
+        match &self.mode {
             Mode::Keys(keyed, _) => {
-                return keyed.lock().admit(&secret_for(headers, scopes)?, scopes);
+                let secret = secret_for(headers, scopes)?;
+                let session = match self.sign_on.as_ref().filter(|_| SignOn::is_token(&secret)) {
+                    Some(sign_on) => Some(sign_on.session(&secret).await?),
+                    None => None,
+                };
+                return keyed.lock().identify(&secret, session, tenant, scopes);
+            }
+            _ if tenant.is_some_and(|it| it != Tenant::default()) => {
+                return Err(Failure::new(
+                    StatusCode::FORBIDDEN,
+                    "a node without keys has only the tenant default",
+                ));
             }
             Mode::ThisMachine => {
                 browser::check_host(headers)?;
@@ -132,7 +183,7 @@ impl Gate {
             }
             Mode::Anyone => {}
         }
-        browser::check_origin(headers)?;
+        browser::check_origin(headers, "a node without keys does not answer")?;
         Ok(Principal {
             scopes: Scope::ALL.into(),
             ..Principal::default()
@@ -160,40 +211,54 @@ impl Keyed {
         }
     }
 
-    fn admit(&mut self, secret: &[u8], scopes: &[Scope]) -> Result<Principal, Failure> {
+    fn roles_of(&self, person: &str, groups: &[String]) -> Result<Vec<&AccessRole>, Failure> {
+        let roles = Some(self.keys.roles_of(person, groups)).filter(|it| !it.is_empty());
+        let message =
+            || format!("{person} is in no group that this Stratum lets in, or has been revoked");
+        roles.ok_or_else(|| Failure::new(StatusCode::FORBIDDEN, message()))
+    }
+
+    fn identify(
+        &mut self,
+        secret: &[u8],
+        session: Option<Session>,
+        tenant: Option<Tenant>,
+        scopes: &[Scope],
+    ) -> Result<Principal, Failure> {
         self.check_usable()?;
         // OTLP clients drop their data on a 401, and a file is mostly empty because its writer is slow or
         // has failed.
-        if self.keys.count() == 0 && scopes == [Scope::Write] {
+        if self.keys.is_empty() && scopes == [Scope::Write] {
             return Err(Failure::unavailable(
                 "this node's --keys lists no key just now",
             ));
         }
-        let key = self
-            .keys
-            .find(secret)
-            .ok_or_else(|| unauthorized("this key is not known, or has been revoked"))?;
-        let principal = Principal {
-            subject: Some(key.subject().into()),
-            tenant: key.tenant.clone(),
-            scopes: key.scopes[..].into(),
-            services: key.services.clone(),
-            person: Arc::default(),
-            quota: Quota {
-                limits: self.keys.limits(&key.tenant),
-                usage: self.usage.entry(key.tenant.clone()).or_default().clone(),
-            },
+        let mut principal = match (session, self.keys.find(secret).map(Key::role)) {
+            (Some(Session { name, groups, .. }), _) => {
+                let roles = self.roles_of(&name, &groups)?;
+                roles::principal(format!("user:{name}").into(), &roles, tenant, scopes)
+            }
+            (None, Some(role)) => roles::principal(
+                format!("key:{}", role.name).into(),
+                &[&role],
+                tenant,
+                scopes,
+            ),
+            (None, None) => {
+                return Err(unauthorized(
+                    "this key is not known, or has been revoked or has expired",
+                ));
+            }
         };
-        if !scopes.iter().any(|scope| principal.may(*scope)) {
-            let wanted = scopes
-                .iter()
-                .map(Scope::to_string)
-                .collect::<Vec<_>>()
-                .join(" or ");
-            return Err(Failure::new(
-                StatusCode::FORBIDDEN,
-                format!("this needs a key with the scope {wanted}"),
-            ));
+        if !principal.scopes.is_empty() {
+            principal.quota = Quota {
+                limits: self.keys.limits(&principal.tenant),
+                usage: self
+                    .usage
+                    .entry(principal.tenant.clone())
+                    .or_default()
+                    .clone(),
+            };
         }
         Ok(principal)
     }
@@ -224,11 +289,18 @@ fn check_not_proxied(headers: &HeaderMap) -> Result<(), Failure> {
 }
 
 /// A browser adds a password that it was once given to any site's requests. So only routes that need nothing
-/// but `write` take one.
-fn secret_for<'h>(headers: &'h HeaderMap, scopes: &[Scope]) -> Result<Cow<'h, [u8]>, Failure> {
+/// but `write` take one. It adds cookies likewise, so a session's counts only from our own pages.
+pub(super) fn secret_for<'h>(
+    headers: &'h HeaderMap,
+    scopes: &[Scope],
+) -> Result<Cow<'h, [u8]>, Failure> {
     let authorization = headers.get(AUTHORIZATION).map(|it| it.as_bytes());
     match authorization.and_then(secret_of) {
         Some((secret, is_bearer)) if is_bearer || scopes == [Scope::Write] => Ok(secret),
+        None if let Some(token) = SignOn::token_in_cookie(headers) => {
+            browser::check_origin(headers, "a session does not hold for")
+                .map(|()| token.as_bytes().into())
+        }
         _ => Err(unauthorized(
             "this node needs a key, in the header Authorization: Bearer KEY",
         )),
@@ -259,7 +331,6 @@ fn unauthorized(message: &str) -> Failure {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Key;
 
     #[tokio::test(start_paused = true)]
     async fn the_last_good_keys_outlast_their_file_by_a_minute() {
@@ -267,8 +338,9 @@ mod tests {
         let headers =
             HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {secret}").parse().unwrap())]);
         let (gate, set_keys) = Gate::for_keys(|| None);
-        let refusal = || {
-            gate.admit(&headers, &[Scope::Read])
+        let refusal = async || {
+            gate.identify(&headers, &[Scope::Read])
+                .await
                 .err()
                 .map(|it| it.status.as_u16())
         };
@@ -277,14 +349,14 @@ mod tests {
         set_keys(key.to_toml().parse().ok());
         set_keys(None);
         pass(59).await;
-        assert_eq!(refusal(), None);
+        assert_eq!(refusal().await, None);
         // Another bad file does not start the minute again.
         set_keys(None);
         pass(1).await;
-        assert_eq!(refusal(), Some(503));
+        assert_eq!(refusal().await, Some(503));
         assert!(gate.check_usable().is_err());
         set_keys(key.to_toml().parse().ok());
-        assert_eq!(refusal(), None);
+        assert_eq!(refusal().await, None);
     }
 
     #[tokio::test]

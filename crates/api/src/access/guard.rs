@@ -9,24 +9,25 @@ use axum::{
 };
 use http::{
     HeaderValue, StatusCode,
-    header::{AUTHORIZATION, WWW_AUTHENTICATE},
+    header::{AUTHORIZATION, COOKIE, WWW_AUTHENTICATE},
 };
 use http_body_util::BodyExt;
 use stratum_net::{authenticate, discard};
 
 use super::{
     Principal,
-    gate::Gate,
     keys::Scope,
     limits::RunningQuery,
     person::person_of,
     policy::{Kind, Policy},
+    sign_on::LOGIN_PATH,
 };
 use crate::{
     AppState,
     body::{EXPORT_TIME_MAX, REQUEST_TIME_MAX},
     failure::Failure,
     forwarding::Forwarded,
+    outcome,
 };
 
 /// Marks a request that may only read and write, unless it has a key.
@@ -36,65 +37,62 @@ pub struct AdminNeedsKey;
 pub async fn check(
     State(node): State<AppState>,
     Extension(policy): Extension<Policy>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Response {
     let gate = node.gate();
-    match admit(&gate, policy.kind, &mut request) {
-        Ok(None) => next.run(request).await,
-        Ok(Some(query)) => next
-            .run(request)
-            .await
-            .map(|body| hold_while_streaming(body, query)),
-        Err(mut failure) => {
-            if policy.kind == Kind::Write
-                && failure.status == StatusCode::UNAUTHORIZED
-                && gate
-                    .awaits_key(request.headers(), node.catalog().ok())
-                    .await
-            {
-                failure = Failure::unavailable(
-                    "this key is not in this node's --keys, but may be new and on its way",
-                );
-            }
-            let mut response = (policy.refuse)(failure, request.headers());
-            if response.status() == StatusCode::UNAUTHORIZED {
-                response
-                    .headers_mut()
-                    .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-                // libcurl, and so rsyslog, sends its password only when it is asked to.
-                if policy.kind.scopes() == [Scope::Write] {
-                    let basic = HeaderValue::from_static("Basic realm=\"Stratum\"");
-                    response.headers_mut().append(WWW_AUTHENTICATE, basic);
-                }
-            }
-            let time_max = match policy.kind {
-                Kind::Write => EXPORT_TIME_MAX,
-                _ => REQUEST_TIME_MAX,
-            };
-            let (head, body) = request.into_parts();
-            let deadline = tokio::time::Instant::now() + time_max;
-            discard(&head.extensions, body.into_data_stream(), deadline).await;
-            response
-        }
+    if policy.kind == Kind::Public {
+        return next.run(request).await;
     }
+    let (head, body) = request.into_parts();
+    let forwarded = head
+        .extensions
+        .get()
+        .filter(|_| matches!(policy.kind, Kind::Query(_)));
+    let identified = match forwarded {
+        Some(Forwarded(principal)) => Ok(principal.clone()),
+        None => gate
+            .identify(&head.headers, policy.kind.scopes())
+            .await
+            .map(|it| Principal {
+                person: person_of(&head, it.subject.as_ref()),
+                ..it
+            }),
+    };
+    // The node that was asked records a query that it passes on.
+    let is_recorded = forwarded.is_none();
+    let mut request = Request::from_parts(head, body);
+    let principal = match identified {
+        Ok(principal) => principal,
+        Err(failure) => return refuse(&node, policy, failure, request).await,
+    };
+    let entry = is_recorded
+        .then(|| node.audit().begin(&principal, policy.kind, &request))
+        .flatten();
+    let admitted = admit(principal, policy.kind, &mut request);
+    if let (Some(entry), Ok(_)) = (&entry, &admitted) {
+        entry.watch(&mut request);
+    }
+    let response = match admitted {
+        Ok(None) => next.run(request).await,
+        Ok(Some(query)) => (next.run(request).await).map(|body| hold_while_streaming(body, query)),
+        Err(failure) => refuse(&node, policy, failure, request).await,
+    };
+    if let Some(entry) = entry {
+        entry.finish(outcome::status_of(&response)).await;
+    }
+    response
 }
 
-fn admit(gate: &Gate, kind: Kind, request: &mut Request) -> Result<Option<RunningQuery>, Failure> {
-    if kind == Kind::Public {
-        return Ok(None);
-    }
-    let is_query = matches!(kind, Kind::Query(_));
-    let mut principal = match request.extensions().get() {
-        Some(Forwarded(principal)) if is_query => principal.clone(),
-        _ => Principal {
-            person: person_of(request),
-            ..gate.admit(request.headers(), kind.scopes())?
-        },
-    };
+fn admit(
+    mut principal: Principal,
+    kind: Kind,
+    request: &mut Request,
+) -> Result<Option<RunningQuery>, Failure> {
+    principal.require(kind.scopes())?;
     if principal.subject.is_none() && request.extensions().get::<AdminNeedsKey>().is_some() {
         principal.scopes = [Scope::Read, Scope::Write].into();
-        if !kind.scopes().iter().any(|it| principal.may(*it)) {
+        if principal.require(kind.scopes()).is_err() {
             let message = "a node without keys answers this only on the port of --http";
             return Err(Failure::new(StatusCode::FORBIDDEN, message));
         }
@@ -102,15 +100,60 @@ fn admit(gate: &Gate, kind: Kind, request: &mut Request) -> Result<Option<Runnin
     let tenant = principal
         .subject
         .as_ref()
-        .map(|_| principal.tenant.to_string());
-    authenticate(request.extensions(), tenant.as_deref());
-    let query = is_query
+        .map(|_| principal.tenant.as_str());
+    authenticate(request.extensions(), tenant);
+    let query = matches!(kind, Kind::Query(_))
         .then(|| principal.quota.admit_query())
         .transpose()?;
     // What a handler never sees, it cannot log or pass on.
-    request.headers_mut().remove(AUTHORIZATION);
+    for credential in [AUTHORIZATION, COOKIE] {
+        request.headers_mut().remove(credential);
+    }
     request.extensions_mut().insert(principal);
     Ok(query)
+}
+
+async fn refuse(
+    node: &AppState,
+    policy: Policy,
+    mut failure: Failure,
+    request: Request,
+) -> Response {
+    let gate = node.gate();
+    if policy.kind == Kind::Write
+        && failure.status == StatusCode::UNAUTHORIZED
+        && gate
+            .awaits_key(request.headers(), node.catalog().ok())
+            .await
+    {
+        failure = Failure::unavailable(
+            "this key is not in this node's --keys, but may be new and on its way",
+        );
+    }
+    let mut response = (policy.refuse)(failure, request.headers());
+    if response.status() == StatusCode::UNAUTHORIZED {
+        response
+            .headers_mut()
+            .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        if gate.sign_on.is_some() {
+            response
+                .headers_mut()
+                .insert("stratum-sign-in", HeaderValue::from_static(LOGIN_PATH));
+        }
+        // libcurl, and so rsyslog, sends its password only when it is asked to.
+        if policy.kind.scopes() == [Scope::Write] {
+            let basic = HeaderValue::from_static("Basic realm=\"Stratum\"");
+            response.headers_mut().append(WWW_AUTHENTICATE, basic);
+        }
+    }
+    let time_max = match policy.kind {
+        Kind::Write => EXPORT_TIME_MAX,
+        _ => REQUEST_TIME_MAX,
+    };
+    let (head, body) = request.into_parts();
+    let deadline = tokio::time::Instant::now() + time_max;
+    discard(&head.extensions, body.into_data_stream(), deadline).await;
+    response
 }
 
 /// A body of unknown length is a query that is still running.

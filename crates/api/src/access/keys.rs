@@ -1,13 +1,18 @@
-//! The file of keys. It holds only their hashes: a key is 256 random bits, so a fast hash without
+//! The file of keys and groups. It holds only the keys' hashes: a key is 256 random bits, so a fast hash without
 //! salt is enough.
 
 use std::{collections::HashMap, fmt, str::FromStr};
 
-use serde::{Deserialize, de::IntoDeserializer};
+use chrono::{DateTime, NaiveDate, SecondsFormat, Utc};
+use serde::{
+    Deserialize, Deserializer,
+    de::{Error, IntoDeserializer},
+};
 use sha2::{Digest, Sha256};
 use stratum_model::Tenant;
 
-use super::{Services, limits::Limits};
+use super::{Services, limits::Limits, roles::AccessRole};
+use crate::audit;
 
 /// None implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -62,6 +67,9 @@ pub(super) fn hash_of(secret: &[u8]) -> KeyHash {
 #[serde(deny_unknown_fields)]
 pub struct Key {
     sha256: String,
+    pub name: Option<String>,
+    #[serde(default, deserialize_with = "moment")]
+    pub expires: Option<DateTime<Utc>>,
     pub tenant: Tenant,
     pub scopes: Vec<Scope>,
     #[serde(default)]
@@ -70,7 +78,32 @@ pub struct Key {
     revoked: bool,
 }
 
+/// TOML's own date or time, or the same in quotes.
+fn moment<'de, D: Deserializer<'de>>(value: D) -> Result<Option<DateTime<Utc>>, D::Error> {
+    let value = toml::Value::deserialize(value)?;
+    let text = (value.as_datetime().map(ToString::to_string)).or(value.as_str().map(str::to_owned));
+    let moment = text.as_deref().and_then(Key::parse_expiry).map(Some);
+    moment.ok_or_else(|| Error::custom("expected a date, or a time with its zone"))
+}
+
 impl Key {
+    /// RFC 3339, or a date, which means its first moment in UTC.
+    pub fn parse_expiry(text: &str) -> Option<DateTime<Utc>> {
+        let day = || {
+            Some(
+                text.parse::<NaiveDate>()
+                    .ok()?
+                    .and_hms_opt(0, 0, 0)?
+                    .and_utc(),
+            )
+        };
+        text.parse().ok().or_else(day)
+    }
+
+    fn is_valid(&self) -> bool {
+        !self.revoked && self.expires.is_none_or(|it| Utc::now() < it)
+    }
+
     /// The secret for the client, and what the file holds of it.
     pub fn generate(tenant: Tenant, scopes: Vec<Scope>) -> (String, Self) {
         // The prefix lets scanners find a key that has leaked.
@@ -80,6 +113,8 @@ impl Key {
             secret,
             Self {
                 sha256,
+                name: None,
+                expires: None,
                 tenant,
                 scopes,
                 services: Services::default(),
@@ -88,17 +123,38 @@ impl Key {
         )
     }
 
-    /// What it is called where requests are recorded.
-    pub(super) fn subject(&self) -> String {
-        format!("key:{:.12}", self.sha256)
+    /// Without a name, it is known by the start of its hash.
+    pub(super) fn role(&self) -> AccessRole {
+        AccessRole {
+            name: (self.name.clone()).unwrap_or_else(|| format!("{:.12}", self.sha256)),
+            tenant: self.tenant.clone(),
+            scopes: self.scopes.clone(),
+            services: self.services.clone(),
+        }
     }
 
     pub fn to_toml(&self) -> String {
-        let scopes: Vec<_> = self.scopes.iter().map(Scope::to_string).collect();
-        format!(
-            "[[key]]\nsha256 = \"{}\"\ntenant = \"{}\"\nscopes = {scopes:?}\n",
-            self.sha256, self.tenant
-        )
+        let expires = self
+            .expires
+            .map(|it| it.to_rfc3339_opts(SecondsFormat::Secs, true));
+        let fields: [(_, Option<toml::Value>); _] = [
+            ("sha256", Some(self.sha256.as_str().into())),
+            ("tenant", Some(self.tenant.as_str().into())),
+            (
+                "scopes",
+                Some(Vec::from_iter(self.scopes.iter().map(Scope::to_string)).into()),
+            ),
+            (
+                "services",
+                self.services.patterns().map(|it| it.to_vec().into()),
+            ),
+            ("name", self.name.as_deref().map(Into::into)),
+            ("expires", expires.map(Into::into)),
+        ];
+        let lines = fields
+            .into_iter()
+            .filter_map(|(name, value)| Some(format!("{name} = {}\n", value?)));
+        format!("[[key]]\n{}", String::from_iter(lines))
     }
 }
 
@@ -111,19 +167,34 @@ pub struct InvalidKeys(String);
 #[derive(Default)]
 pub struct Keys {
     by_hash: HashMap<KeyHash, Key>,
+    groups: Vec<AccessRole>,
+    revoked_people: Vec<String>,
     limits: HashMap<Tenant, Limits>,
 }
 
 impl Keys {
-    pub fn count(&self) -> usize {
-        self.by_hash.len()
+    pub fn is_empty(&self) -> bool {
+        self.by_hash.is_empty() && self.groups.is_empty()
+    }
+
+    /// Those that a person has by being in these groups, in the order of the file.
+    pub(super) fn roles_of(&self, person: &str, groups: &[String]) -> Vec<&AccessRole> {
+        let is_revoked = self
+            .revoked_people
+            .iter()
+            .any(|it| it.eq_ignore_ascii_case(person));
+        Vec::from_iter(
+            self.groups
+                .iter()
+                .filter(|it| !is_revoked && groups.contains(&it.name)),
+        )
     }
 
     /// The time that this takes can tell only of the hash, which leads to no key.
     pub(super) fn find(&self, secret: &[u8]) -> Option<&Key> {
         self.by_hash
             .get(&hash_of(secret))
-            .filter(|key| !key.revoked)
+            .filter(|key| key.is_valid())
     }
 
     /// Revoked ones too.
@@ -133,7 +204,7 @@ impl Keys {
 
     /// Those that may write.
     pub(super) fn writers(&self) -> impl Iterator<Item = KeyHash> {
-        let may_write = |key: &Key| !key.revoked && key.scopes.contains(&Scope::Write);
+        let may_write = |key: &Key| key.is_valid() && key.scopes.contains(&Scope::Write);
         (self.by_hash.iter()).filter_map(move |(hash, key)| may_write(key).then_some(*hash))
     }
 
@@ -152,7 +223,17 @@ impl FromStr for Keys {
             #[serde(default)]
             key: Vec<Key>,
             #[serde(default)]
+            group: Vec<AccessRole>,
+            #[serde(default)]
+            person: Vec<Person>,
+            #[serde(default)]
             limits: HashMap<Tenant, Limits>,
+        }
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Person {
+            name: String,
+            revoked: bool,
         }
         let file: File = toml::from_str(text).map_err(|error| {
             let line = text
@@ -166,6 +247,17 @@ impl FromStr for Keys {
                 without_keys(error.message())
             ))
         })?;
+        let mut tenants = file
+            .key
+            .iter()
+            .map(|it| &it.tenant)
+            .chain(file.group.iter().map(|it| &it.tenant));
+        if let Some(tenant) = tenants.find(|it| **it == audit::tenant()) {
+            return Err(InvalidKeys(format!(
+                "the tenant {tenant} is the audit trail's, which the scope admin reads"
+            )));
+        }
+        let revoked = file.person.into_iter().filter(|it| it.revoked);
         let mut by_hash = HashMap::new();
         for (number, key) in (1..).zip(file.key) {
             let invalid = |problem| InvalidKeys(format!("[[key]] number {number}: {problem}"));
@@ -181,6 +273,8 @@ impl FromStr for Keys {
         }
         Ok(Self {
             by_hash,
+            groups: file.group,
+            revoked_people: revoked.map(|it| it.name).collect(),
             limits: file.limits,
         })
     }
@@ -197,6 +291,23 @@ fn without_keys(message: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_holds_until_it_expires() {
+        let (secret, key) = Key::generate(Tenant::default(), vec![Scope::Read]);
+        for (expires, expected) in [
+            ("2001-02-03", Some(false)),
+            ("2999-02-03", Some(true)),
+            ("2001-02-03T04:05:06+01:00", Some(false)),
+            ("'2999-02-03T04:05:06Z'", Some(true)),
+            ("2999-02-03T04:05:06", None),
+            ("'never'", None),
+        ] {
+            let keys = format!("{}expires = {expires}", key.to_toml()).parse::<Keys>();
+            let holds = keys.ok().map(|it| it.find(secret.as_bytes()).is_some());
+            assert_eq!(holds, expected, "{expires}");
+        }
+    }
 
     #[test]
     fn a_mistake_is_placed_but_not_quoted() {

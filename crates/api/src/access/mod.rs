@@ -9,11 +9,14 @@ mod gate;
 pub mod guard;
 mod keys;
 mod limits;
+pub mod me;
 mod pending;
 mod person;
 pub mod policy;
 mod principal;
+mod roles;
 mod services;
+pub mod sign_on;
 
 pub use self::{
     gate::Gate,

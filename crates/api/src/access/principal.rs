@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use http::{StatusCode, request::Parts};
+use itertools::Itertools;
 use stratum_model::Tenant;
 use stratum_query::Owner;
 
@@ -13,9 +14,11 @@ use crate::failure::Failure;
 /// The default has no scope, and sees all of the default tenant.
 #[derive(Clone, Default)]
 pub struct Principal {
-    /// Who has proved to be asking, such as `key:ci`. `None` on a node without keys.
+    /// Who has proved to be asking, such as `key:ci` or `user:ann@example.com`. `None` on a node without keys.
     pub subject: Option<Arc<str>>,
     pub tenant: Tenant,
+    /// Those that it could have chosen.
+    pub tenants: Arc<[Tenant]>,
     pub scopes: Arc<[Scope]>,
     /// The engine adds these to every scan. A route that tells of services in any other way must test them itself.
     pub services: Services,
@@ -26,10 +29,28 @@ pub struct Principal {
 }
 
 impl Principal {
-    /// Scopes that reach beyond one's services are void for whoever is limited to some.
     pub fn may(&self, scope: Scope) -> bool {
-        let is_limitable = matches!(scope, Scope::Read);
-        self.scopes.contains(&scope) && (is_limitable || !self.services.is_limited())
+        self.scopes.contains(&scope)
+    }
+
+    /// One of `scopes` is enough.
+    pub fn require(&self, scopes: &[Scope]) -> Result<(), Failure> {
+        if scopes.iter().any(|scope| self.may(*scope)) {
+            return Ok(());
+        }
+        let is_key = self
+            .subject
+            .as_ref()
+            .is_none_or(|it| it.starts_with("key:"));
+        let (holder, scopes) = (
+            if is_key { "key" } else { "group" },
+            scopes.iter().join(" or "),
+        );
+        let message = format!(
+            "this needs a {holder} with the scope {scopes}, for the tenant {}",
+            self.tenant
+        );
+        Err(Failure::new(StatusCode::FORBIDDEN, message))
     }
 
     /// Whose share of a pool it uses.

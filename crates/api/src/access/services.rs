@@ -32,6 +32,20 @@ impl Services {
         (self.patterns()).is_none_or(|all| all.iter().any(|pattern| matches(pattern, service)))
     }
 
+    /// Whether it has every service that `other` has or could have.
+    pub fn covers(&self, other: &Self) -> bool {
+        // A star in `other` is matched as a letter, so only a star of ours takes it in.
+        !self.is_limited()
+            || other
+                .patterns()
+                .is_some_and(|all| all.iter().all(|it| self.contains(it)))
+    }
+
+    pub fn union<'s>(parts: impl Iterator<Item = &'s Self>) -> Self {
+        let lists: Option<Vec<_>> = parts.map(Self::patterns).collect();
+        lists.map(|it| it.concat()).into()
+    }
+
     /// It tests nothing but the service, so footers, rollups and summaries can settle it.
     pub fn row_filter(&self) -> Option<Predicate> {
         let (wild, plain): (Vec<_>, Vec<_>) =
@@ -98,6 +112,23 @@ mod tests {
                 expected,
                 "{pattern} {service}"
             );
+        }
+    }
+
+    #[test]
+    fn a_limit_covers_only_narrower_ones() {
+        let own = services(&["pay-*", "cart"]);
+        for narrower in [&["cart", "pay-eu"][..], &["pay-eu-*"], &["pay-*"], &[]] {
+            assert!(own.covers(&services(narrower)), "{narrower:?}");
+        }
+        for wider in [
+            &["cart", "web"][..],
+            &["pay*"],
+            &["*"],
+            &["cart*"],
+            &["*pay-"],
+        ] {
+            assert!(!own.covers(&services(wider)), "{wider:?}");
         }
     }
 

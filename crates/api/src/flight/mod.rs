@@ -23,6 +23,7 @@ use crate::{
         Principal,
         policy::{Delivery, Kind},
     },
+    audit::Asked,
     body,
     openapi::DescribedRouter,
     otlp::grpc,
@@ -42,8 +43,16 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
 }
 
 async fn call(State(node): State<AppState>, principal: Principal, request: Request) -> Response {
-    let service = FlightServiceServer::new(Session { node, principal })
-        .max_decoding_message_size(REQUEST_BYTES_MAX);
+    let asked: Asked = request.extensions().get().cloned().unwrap_or_default();
+    let service = FlightServiceServer::new(Session {
+        node,
+        principal,
+        asked: asked.clone(),
+    })
+    .max_decoding_message_size(REQUEST_BYTES_MAX);
     let request = request.map(body::with_deadline);
-    service.oneshot(request).await.into_response()
+    let response = service.oneshot(request).await.into_response();
+    // Other calls ask for no rows.
+    asked.0.get_or_init(String::new);
+    response
 }

@@ -25,7 +25,7 @@ use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{handle::Handle, metadata, statement};
-use crate::{AppState, access::Principal};
+use crate::{AppState, access::Principal, audit::Asked};
 
 type FlightResult<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -33,6 +33,7 @@ type Replies<T> = BoxStream<'static, Result<T, Status>>;
 pub struct Session {
     pub node: AppState,
     pub principal: Principal,
+    pub asked: Asked,
 }
 
 enum Wanted {
@@ -76,6 +77,7 @@ impl Session {
 
     async fn describe(&self, mut handle: Handle) -> Result<(SchemaRef, String), Status> {
         let began = Instant::now();
+        self.asked.0.get_or_init(|| handle.sql.clone());
         let schema = statement::describe(&self.node, &self.principal, &handle).await?;
         handle.spent += began.elapsed();
         Ok((schema, handle.encode(self.now())))
@@ -134,6 +136,7 @@ impl FlightService for Session {
         Ok(Response::new(
             match Wanted::decode(&request.get_ref().ticket, self.now())? {
                 Wanted::Rows(handle) => {
+                    self.asked.0.get_or_init(|| handle.sql.clone());
                     statement::run(self.node.clone(), self.principal.clone(), handle)
                         .err_into()
                         .boxed()
@@ -266,6 +269,7 @@ mod tests {
         let session = Session {
             node: node_that_queries_on(runtime::Handle::current(), catalog, store),
             principal: Principal::default(),
+            asked: Asked::default(),
         };
         let late = execute(&session, limit * 2 / 5).await;
         assert_eq!(late.unwrap_err().code(), tonic::Code::DeadlineExceeded);

@@ -99,7 +99,12 @@ pub fn compression(headers: &HeaderMap, header_name: &str) -> Result<Compression
 /// gets the reply.
 pub async fn export<R: Send + 'static>(
     node: &AppState,
-    Principal { tenant, quota, .. }: Principal,
+    Principal {
+        tenant,
+        quota,
+        services,
+        ..
+    }: Principal,
     signal: Signal,
     input: Result<(Packing, impl Decoder<R>), Failure>,
     Parts {
@@ -145,6 +150,9 @@ pub async fn export<R: Send + 'static>(
     let (sender, report) = oneshot::channel();
     let ack = ingester
         .write(memory, envelope, move |intake| {
+            if services.is_limited() {
+                intake.allow_only(move |service| services.contains(service));
+            }
             let request = unpack(packing, bytes, &quota, intake)?;
             sender.send(decoder(request, intake)?).ok();
             Ok(())

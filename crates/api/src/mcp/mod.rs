@@ -31,7 +31,7 @@ use crate::{
         Principal,
         policy::{Delivery, Kind, Policy},
     },
-    body::{read_bytes, read_json},
+    body::{parse_json, read_bytes},
     failure::Failure,
     openapi::DescribedRouter,
 };
@@ -56,7 +56,7 @@ async fn call(
     let (mut head, body) = request.into_parts();
     // Held to the same limits as any query's body.
     let body = read_bytes(body).await?;
-    read_json::<Message>(body.clone().into()).await?;
+    parse_json::<Message>(&body)?;
     // `rmcp` demands both headers. The guard has judged the host, and every reply is plain JSON.
     let either = HeaderValue::from_static("application/json, text/event-stream");
     head.headers.insert(ACCEPT, either);

@@ -108,6 +108,11 @@ impl<'s> Operation<'s> {
         self
     }
 
+    pub fn redirects(&mut self) -> &mut Self {
+        self.json["responses"]["303"] = json!({ "description": "The browser is sent on." });
+        self
+    }
+
     pub fn gives<T: JsonSchema>(&mut self) -> &mut Self {
         let content = json!({ JSON: { "schema": T::json_schema(&mut self.schemas.replies) } });
         self.json["responses"]["200"] = json!({ "description": "Done.", "content": content });

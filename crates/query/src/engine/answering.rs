@@ -12,7 +12,7 @@ use futures::{
 };
 use stratum_catalog::Snapshot;
 use stratum_model::Tenant;
-use stratum_scan::{Execution, Owner, QueryError, Result};
+use stratum_scan::{Execution, Owner, QueryError, Result, Stats};
 use stratum_store::Wait;
 use stratum_telemetry::span;
 use tokio::{
@@ -166,6 +166,19 @@ impl Engine {
     }
 }
 
+impl Asker {
+    /// Under a row filter it has no sizes, which would tell of the rows that may not be seen.
+    fn stats(&self, query: &Execution, elapsed: Duration) -> Stats {
+        match self.row_filter {
+            Some(_) => Stats {
+                elapsed,
+                ..Stats::default()
+            },
+            None => query.stats(elapsed),
+        }
+    }
+}
+
 impl Admitted<'_> {
     async fn snapshot(&self) -> Result<Snapshot> {
         let (catalog, options) = (&self.engine.0.catalog, &self.terms.options);
@@ -290,7 +303,7 @@ impl Admitted<'_> {
             stale: engine.is_stale(&query)
                 || engine.may_miss_by_now(&query)
                 || present::may_miss_by_expiry(&engine.0.catalog, &query),
-            stats: query.stats(self.started.elapsed()),
+            stats: engine.1.stats(&query, self.started.elapsed()),
         })
     }
 }
@@ -322,6 +335,6 @@ async fn preview<T, F: Future<Output = Result<T>>>(
         partial: true,
         progress: Some(share),
         stale: query.snapshot.is_stale(),
-        stats: query.stats(elapsed),
+        stats: asker.stats(&query, elapsed),
     })
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use chrono::{DateTime, TimeDelta, Utc};
 use stratum_api::{Key, Keys, Scope};
 use stratum_model::Tenant;
 
@@ -25,6 +26,15 @@ pub enum Command {
             default_value = "write,read"
         )]
         scopes: Vec<Scope>,
+        /// A comma list of the only services that it reaches, in which * stands for any text
+        #[arg(long, value_delimiter = ',')]
+        services: Option<Vec<String>>,
+        /// What the audit trail calls it
+        #[arg(long)]
+        name: Option<String>,
+        /// When it stops working: a length such as 90d, a date, or a time
+        #[arg(long, value_name = "WHEN", value_parser = expiry)]
+        expires: Option<DateTime<Utc>>,
         /// Adds the key to this file, creating it if need be [default: prints what to add]
         #[arg(long, env = "STRATUM_KEYS", value_name = "FILE")]
         keys: Option<PathBuf>,
@@ -35,10 +45,14 @@ pub fn run(
     Command::New {
         tenant,
         scopes,
+        services,
+        name,
+        expires,
         keys,
     }: Command,
 ) -> anyhow::Result<()> {
-    let (secret, key) = Key::generate(tenant, scopes);
+    let (secret, mut key) = Key::generate(tenant, scopes);
+    (key.services, key.name, key.expires) = (services.into(), name, expires);
     let Some(path) = keys else {
         print!(
             "{secret}\n\n# Add this to the file of --keys:\n{}",
@@ -53,6 +67,12 @@ pub fn run(
         path.display()
     );
     Ok(())
+}
+
+fn expiry(text: &str) -> Result<DateTime<Utc>, &'static str> {
+    let length = || TimeDelta::from_std(humantime::parse_duration(text).ok()?).ok();
+    let moment = Key::parse_expiry(text).or_else(|| Utc::now().checked_add_signed(length()?));
+    moment.ok_or("expected such as 90d, 2027-06-01 or 2027-06-01T12:00:00Z")
 }
 
 /// Appends in one write, which keeps the file's owner, links and mounts, as replacing it would not.

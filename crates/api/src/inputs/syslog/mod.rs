@@ -35,7 +35,7 @@ use super::{
     names::LineNames,
     parsing::{IN_UTC, Writer},
 };
-use crate::{AppState, failure::Failure};
+use crate::{AppState, access::Scope, failure::Failure};
 
 /// A connection's share of the node's memory: four times what it reads for one write.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 4 * LINE_BYTES_MAX as u64;
@@ -149,7 +149,12 @@ impl Syslog {
         let request = (self.authorization.iter())
             .fold(request, |request, it| request.header(AUTHORIZATION, it));
         let (head, ()) = request.body(()).map_err(Failure::invalid)?.into_parts();
-        let principal = self.node.gate().admit_writer(&head.headers)?;
+        let principal = self
+            .node
+            .gate()
+            .identify(&head.headers, &[Scope::Write])
+            .await?;
+        principal.require(&[Scope::Write])?;
         let age_max = self.node.ingester()?.age_max().unwrap_or_default();
         // As a body they are charged to the tenant's limits, and to the node's memory.
         let body = Body::from(messages.concat());

@@ -1,10 +1,12 @@
 //! Who gets in, and what they can see and take.
 
+mod audit;
 mod browsers;
 mod connections;
 mod floods;
 mod keys;
 mod limits;
+mod services;
 mod tenants;
 mod tls;
 
@@ -31,12 +33,17 @@ impl KeyFile {
     }
 
     pub fn add(&self, tenant: &str, scopes: &str) -> String {
+        self.add_with(tenant, scopes, &[])
+    }
+
+    pub fn add_with(&self, tenant: &str, scopes: &str, flags: &[&str]) -> String {
         let mut command = Command::new(BINARY);
         command
             .args([
                 "key", "new", "--tenant", tenant, "--scopes", scopes, "--keys",
             ])
-            .arg(self.path());
+            .arg(self.path())
+            .args(flags);
         let output = command.output().unwrap();
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap().trim().to_owned()
@@ -64,4 +71,11 @@ fn client(bed: &Bed, node: usize, key: &str) -> Client {
 
 async fn status(request: reqwest::RequestBuilder) -> u16 {
     request.send().await.unwrap().status().as_u16()
+}
+
+/// What `flight.py` prints.
+fn over_flight(key: &str, arguments: &[&str]) -> String {
+    let options =
+        serde_json::json!({ "adbc.flight.sql.authorization_header": format!("Bearer {key}") });
+    crate::python::python_with(&[("OPTIONS", &options.to_string())], "flight.py", arguments)
 }

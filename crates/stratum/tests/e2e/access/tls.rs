@@ -230,6 +230,11 @@ async fn the_peer_port_answers_only_the_nodes_of_its_store() {
             .await
             .is_err()
     );
+    // Whoever has only read the bucket may call nothing else.
+    let reader = stratum_net::Peers::new(&bed.secret().await);
+    for path in ["/peer/keys/v1", "/peer/audit/v1"] {
+        assert_eq!(status(reader.post(&address, path)).await, 503);
+    }
     let outsider = reqwest::Client::builder()
         .no_proxy()
         .tls_danger_accept_invalid_certs(true)

@@ -1,0 +1,148 @@
+//! Sessions that were ended before they expire. Each is an object, `cluster/sign-outs/EXPIRY-ID`.
+//!
+//! A node lists them only while sessions are being used, and behind a request's back unless its list is
+//! old. If the bucket does not answer, the last list stands: an outage must not lock engineers out.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{BoxFuture, Shared},
+};
+use object_store::{ObjectStoreExt, path::Path};
+use parking_lot::Mutex;
+use stratum_saved::Library;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::seal::{self, Seconds};
+use crate::failure::Failure;
+
+const FOLDER: &str = "cluster/sign-outs";
+const REFRESH_PERIOD: Duration = Duration::from_secs(5);
+/// A request waits for a new list if the last attempt at one is older.
+const AGE_MAX: Duration = Duration::from_secs(10);
+const WAIT_MAX: Duration = Duration::from_secs(2);
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(20);
+/// An object outlives its session by this long, for nodes whose clocks are behind.
+const CLOCK_SLACK: Seconds = 86_400;
+
+pub struct SignOuts {
+    library: Arc<Library>,
+    /// `None` until the first listing.
+    ended: Mutex<Option<HashSet<u64>>>,
+    last_listing: Mutex<Option<Listing>>,
+}
+
+#[derive(Clone)]
+struct Listing {
+    began: Instant,
+    /// The one before it is too old to go by meanwhile.
+    is_awaited: bool,
+    done: Shared<BoxFuture<'static, ()>>,
+}
+
+impl SignOuts {
+    pub fn new(library: Arc<Library>) -> Arc<Self> {
+        let (ended, last_listing) = Default::default();
+        Arc::new(Self {
+            library,
+            ended,
+            last_listing,
+        })
+    }
+
+    pub async fn add(self: &Arc<Self>, id: u64, expires: Seconds) -> Result<(), Failure> {
+        let path = Path::from(format!("{FOLDER}/{expires}-{id}"));
+        let put = timeout(
+            BUCKET_TIMEOUT,
+            self.library.objects().put(&path, "ended".into()),
+        );
+        let unsaved = || Failure::unavailable("the bucket did not take the sign-out: try again");
+        put.await.ok().and_then(Result::ok).ok_or_else(unsaved)?;
+        self.ended
+            .lock()
+            .iter_mut()
+            .for_each(|ended| ended.extend([id]));
+        Ok(())
+    }
+
+    pub async fn has(self: &Arc<Self>, id: u64) -> Result<bool, Failure> {
+        let listing = self.recent_listing();
+        if self.ended.lock().is_none() {
+            listing.done.await;
+        } else if listing.is_awaited {
+            timeout_at(listing.began + WAIT_MAX, listing.done)
+                .await
+                .ok();
+        }
+        let unknown = || Failure::unavailable("this node cannot reach its store to check sessions");
+        (self.ended.lock().as_ref().map(|it| it.contains(&id))).ok_or_else(unknown)
+    }
+
+    fn recent_listing(self: &Arc<Self>) -> Listing {
+        let mut last = self.last_listing.lock();
+        let outdated = last.take_if(|it| it.began.elapsed() >= REFRESH_PERIOD);
+        let begin = || Listing {
+            began: Instant::now(),
+            is_awaited: outdated.is_none_or(|it| it.began.elapsed() >= AGE_MAX),
+            done: tokio::spawn(timeout(BUCKET_TIMEOUT, self.clone().list()))
+                .map(drop)
+                .boxed()
+                .shared(),
+        };
+        last.get_or_insert_with(begin).clone()
+    }
+
+    async fn list(self: Arc<Self>) -> object_store::Result<()> {
+        let objects: Vec<_> = self
+            .library
+            .objects()
+            .list(Some(&FOLDER.into()))
+            .try_collect()
+            .await?;
+        let listed = objects.into_iter().filter_map(|object| {
+            let (expires, id) = object.location.filename()?.split_once('-')?;
+            Some((
+                id.parse().ok()?,
+                expires.parse::<Seconds>().ok()?,
+                object.location,
+            ))
+        });
+        let mut ended = self.ended.lock();
+        let ended = ended.get_or_insert_default();
+        for (id, expires, path) in listed {
+            if expires.saturating_add(CLOCK_SLACK) > seal::now() {
+                ended.insert(id);
+                continue;
+            }
+            ended.remove(&id);
+            let library = self.library.clone();
+            tokio::spawn(
+                async move { timeout(BUCKET_TIMEOUT, library.objects().delete(&path)).await },
+            );
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sign_out_holds_at_once_on_its_node_and_soon_on_the_others() {
+        let library = Arc::new(Library::new(stratum_store::Store::in_memory().raw()));
+        let [own, busy, idle] = [(); 3].map(|()| SignOuts::new(library.clone()));
+        assert_eq!(
+            (own.has(7).await, busy.has(7).await),
+            (Ok(false), Ok(false))
+        );
+        own.add(7, seal::now()).await.unwrap();
+        assert_eq!((own.has(7).await, idle.has(7).await), (Ok(true), Ok(true)));
+        tokio::time::advance(AGE_MAX).await;
+        assert_eq!(
+            (busy.has(7).await, busy.has(8).await),
+            (Ok(true), Ok(false))
+        );
+    }
+}

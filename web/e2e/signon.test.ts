@@ -1,0 +1,157 @@
+// Signing in with a real provider, in the web UI and on the command line.
+
+import { execFile } from "node:child_process";
+import { createHash } from "node:crypto";
+import { appendFileSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import type { Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { expectTotal, results, setUp } from "./browser";
+import { BINARIES } from "./cluster";
+import { logs } from "./otlp";
+import { CLIENT, encoded, IdentityProvider, newSigningKey } from "./provider";
+
+const folder = mkdtempSync(join(tmpdir(), "stratum-sign-on-"));
+const [keys, secret] = [join(folder, "keys.toml"), join(folder, "secret")];
+writeFileSync(secret, `${CLIENT.client_secret}\n`);
+writeFileSync(
+  keys,
+  `key = [{ sha256 = "${createHash("sha256").update("quill").digest("hex")}", tenant = "shop", scopes = ["write"] }]
+  group = [
+    { name = "sre", tenant = "shop", scopes = ["read", "admin"] },
+    { name = "team-cart", tenant = "shop", scopes = ["read"], services = ["cart*"] },
+  ]\n`,
+);
+const provider = new IdentityProvider();
+await provider.listen();
+const signOn = ["--oidc-issuer", provider.issuer, "--oidc-client-id", CLIENT.client_id];
+const { cluster, open, otherOrigins } = setUp(["--keys", keys, ...signOn, "--oidc-client-secret-file", secret]);
+otherOrigins.push(provider.issuer, "http://127.0.0.1:");
+
+beforeAll(async () => {
+  const groups = { operator: ["staff", "sre"], developer: ["team-cart"], leaver: ["sre"], guest: ["staff"] };
+  provider.serve([cluster.pageUrl], groups);
+  for (const service of ["cart", "payments"])
+    await cluster.send(
+      "/v1/logs",
+      logs({ "service.name": service }, [{ ms: Date.now() - 1000, body: "user_4821 paid" }]),
+      "quill",
+    );
+});
+afterAll(() => (provider.close(), rmSync(folder, { recursive: true })));
+
+async function enterName(page: Page, name: string) {
+  await page.getByLabel("Name", { exact: true }).fill(name);
+  await page.keyboard.press("Enter");
+  await page.waitForURL((url) => url.origin !== provider.issuer);
+  return page;
+}
+
+const signIn = async (name: string) => enterName(await open("/auth/login"), name);
+const sessionOf = async (page: Page) => (await page.context().cookies()).find((it) => it.name === "stratum_session");
+
+/** Of the node that the browser has not talked to. */
+const statusWith = async (token: string, headers = {}) =>
+  (await fetch(`${cluster.ingestUrl}/api/v1/me`, { headers: { cookie: `stratum_session=${token}`, ...headers } }))
+    .status;
+
+test("a link leads through the provider to a person's own services, until they sign out", async () => {
+  const page = await open("/logs?q=paid");
+  await page.getByRole("button", { name: "Sign in with your organisation" }).click();
+  await enterName(page, "developer");
+  await expectTotal(page, "1 log");
+  expect(page.url()).toContain("q=paid");
+
+  const { value, httpOnly } = (await sessionOf(page))!;
+  const promoted = `stratum_session_${encoded([2 ** 40, { id: 1, name: "developer", groups: ["sre"] }])}.${value.split(".")[1]}`;
+  expect([httpOnly, await statusWith(value), await statusWith(promoted)]).toEqual([true, 200, 401]);
+  expect(await statusWith(value, { origin: "http://127.0.0.1:1" })).toBe(403);
+  expect(await statusWith(value, { "stratum-tenant": "_audit" })).toBe(403);
+
+  await page.getByRole("button", { name: "developer@example.com" }).click();
+  await page.getByText("cart*").waitFor();
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByRole("dialog", { name: "Sign in to Stratum" }).waitFor();
+  await expect.poll(() => statusWith(value)).toBe(401);
+});
+
+test("someone in no listed group is not let in, and someone who is revoked is put out", async () => {
+  await (await signIn("guest")).getByText("guest@example.com is in no group").waitFor();
+  const { value } = (await sessionOf(await signIn("leaver")))!;
+  expect(await statusWith(value)).toBe(200);
+  appendFileSync(keys, '[[person]]\nname = "leaver@example.com"\nrevoked = true\n');
+  await expect.poll(() => statusWith(value)).toBe(403);
+});
+
+test("forged, expired and replayed tokens are refused", async () => {
+  onTestFinished(() => void (provider.tamper = (token) => token));
+  let earlier = "";
+  // The control, in which the groups are in the token itself.
+  provider.tamper = (token) => (earlier = provider.rewrite(token, { groups: ["sre"] }));
+  const page = await signIn("guest");
+  await expectTotal(page, "2 logs");
+  await page.context().clearCookies({ name: "stratum_session" });
+
+  const cases: [RegExp, (token: string) => string][] = [
+    [/signature/i, (token) => provider.rewrite(token, { groups: ["sre"] }, newSigningKey())],
+    [/signature|parse/i, (token) => `${encoded({ alg: "none" })}.${token.split(".")[1]}.`],
+    [/expired/i, (token) => provider.rewrite(token, { exp: 1_700_000_000 })],
+    [/audience/i, (token) => provider.rewrite(token, { aud: "another client" })],
+    [/issuer/i, (token) => provider.rewrite(token, { iss: `${provider.issuer}/another` })],
+    [/nonce/i, () => earlier],
+  ];
+  for (const [reason, tamper] of cases) {
+    provider.tamper = tamper;
+    const refusal = await page.goto(`${cluster.pageUrl}/auth/login`);
+    expect([refusal!.status(), await sessionOf(page)]).toEqual([401, undefined]);
+    expect(await refusal!.text()).toMatch(reason);
+  }
+});
+
+test("the provider's answer holds once, and only for the browser that asked", async () => {
+  const page = await open("/auth/login");
+  const [login] = await page.context().cookies(`${cluster.pageUrl}/auth/callback`);
+  const callback = page.waitForRequest(/\/auth\/callback\?code/);
+  await enterName(page, "operator");
+  const replay = async (cookie: string) => (await fetch((await callback).url(), { headers: { cookie } })).text();
+  expect(await replay("")).toContain("did not begin in this browser");
+  expect(await replay(`${login!.name}=${login!.value}`)).toContain("invalid_grant");
+});
+
+const stratum = (...args: string[]) =>
+  promisify(execFile)(`${BINARIES}stratum`, args, {
+    env: { STRATUM_URL: cluster.pageUrl, XDG_CONFIG_HOME: folder, BROWSER: "/bin/true" },
+  });
+
+async function logIn(name: string, ...flags: string[]) {
+  const login = stratum("login", ...flags);
+  let said = "";
+  login.child.stderr!.on("data", (text) => (said += text));
+  await expect.poll(() => said).toMatch(/http\S+\n/);
+  const page = await enterName(await open(/http\S+/.exec(said)![0]), name);
+  if (flags.length) login.child.stdin!.end(`${/ticket_\S+/.exec(await page.innerText("body"))![0]}\n`);
+  expect((await login).stderr).toContain(`Signed in as ${name}@example.com`);
+}
+
+test("`stratum login` serves the other commands, and an administrator learns who asked for an id", async () => {
+  await logIn("developer");
+  expect(JSON.parse((await stratum("search", "user_4821", "--json")).stdout).service).toBe("cart");
+  await expect(stratum("audit")).rejects.toMatchObject({ code: 4 });
+  await stratum("logout");
+  await expect(stratum("search")).rejects.toMatchObject({ code: 4 });
+
+  await logIn("operator", "--no-browser");
+  const askers = () => stratum("audit", "tenant:shop", "--asked-for", "user_4821").then(({ stdout }) => stdout, String);
+  await expect.poll(askers).toContain("user:developer@example.com POST /api/v1/search ?");
+
+  const page = await signIn("operator");
+  await page.getByTitle("Your account").click();
+  await page.getByRole("button", { name: "Audit trail" }).click();
+  await page.getByTitle("Your account").getByText("Audit trail").click();
+  await page.getByLabel("Value", { exact: true }).fill("user_4821");
+  await page.keyboard.press("Enter");
+  await page.waitForURL(/fingerprints/);
+  await results(page).filter({ hasText: "user:developer@example.com" }).waitFor();
+});
