@@ -186,9 +186,9 @@ fn reading(table: &Table, rows: &[&Vec<Value>], hidden: Option<usize>) -> Readin
     }
     let value_without_rows = (table.roles[measure] == "count").then_some(0.0);
     let read = |row: &&Vec<Value>| {
-        let labels = names
-            .iter()
-            .filter_map(|(name, &column)| Some((name.clone(), text_of(&row[column])?)));
+        let labels = names.iter().filter_map(|(name, &column)| {
+            Some((name.clone(), label_value(text_of(&row[column])?)))
+        });
         let value: f64 = text_of(&row[measure])?.parse().ok()?;
         // Without groups, there is a row even if nothing matches.
         let has_rows = !(names.is_empty() && Some(value) == value_without_rows);
@@ -199,6 +199,20 @@ fn reading(table: &Table, rows: &[&Vec<Value>], hidden: Option<usize>) -> Readin
         value_without_rows,
         is_complete: table.all_groups,
     }
+}
+
+/// A log's field may have a mebibyte. A long one ends in its hash, so that groups stay apart.
+fn label_value(text: String) -> String {
+    const BYTES_MAX: usize = 256;
+    if text.len() <= BYTES_MAX {
+        return text;
+    }
+    let hash = blake3::hash(text.as_bytes()).to_hex();
+    format!(
+        "{}…{}",
+        &text[..text.floor_char_boundary(BYTES_MAX)],
+        &hash[..12]
+    )
 }
 
 fn text_of(cell: &Value) -> Option<String> {

@@ -25,6 +25,10 @@ const BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
 const UNWRITTEN_MAX: i64 = 20;
 /// After an outage only the last so many windows are judged.
 const CATCH_UP_MAX: i64 = 1_000;
+/// A search runs out of time if its node is paused, too. So a window is given up only at this failure in a row.
+const ATTEMPTS_MAX: u32 = 3;
+/// A rule that falls so much further behind will never catch up.
+const LAG_GROWTH_MAX: Nanos = 2 * MINUTE;
 const RENEWAL_PERIOD: Nanos = 30 * SECOND;
 const REDELIVERY_PAUSE: Nanos = 5 * SECOND;
 /// Alertmanager resolves an alert that has not been renewed for so long.
@@ -35,12 +39,12 @@ pub struct Context {
     pub node: Arc<dyn Node>,
     pub library: Arc<Library>,
     pub notifier: Notifier,
-    /// Keeps many rules that are due at once from taking all of a node's places for queries.
-    pub searches: Semaphore,
 }
 
 pub struct Runner {
     context: Arc<Context>,
+    /// The tenant's own. It keeps many rules that are due at once from taking all of a node's places for queries.
+    searches: Arc<Semaphore>,
     tenant: Tenant,
     path: Path,
     state: GroupState,
@@ -49,20 +53,45 @@ pub struct Runner {
     /// Something has changed that a new owner, or the API, should know of.
     is_dirty: bool,
     failing_since: Option<Nanos>,
+    /// At the window that is next, not counting those that met an outage.
+    failed_attempts: u32,
+    lag: Lag,
     next_delivery: Nanos,
     next_write: Nanos,
 }
 
+/// By how much evaluations are late.
+#[derive(Default)]
+struct Lag {
+    last: Nanos,
+    /// How many evaluations in a row have each been later than the last, and by how much in all.
+    growth: (u32, Nanos),
+}
+
+impl Lag {
+    /// A leap, as after a pause, and a few slow searches on cold caches are no sign of that.
+    fn keeps_growing(&mut self, lag: Nanos) -> bool {
+        self.growth = match lag - std::mem::replace(&mut self.last, lag) {
+            more @ 1.. => (self.growth.0 + 1, self.growth.1 + more),
+            _ => (0, 0),
+        };
+        self.growth.0 >= 10 && self.growth.1 > LAG_GROWTH_MAX
+    }
+}
+
 impl Runner {
-    pub fn new(context: Arc<Context>, of_group: &Rule) -> Self {
+    pub fn new(context: Arc<Context>, searches: Arc<Semaphore>, of_group: &Rule) -> Self {
         Self {
             context,
+            searches,
             tenant: of_group.tenant.clone(),
             path: of_group.group.clone(),
             state: GroupState::default(),
             written: None,
             is_dirty: false,
             failing_since: None,
+            failed_attempts: 0,
+            lag: Lag::default(),
             next_delivery: Nanos::MIN,
             next_write: Nanos::MIN,
         }
@@ -118,18 +147,33 @@ impl Runner {
             return Ok(Duration::from_nanos(early));
         }
 
-        let place = self.context.searches.acquire().await;
+        if self.lag.keeps_growing(now - (end + delay)) {
+            self.state.evaluated = last_due(now);
+            return Err(SearchError {
+                message: "its searches, with its tenant's other rules', take longer than `every`"
+                    .into(),
+                is_passing: false,
+            });
+        }
+        let place = self.searches.acquire().await;
         let readings = evaluate(&*self.context.node, rules, end).await;
         drop(place);
         let readings = match readings {
             Ok(readings) => readings,
             Err(error) if error.is_passing => return Err(error),
             Err(error) => {
-                self.state.evaluated = last_due(now);
+                self.failed_attempts += 1;
+                if self.failed_attempts >= ATTEMPTS_MAX {
+                    self.state.evaluated = last_due(now);
+                }
                 return Err(error);
             }
         };
-        (self.state.evaluated, self.failing_since) = (end, None);
+        (
+            self.state.evaluated,
+            self.failing_since,
+            self.failed_attempts,
+        ) = (end, None, 0);
         let pending_before = self.state.pending_count();
         for (rule, reading) in rules.iter().zip(readings).filter(|it| first(it.0) <= end) {
             let changes = self.state.judge(rule, &reading, end);
@@ -166,6 +210,7 @@ impl Runner {
     fn fail(&mut self, rules: &[Arc<Rule>], error: &SearchError, now: Nanos) {
         metrics::counter!("stratum_alert_evaluations_total", "outcome" => "failed")
             .increment(rules.len() as u64);
+        self.lag = Lag::default();
         if now - *self.failing_since.get_or_insert(now) >= FAILURE_GRACE || !error.is_passing {
             let raised = rules
                 .iter()

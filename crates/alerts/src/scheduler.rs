@@ -23,6 +23,7 @@ use crate::{
 const PERIOD: Duration = Duration::from_secs(10);
 /// While rules are being saved, each of which asks for a look.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
+/// Of each tenant, so that one's slow rules hold up no other's.
 const SEARCHES_MAX: usize = 8;
 
 struct Running {
@@ -35,6 +36,7 @@ struct Scheduler {
     /// As last read. They go on being evaluated while the bucket cannot be listed.
     rules: HashMap<(Tenant, String), (Arc<Saved>, Arc<Rule>)>,
     running: HashMap<Path, Running>,
+    searches: HashMap<Tenant, Arc<Semaphore>>,
     /// The alerts about rules that are damaged, or of a later release. They are kept in memory alone.
     unreadable: HashMap<Tenant, GroupState>,
 }
@@ -46,18 +48,17 @@ pub async fn run(
     notifier: Notifier,
     changed: Arc<Notify>,
 ) {
-    let searches = Semaphore::new(SEARCHES_MAX);
     let context = Arc::new(Context {
         node,
         library,
         notifier,
-        searches,
     });
-    let (rules, running, unreadable) = Default::default();
+    let (rules, running, searches, unreadable) = Default::default();
     let mut scheduler = Scheduler {
         context,
         rules,
         running,
+        searches,
         unreadable,
     };
     loop {
@@ -128,7 +129,9 @@ impl Scheduler {
                 .send_replace(groups.remove(path).unwrap_or_default());
         }
         for (path, rules) in groups {
-            let runner = Runner::new(self.context.clone(), &rules[0]);
+            let searches = self.searches.entry(rules[0].tenant.clone());
+            let searches = searches.or_insert_with(|| Semaphore::new(SEARCHES_MAX).into());
+            let runner = Runner::new(self.context.clone(), searches.clone(), &rules[0]);
             let (rules, receiver) = watch::channel(rules);
             let task = AbortOnDropHandle::new(tokio::spawn(runner.run(receiver)));
             self.running.insert(path, Running { rules, task });

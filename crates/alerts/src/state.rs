@@ -10,6 +10,8 @@ use crate::group::{Labels, Reading, Rule};
 
 /// Of one rule. With more, nobody could read the notifications, and the rule raises that instead.
 const FIRING_MAX: usize = 5_000;
+/// Of one rule's alerts, each of which repeats its link, labels and description. One that has long ones may have fewer.
+const REPEATED_BYTES_MAX: usize = 2 << 20;
 /// With those that are only pending, or are watched for falling silent.
 const SERIES_MAX: usize = 20_000;
 /// A group that has had no rows for so long is taken to be gone for good, as a replaced pod is.
@@ -199,7 +201,13 @@ impl RuleState {
             all.entry(labels).or_insert(new).seen = at;
         }
 
-        let mut room = FIRING_MAX.saturating_sub(all.values().flat_map(|it| &it.firing).count());
+        let own_labels = definition.labels.iter().flat_map(<[_; 2]>::from);
+        let repeated: usize = own_labels
+            .chain(&definition.description)
+            .map(String::len)
+            .sum();
+        let firing_max = FIRING_MAX.min(REPEATED_BYTES_MAX / (repeated + rule.link(at).len()));
+        let mut room = firing_max.saturating_sub(all.values().flat_map(|it| &it.firing).count());
         let (mut changes, mut is_crowded) = (Vec::new(), false);
         for mut series in all.into_values() {
             let measured = reading.values.get(&series.labels).copied();
@@ -241,7 +249,7 @@ impl RuleState {
         }
         changes.extend(match is_crowded {
             true => {
-                let why = format!("over {FIRING_MAX} of its groups fire, or over {SERIES_MAX} must be watched. Group by less");
+                let why = format!("over {firing_max} of its groups fire, or over {SERIES_MAX} must be watched. Group by less");
                 self.fail(rule, &why, at)
             }
             false => self.failure.take().map(|it| it.ended_at(at)),

@@ -29,6 +29,8 @@ struct World {
     lines: Vec<(&'static str, Range<i64>)>,
     live: Mutex<BTreeSet<String>>,
     is_stale: Mutex<bool>,
+    /// A search takes so much longer. From 30 on it runs out of time.
+    search_seconds: Mutex<u64>,
     receivers_are_down: Mutex<bool>,
     questions: Mutex<Vec<Question>>,
     /// With the path, and the time.
@@ -52,7 +54,14 @@ impl Node for TestNode {
     }
 
     async fn search(&self, question: Question) -> Result<Table, SearchError> {
-        sleep(Duration::from_millis(10)).await;
+        let seconds = *self.0.search_seconds.lock();
+        sleep(Duration::from_millis(10 + 1000 * seconds)).await;
+        if seconds >= 30 {
+            return Err(SearchError {
+                message: "too late".into(),
+                is_passing: false,
+            });
+        }
         let [from, to] = [question.from, question.to].map(|it| (it - self.0.origin) / SECOND);
         self.0.questions.lock().push(question);
         let counts = self
@@ -94,6 +103,7 @@ impl World {
             lines,
             live,
             is_stale,
+            search_seconds: Mutex::default(),
             receivers_are_down,
             questions,
             received,
@@ -190,7 +200,11 @@ impl World {
     }
 
     async fn status(&self) -> Value {
-        json!(statuses(&self.library(), &Tenant::default()).await.unwrap()[0])
+        json!(
+            statuses(&self.library(), &Tenant::default(), |_| true)
+                .await
+                .unwrap()[0]
+        )
     }
 }
 
@@ -390,4 +404,57 @@ async fn text_from_logs_is_inert_in_a_chat() {
         .unwrap();
     let start = "[FIRING] `busy service=' &lt;!channel&gt; &lt;http://a.test|b&gt;: 20 is above 15, over 30s` http://stratum.test/logs?q=";
     assert!(text.starts_with(start), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_search_that_runs_out_of_time_loses_no_window() {
+    let world = World::new(&[("cart", 100..130)]);
+    world.save("busy", json!({ "above": 5 })).await;
+    let node = world.start("a");
+    world.until(50).await;
+    drop(node);
+    world.until(600).await;
+    *world.search_seconds.lock() = 30;
+    let _node = world.start("a");
+    world.until(610).await;
+    *world.search_seconds.lock() = 0;
+    world.until(700).await;
+    assert!(
+        world.heard().contains(&"firing busy cart".into()),
+        "{:?}",
+        world.heard()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_cannot_keep_up_says_so_and_judges_the_present() {
+    let world = World::new(&[("cart", 3000..3600)]);
+    world
+        .save("busy", json!({ "above": 5, "every": "10s" }))
+        .await;
+    let _node = world.start("a");
+    world.until(50).await;
+    *world.search_seconds.lock() = 25;
+    world.until(3400).await;
+    for heard in ["firing StratumRuleFailed", "firing busy cart"] {
+        assert!(world.heard().contains(&heard.into()), "{:?}", world.heard());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_values_and_descriptions_make_no_huge_state() {
+    let name = |number| &*format!("{}{number}", "x".repeat(50_000)).leak();
+    let world = World::new(&Vec::from_iter((0..200).map(|it| (name(it), 0..30))));
+    world
+        .save(
+            "wide",
+            json!({ "above": 0, "description": "d".repeat(60_000) }),
+        )
+        .await;
+    let _node = world.start("a");
+    world.until(50).await;
+    let heard = world.heard();
+    assert!(heard.contains(&"firing StratumRuleFailed".into()) && heard.iter().all_unique());
+    let received = world.received.lock();
+    assert!(received.iter().all(|it| it.2.to_string().len() < 3 << 20));
 }
