@@ -93,6 +93,9 @@ pub struct Args {
     /// With this, the accidents scenario also sends retries of every age.
     #[arg(long, help_heading = SERVER_FLAGS)]
     pub(super) id_window: Option<humantime::Duration>,
+    /// Adds a tenant who saves things, and has an alert rule. It is for the scenarios with keys.
+    #[arg(long, conflicts_with_all = ["nodes", "upgrade_from"])]
+    pub(super) alerts: bool,
 }
 
 const SERVER_FLAGS: &str = "The servers' flags (with --nodes, say what they were started with)";

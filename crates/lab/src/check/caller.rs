@@ -4,6 +4,13 @@ use serde::{Deserialize, Serialize};
 
 /// For `stratum serve --keys`.
 pub const KEYS: &str = include_str!("keys.toml");
+/// What `--alerts` adds to them. Release 0.1 would refuse its scope `edit`.
+pub const WATCHERS_KEY: &str = r#"
+[[key]]
+sha256 = "0e7f3c5c909ce8afb978a208d639e85af2171df2ec0003a07f13ad97878ef053"
+tenant = "falcon"
+scopes = ["write", "read", "edit"]
+"#;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Caller {
@@ -17,6 +24,8 @@ pub enum Caller {
     Neighbour,
     /// A tenant who has never written.
     Newcomer,
+    /// A tenant who saves things, and trips an alert rule.
+    Watcher,
     /// With a key that is not in the file.
     Forger,
     Nobody,

@@ -52,6 +52,14 @@ pub enum Event {
         output: String,
     },
     Watched(Watch),
+    /// A log that trips the alert rule was acked in time for that.
+    Pulsed {
+        at: Moment,
+        name: String,
+    },
+    /// All the pulses that the webhook has been told of, at the end.
+    Fired(Vec<String>),
+    Saved(Saving),
     /// What `EXPLAIN ANALYZE` said of a count that had just been answered.
     Explained {
         sql: String,
@@ -92,6 +100,16 @@ pub enum Event {
     Verified(Verification),
     /// Something that the run could not do, and its reader should know.
     Note(String),
+}
+
+/// A reading of a saved search. Version 0 is its absence.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saving {
+    pub at: Moment,
+    pub name: String,
+    /// From the last that was confirmed to the last that was sent.
+    pub versions: Range<u32>,
+    pub found: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

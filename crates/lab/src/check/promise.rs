@@ -47,6 +47,8 @@ promises! {
     FilesOutliveReaders: "No file is deleted while a readable snapshot lists it.",
     DamageNamed: "A damaged or lost data file gives an error that names it.",
     Expiry: "Records past the retention expire.",
+    Fires: "A rule fires for every record that was acked before its window was judged, and the receiver is told.",
+    StaysSaved: "A saved thing is read on any node as it was last confirmed, or as it was sent since.",
     StopsWhenUnsafe: "With conditional PUTs ignored or an older catalog, nothing new is acked, and the cause is named.",
     Recovers: "No node dies of itself, and after a fault every node acks and answers again unaided.",
     MemoryBound: "A node stays under --memory.",

@@ -29,8 +29,14 @@ pub async fn run(args: &Args, seed: u64, dir: &Path) -> anyhow::Result<()> {
     let rig = Rig::start(args, dir).await?;
     let load = start_load(args, seed, dir, rig.targets()?).await?;
     let script = async {
+        if args.alerts {
+            load.start_watching().await?;
+        }
         inject(args, &rig, &load).await?;
         load.stop().await;
+        if let Some(webhook) = &rig.webhook {
+            load.end_watching(webhook).await;
+        }
         take_stock(args, &rig, &load, dir).await?;
         last_audit(&load).await;
         Ok(())

@@ -3,6 +3,7 @@
 
 mod access;
 mod accidents;
+mod alerts;
 mod answers;
 mod causes;
 mod equal_records;
@@ -46,6 +47,7 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         one.and_so(Promise::Isolated)
     }));
     accidents::check(events, &facts, &mut findings);
+    alerts::check(events, &facts, &mut findings);
     let mut measures = operations::check(events, &facts, &mut findings);
     measures.sicknesses = sickness::check(events, &facts, &mut findings);
     let has_retries = facts.settings.scenario == Scenario::Retries;

@@ -13,6 +13,7 @@ mod readers;
 mod retriers;
 mod state;
 mod target;
+mod watchers;
 mod writers;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use super::plan::Scenario;
 pub use flight::ask_over_flight;
 pub use state::{Load, sleep};
 pub use target::Target;
+pub use watchers::Webhook;
 
 /// Writes, or rounds of questions, under way at once. Beyond it the load waits, as a client's full
 /// queue would.

@@ -36,6 +36,10 @@ pub(super) struct Ledger {
     /// For each node, when the last write that it acked began, and the last query that it answered
     /// afresh.
     pub(super) last_served: Vec<[Moment; 2]>,
+    /// Those that must fire.
+    pub(super) pulses: Vec<String>,
+    /// By name, the versions that a saved search may have.
+    pub(super) savings: Vec<(String, std::ops::Range<u32>)>,
 }
 
 impl Load {
@@ -50,6 +54,8 @@ impl Load {
                 acked_records: 0,
                 retention_s,
                 last_served,
+                pulses: Vec::new(),
+                savings: Vec::new(),
             });
             Arc::new(Self {
                 recorder,

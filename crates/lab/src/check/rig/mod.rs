@@ -20,9 +20,9 @@ use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
 
 use super::args::Args;
-use super::caller::KEYS;
+use super::caller::{KEYS, WATCHERS_KEY};
 use super::history::{Event, Fault, Inventory, Sample, Verification};
-use super::load::{Load, Target, sleep};
+use super::load::{Load, Target, Webhook, sleep};
 use super::plan::{FaultKind, Scenario};
 use crate::cluster::{Cluster, NodeSpec, Store};
 use bucket::Bucket;
@@ -51,6 +51,8 @@ pub struct Rig {
     network: Network,
     bucket: Bucket,
     shim: Shim,
+    /// With `--alerts`.
+    pub webhook: Option<Webhook>,
     args: Args,
     /// Owns the folder that the disks are mounted in, so it is dropped after them.
     _cluster: Cluster,
@@ -70,7 +72,15 @@ impl Rig {
         )?
         .keep_logs_in(logs)?;
         let keys = cluster.scratch().join("keys.toml");
-        std::fs::write(&keys, KEYS)?;
+        let (webhook, more_keys) = match args.alerts {
+            true => (Some(Webhook::start().await?), WATCHERS_KEY),
+            false => (None, ""),
+        };
+        ensure!(
+            args.has_tenants() || !args.alerts,
+            "--alerts needs a scenario with keys"
+        );
+        std::fs::write(&keys, [KEYS, more_keys].concat())?;
         let mut disks = Vec::new();
         for index in 0..NODES {
             let mut spec = NodeSpec::new(if index < SERVERS {
@@ -113,6 +123,9 @@ impl Rig {
             if args.has_tenants() {
                 spec = spec.flag("keys", keys.display());
             }
+            if let Some(webhook) = &webhook {
+                spec = spec.flag("alert-webhook", &webhook.url);
+            }
             spec.env.extend(bucket.credentials.clone());
             let node = cluster.add(shim.preload(spec, index)?)?;
             node.spec.advertise = Some(network.front(index, node.peer())?);
@@ -138,6 +151,7 @@ impl Rig {
             network,
             bucket,
             shim,
+            webhook,
             args: args.clone(),
             _cluster: cluster,
         })
