@@ -1,4 +1,4 @@
-//! A service that logs a fatal error and falls silent.
+//! A service that logs a fatal error and falls silent, or that does so over and over.
 //!
 //! It leaves one line, which no test of shares can notice and no sample is likely to hold, while its
 //! callers log thousands. So it is judged from exact counts, and ranked by what began when it ended.
@@ -16,6 +16,8 @@ const SHUTDOWN_MAX: Nanos = 10 * SECOND;
 const SILENCE_MIN: Nanos = 20 * SECOND;
 /// At the rate of so many rows, chance leaves a stretch as long empty once in 20,000 times.
 const ROWS_BEFORE_MIN: f64 = 10.0;
+/// Fewer fatal lines are no loop.
+const LOOP_LINES_MIN: f64 = 5.0;
 /// Timeouts, retries and queues may hide a crash from its callers for so long.
 pub const CRASH_DELAY_MAX: Nanos = 5 * MINUTE;
 
@@ -25,6 +27,28 @@ pub struct Crash<'a> {
     pub line: Line<'a>,
     /// The time of the service's first row in [`Self::aftermath`], or the present if it has none.
     pub silent_until: Nanos,
+    /// If it has, `line` is the first of them, and `silent_until` just after the last.
+    pub repeats: Option<Repeats>,
+}
+
+/// The fatal lines of a crash loop.
+#[derive(Clone, Copy, Debug)]
+pub struct Repeats {
+    pub lines: usize,
+    /// The start of the selection. Trouble that was there already seems to begin then.
+    pub seen_from: Nanos,
+}
+
+impl Repeats {
+    /// Whether so many fatal `lines` in these `times` are a loop. For as long before, the service must have
+    /// had other rows and no fatal line, which rules out a job that always ends with one.
+    pub fn are_a_loop(lines: f64, times: TimeRange, [fatal_before, rows_before]: [f64; 2]) -> bool {
+        let length = times.max - times.min;
+        lines >= LOOP_LINES_MIN.max((length / CRASH_DELAY_MAX) as f64)
+            && length >= SHUTDOWN_MAX + SILENCE_MIN
+            && fatal_before == 0.0
+            && rows_before >= ROWS_BEFORE_MIN
+    }
 }
 
 impl<'a> Crash<'a> {
@@ -48,8 +72,9 @@ impl<'a> Crash<'a> {
 
     /// Whether the suspect's trouble began when this service ended.
     pub fn explains(&self, suspect: &Suspect) -> bool {
-        let delay = suspect.findings[0].onset - self.line.origin.time;
-        (-SHUTDOWN_MAX..=CRASH_DELAY_MAX).contains(&delay)
+        let ended = self.line.origin.time;
+        let seen = self.repeats.map_or(ended, |it| it.seen_from.max(ended));
+        (ended - SHUTDOWN_MAX..=seen + CRASH_DELAY_MAX).contains(&suspect.findings[0].onset)
     }
 
     /// Puts its service before those whose trouble it explains.
@@ -89,9 +114,12 @@ impl<'a> Crash<'a> {
                 service: origin.service,
                 name: "",
             },
-            change: Change::FallsSilent {
-                last,
-                silence: max - min,
+            change: match self.repeats {
+                Some(Repeats { lines, .. }) => Change::CrashLoops { first: last, lines },
+                None => Change::FallsSilent {
+                    last,
+                    silence: max - min,
+                },
             },
             shares: [1.0, 0.0],
             cause: None,

@@ -98,6 +98,8 @@ pub enum Change<'a> {
     EndsAfter(Operation<'a>),
     /// Its service logs this fatal error, and then nothing for so long.
     FallsSilent { last: Message, silence: Nanos },
+    /// Its service logs so many fatal errors, after none.
+    CrashLoops { first: Message, lines: usize },
 }
 
 /// What sets the affected traces apart from the service's others.
@@ -170,6 +172,13 @@ impl Display for Finding<'_> {
             Change::StopsCalling(it) => write!(f, "{subject} does not call {} {often}", call(it)),
             Change::EndsAfter(it) => {
                 write!(f, "{subject} goes no further than {} {often}", call(it))
+            }
+            Change::CrashLoops { first, lines } => {
+                write!(
+                    f,
+                    "{service} logs {lines} fatal errors such as “{}”",
+                    quote(first)
+                )
             }
             Change::FallsSilent { last, silence } => {
                 let (last, silence) = (quote(last), length(*silence));

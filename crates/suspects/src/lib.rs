@@ -30,7 +30,7 @@ mod stretch;
 mod tests;
 
 pub use baseline::widened;
-pub use crash::{CRASH_DELAY_MAX, Crash};
+pub use crash::{CRASH_DELAY_MAX, Crash, Repeats};
 pub use finding::{Cause, Change, Finding, Message, Operation, Suspect};
 pub use observe::{ERROR_WORDS, MESSAGE_BYTES_MAX, has_error_word};
 pub use shortlist::{Changed, Counts, History, incidents, shortlist};

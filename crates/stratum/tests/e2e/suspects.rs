@@ -122,3 +122,43 @@ async fn a_service_in_a_crash_loop_comes_before_its_callers() {
     let found = suspects(&bed, "", at(0), at(3600)).await;
     assert_eq!(names(&found), ["ledger", "cart"], "{found:?}");
 }
+
+#[tokio::test]
+async fn so_does_one_that_crashes_every_few_seconds_but_not_a_job_that_always_ends_fatally() {
+    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - 2 * HOUR);
+    let at = |second: u64| start + second * SECOND;
+    let is_down = |second: u64| (1800..2700).contains(&second);
+    let ledger = (0..3600).filter_map(|second| match (is_down(second), second % 10) {
+        (true, 0) => Some(line(at(second), "fatal", "out of memory", &[])),
+        (true, 1..9) => None,
+        _ => Some(line(at(second), "info", "posted", &[])),
+    });
+    let cart = (0..3600).map(|it| {
+        line(
+            at(it),
+            if is_down(it) { "error" } else { "info" },
+            "called",
+            &[],
+        )
+    });
+    let job = (0..3600).map(|it| {
+        line(
+            at(it),
+            if it % 30 == 0 { "fatal" } else { "info" },
+            "ran",
+            &[],
+        )
+    });
+    for export in [
+        logs_of("ledger", ledger),
+        logs_of("cart", cart),
+        logs_of("job", job),
+    ] {
+        bed.store(&export).await;
+    }
+    for (from, to) in [(0, 3600), (1700, 2000), (2300, 2700)] {
+        let found = suspects(&bed, "", at(from), at(to)).await;
+        assert_eq!(names(&found), ["ledger", "cart"], "{from}: {found:?}");
+    }
+    assert_eq!(names(&suspects(&bed, "", at(600), at(1200)).await), [""; 0]);
+}

@@ -62,7 +62,9 @@ pub fn evidence(finding: &Finding) -> Evidence {
         Change::Unanswered { .. } | Change::EndsAfter(_) => ("stopped", Signal::Spans, own_spans),
         Change::StopsLogging(message) => ("stopped", Signal::Logs, logs_of(message, false)),
         Change::StopsCalling(callee) => ("stopped", Signal::Spans, spans_of(*callee)),
-        Change::FallsSilent { .. } => ("crash", Signal::Logs, format!("{service} level:fatal")),
+        Change::FallsSilent { .. } | Change::CrashLoops { .. } => {
+            ("crash", Signal::Logs, format!("{service} level:fatal"))
+        }
     };
     // What has stopped would not be found on the release or the host that stopped it.
     if let Some(cause) = finding.cause {
