@@ -4,6 +4,7 @@ use std::{fmt, ops::Range, time::Duration};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::Value;
 use stratum_model::{DAY, Nanos, Signal, nanos};
 use stratum_search::{Mistake, Search, parse_time};
 
@@ -35,8 +36,24 @@ pub trait Document: DeserializeOwned + JsonSchema {
         let parser = &mut serde_json::Deserializer::from_str(json);
         let document: Self = serde_path_to_error::deserialize(parser)
             .map_err(|error| Invalid::new(error.path(), error.inner()))?;
+        check_spelling(&serde_json::from_str(json).unwrap_or_default())?;
         document.check().map(|()| document)
     }
+}
+
+/// serde also takes a list for a struct, and an object for an enum. A document is kept as it was
+/// sent, and one such would break the web UI's list for everyone.
+fn check_spelling(document: &Value) -> Result<(), Invalid> {
+    let members = |name| document[name].as_array().into_iter().flatten();
+    let mut parts = members("panels")
+        .chain(members("variables"))
+        .chain([document]);
+    let is_plain = parts.all(|it| it.is_object() && !it["signal"].is_object());
+    require(
+        is_plain,
+        ".",
+        "a document, a panel and a variable are objects, and `signal` is a text",
+    )
 }
 
 /// A mistake in a document.
@@ -186,6 +203,10 @@ mod tests {
             r#"{"panels": [{"query": "", "width": 0}]}"#,
             "panels[0].width",
         );
+        check::<Dashboard>(
+            r#"{"panels": [[null, "x", [], "logs", 3]]}"#,
+            "a document, a panel",
+        );
         let rule =
             |query: &str, rest: &str| format!(r#"{{"query": "{query}", "window": "5m", {rest}}}"#);
         let count = "| stats count()";
@@ -199,6 +220,11 @@ mod tests {
                 "| stats count() by time(1m)",
                 r#""every": "1m", "above": 1"#,
                 "query: a rule judges",
+            ),
+            (
+                "| stats count_if(level:fatal)",
+                r#""every": "1m", "no_data": true"#,
+                "no_data:",
             ),
             (count, r#""every": "1m""#, "give `above`"),
             (count, r#""every": "0s", "above": 1"#, "every:"),

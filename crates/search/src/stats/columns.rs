@@ -34,6 +34,11 @@ impl Stats {
         self.shown.iter().enumerate().map(role).collect()
     }
 
+    /// Whether the column that is shown at this place counts every row.
+    pub fn counts_all_rows(&self, place: usize) -> bool {
+        matches!(self.measure_in(self.shown[place]), Some(Measure::CountRows))
+    }
+
     /// Of the column whose role is [`Role::Time`].
     pub fn step(&self, steps: Steps) -> Option<Nanos> {
         let (_, length) = self.time_column()?;
