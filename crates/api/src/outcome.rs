@@ -142,7 +142,7 @@ impl Record {
 
     fn report_export(&self, path: &str) {
         let what = match self.status {
-            200 => return,
+            200..300 => return,
             HUNG_UP => "an export's client hung up before its answer",
             503 => {
                 let is_overload = self.failure.as_ref().is_some_and(|it| it.is_overload);
