@@ -255,7 +255,7 @@ impl<'a> PartBuilder<'a> {
         match self.part {
             Part::Words(tokens) => (self
                 .sentences
-                .get_or_insert_with(|| Sentences::new(*tokens)))
+                .get_or_insert_with(|| Sentences::new(*tokens, self.block.row_count())))
             .append(&stored, column == Column::Fixed(Fixed::Template)),
             _ => self.columns.push(stored),
         }

@@ -6,7 +6,7 @@
 //!
 //! Invariant: words that follow each other in a sentence, with no [`BREAK`], do so in the body.
 
-use std::ops::Range;
+use std::{hint::select_unpredictable, ops::Range};
 
 use arrow::array::ArrayRef;
 use stratum_format::{
@@ -30,15 +30,15 @@ const WORDS_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS);
 
 const SHORT_BYTES_MAX: usize = size_of::<u128>();
 /// By their number.
-static FIRST_BYTES: [u128; SHORT_BYTES_MAX] = {
-    let (mut masks, mut bytes) = ([0; SHORT_BYTES_MAX], 0);
-    while bytes < masks.len() {
+static FIRST_BYTES: [u128; SHORT_BYTES_MAX + 1] = {
+    let (mut masks, mut bytes) = ([u128::MAX; SHORT_BYTES_MAX + 1], 0);
+    while bytes < SHORT_BYTES_MAX {
         masks[bytes] = (1 << (8 * bytes)) - 1;
         bytes += 1;
     }
     masks
 };
-const RECENT_BITS: u32 = 13;
+const RECENT_MAX: usize = 1 << 15;
 
 /// Ports, codes, sizes and durations are no longer, and ids are.
 const NUMBER_BYTES_MAX: u32 = 6;
@@ -69,16 +69,19 @@ struct Cutter {
     long_separators: Interner<u8>,
     recent: Recent,
     /// The text at hand, in lower case, with room to load a short word from its last byte.
-    padded: Vec<u8>,
+    padded: Vec<[u8; SHORT_BYTES_MAX]>,
     sentence: Vec<u32>,
 }
 
-/// A direct-mapped cache of short words and separators, by their bytes. It spares nine look-ups in ten.
-struct Recent(Vec<(u128, Known)>);
+/// A direct-mapped cache of short words with the separators before them, by their bytes. It spares nine
+/// look-ups in ten.
+#[derive(Default)]
+struct Recent(Vec<([u64; 2], Known)>);
 
 #[derive(Clone, Copy, Default)]
 struct Known {
-    number: u32,
+    /// As a sentence has it.
+    word: u32,
     precedes_codes: bool,
 }
 
@@ -106,9 +109,13 @@ impl Tokens {
 }
 
 impl Sentences {
-    pub fn new(tokens: Tokens) -> Self {
+    pub fn new(tokens: Tokens, rows: usize) -> Self {
         let mut sentences = Self::default();
         sentences.cutter.tokens = tokens;
+        sentences.cutter.recent = Recent(vec![
+            Default::default();
+            (4 * rows).next_power_of_two().min(RECENT_MAX)
+        ]);
         sentences
     }
 
@@ -148,13 +155,15 @@ impl Cutter {
             sentence,
         } = self;
         padded.clear();
-        padded.extend_from_slice(normal);
-        padded.extend([0; SHORT_BYTES_MAX]);
-        let chunks = padded.as_chunks_mut().0.iter_mut();
-        chunks.for_each(|chunk| *chunk = lower_case(*chunk));
+        let (whole, rest) = normal.as_chunks();
+        let mut last = [0; SHORT_BYTES_MAX];
+        last[..rest.len()].copy_from_slice(rest);
+        padded.extend(whole.iter().copied().map(lower_case));
+        padded.extend([lower_case(last), [0; SHORT_BYTES_MAX]]);
+        let padded = padded.as_flattened();
         sentence.clear();
         let (mut last_end, mut is_broken, mut codes_left) = (0, true, 0usize);
-        for_each_window(&padded[..normal.len()], |window| {
+        for_each_window(normal, |window| {
             let masked = tokens.masked(window);
             let may_be_codes = masked & !window.at_least(CODE_BYTES_MAX as u32 + 1);
             let mut ahead = window.at_least(1);
@@ -168,15 +177,18 @@ impl Cutter {
                 is_broken |= ahead & (next - 1) != 0;
                 ahead &= !(next | (next - 1));
                 let word = window.place_of(next);
-                let separator = std::mem::replace(&mut last_end, word.end)..word.start;
-                let code = match std::mem::take(&mut is_broken) {
-                    true => None,
-                    false => separator_code(&padded[separator.clone()], || {
-                        Some(recent.know(padded, separator, long_separators).number)
-                    }),
-                };
-                let known = recent.know(padded, word, vocabulary);
-                sentence.push(known.number << SEPARATOR_BITS | code.unwrap_or(BREAK));
+                let separator = std::mem::replace(&mut last_end, word.end);
+                let start =
+                    select_unpredictable(std::mem::take(&mut is_broken), word.start, separator);
+                let known = recent.know(padded, start..word.end, || {
+                    Known::of(
+                        &padded[start..word.start],
+                        &padded[word],
+                        vocabulary,
+                        long_separators,
+                    )
+                });
+                sentence.push(known.word);
                 codes_left = codes_left.saturating_sub(1);
                 if known.precedes_codes || codes_left > 0 {
                     // As a branch, so that the next word need not wait for this one's look-up.
@@ -197,28 +209,27 @@ fn lowest(bits: u64) -> u64 {
     bits & bits.wrapping_neg()
 }
 
-impl Default for Recent {
-    fn default() -> Self {
-        Self(vec![Default::default(); 1 << RECENT_BITS])
-    }
-}
-
 impl Recent {
-    /// Of the text at `place`, which is interned in `all`. No word equals a separator.
+    /// Of the text at `place`.
     #[inline(always)]
-    fn know(&mut self, padded: &[u8], place: Range<usize>, all: &mut Interner<u8>) -> Known {
+    fn know(
+        &mut self,
+        padded: &[u8],
+        place: Range<usize>,
+        look_up: impl FnOnce() -> Known,
+    ) -> Known {
         let bytes = padded[place.start..].first_chunk().expect("it is padded");
-        if place.len() >= SHORT_BYTES_MAX {
-            return Known::of(&padded[place], all);
-        }
-        // With its length, since a separator may have zeros.
-        let key = u128::from_le_bytes(*bytes) & FIRST_BYTES[place.len()];
-        let key = key | (place.len() as u128) << (u128::BITS - 8);
-        let hash =
-            (key as u64 ^ ((key >> 64) as u64).rotate_left(8)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let cached = &mut self.0[(hash >> (u64::BITS - RECENT_BITS)) as usize];
-        if cached.0 != key {
-            *cached = (key, Known::of(&padded[place], all));
+        let Some(mask) = FIRST_BYTES.get(place.len()) else {
+            return look_up();
+        };
+        // It ends with a word, and so not with a zero.
+        let key = u128::from_le_bytes(*bytes) & mask;
+        let key = [key as u64, (key >> 64) as u64];
+        let hash = (key[0] ^ key[1].rotate_left(8)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let slot = (hash >> (u64::BITS - RECENT_MAX.ilog2())) as usize & (self.0.len() - 1);
+        let cached = &mut self.0[slot];
+        if (cached.0[0] ^ key[0]) | (cached.0[1] ^ key[1]) != 0 {
+            *cached = (key, look_up());
         }
         cached.1
     }
@@ -226,10 +237,16 @@ impl Recent {
 
 impl Known {
     #[inline(never)]
-    fn of(text: &[u8], all: &mut Interner<u8>) -> Self {
+    fn of(
+        separator: &[u8],
+        word: &[u8],
+        vocabulary: &mut Interner<u8>,
+        long_separators: &mut Interner<u8>,
+    ) -> Self {
+        let code = separator_code(separator, || Some(long_separators.intern(separator)));
         Self {
-            number: all.intern(text),
-            precedes_codes: precedes_codes(text),
+            word: vocabulary.intern(word) << SEPARATOR_BITS | code.unwrap_or(BREAK),
+            precedes_codes: precedes_codes(word),
         }
     }
 }

@@ -194,7 +194,7 @@ mod tests {
 
     fn words_of(bodies: &[Option<String>], tokens: Tokens) -> Words {
         let stored: ArrayRef = Arc::new(StringViewArray::from_iter(bodies.iter().cloned()));
-        let mut sentences = Sentences::new(tokens);
+        let mut sentences = Sentences::new(tokens, bodies.len());
         sentences.append(&stored, false);
         Words::new(sentences, &Order::new(0..bodies.len() as i64)).unwrap()
     }
