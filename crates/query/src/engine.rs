@@ -13,7 +13,7 @@ use itertools::Itertools;
 use stratum_catalog::Catalog;
 use stratum_cluster::{QueryPeers, RemoteTasks};
 use stratum_memory::{Governor, Meter};
-use stratum_model::{Nanos, SECOND, Signal, SnapshotNumber, SpanKind, Tenant, TraceId};
+use stratum_model::{Nanos, Signal, SnapshotNumber, SpanKind, Tenant, TimeRange, TraceId};
 use stratum_plan::{Predicate, RegexBudget, ScanRequest};
 use stratum_scan::{
     AggregateCache, Batches, CpuScheduler, Execution, FairPool, FairSemaphore, FooterCache, Pick,
@@ -616,11 +616,15 @@ impl Engine {
     /// Where a rounded search should end in place of `now`, if many of the newest rows have no summary
     /// yet. It is a multiple of ten seconds, and less than a minute ago.
     pub fn cheap_end(&self, tenant: &Tenant, signal: Signal, now: Nanos) -> Option<Nanos> {
-        let end = self.0.interest.cheap_end(tenant, signal)?;
-        // An older one was worked out before writes stopped, and its rows are summarized by now.
-        (newest::earliest_end(now - 10 * SECOND)..=now)
-            .contains(&end)
-            .then(|| end.max(newest::earliest_end(now)))
+        let end = self.0.interest.cheap_end(tenant, signal, || {
+            let (snapshot, times) = (
+                self.0.catalog.local_snapshot()?,
+                TimeRange::since(now - newest::AGE_MAX),
+            );
+            let files = Vec::from_iter(snapshot.unsummarized(tenant, signal, times));
+            newest::cheap_end(now, |times| files.iter().map(|it| it.rows_in(times)).sum())
+        })?;
+        (end <= now).then(|| end.max(newest::earliest_end(now)))
     }
 
     /// What `now` means in SQL and in searches.

@@ -7,15 +7,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use itertools::iproduct;
 use stratum_catalog::Catalog;
 use stratum_cluster::{HERE, QueryPeers};
-use stratum_model::{Entry, Kind, MINUTE, Nanos, Signal, TimeRange};
+use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange};
 use stratum_scan::{Resources, Result};
 use stratum_store::Reads;
 use tokio::task::JoinSet;
 
-use crate::{interest::Interest, newest};
+use crate::interest::Interest;
 
 const NEWEST: Nanos = 15 * MINUTE;
 /// Between looks at the catalog.
@@ -35,14 +34,8 @@ pub(crate) async fn follow(
     while changes.changed().await.is_ok() {
         let (tenants, version) = (interest.tenants(), *changes.borrow());
         if !tenants.is_empty()
-            && let (Some(snapshot), Ok(clock)) = (catalog.local_snapshot(), catalog.clock())
+            && let Ok(clock) = catalog.clock()
         {
-            for (tenant, signal) in iproduct!(&tenants, Signal::ALL) {
-                let times = TimeRange::since(clock.now - newest::AGE_MAX);
-                let files = Vec::from_iter(snapshot.unsummarized(tenant, signal, times));
-                let rows_in = |times| files.iter().map(|file| file.rows_in(times)).sum();
-                interest.set_cheap_end(tenant, signal, newest::cheap_end(clock.now, rows_in));
-            }
             while opening.try_join_next().is_some() {}
             let (homes, times) = (peers.homes(), TimeRange::since(clock.now - NEWEST));
             let is_wanted = |entry: &Arc<Entry>| {
