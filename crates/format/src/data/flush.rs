@@ -17,9 +17,11 @@ use crate::{
     rows::{RowRef, Source, arrival_keys, sorted},
 };
 
-/// An older row is late. Exporters batch for less, and a search that ends before the rows that have no
-/// summary ends further back than this and the life of a flushed file together.
+/// An older row is late. Exporters batch for less.
 const LATE_AFTER: Nanos = 8 * SECOND;
+/// The same, where that no more than doubles the late rows. The sooner, the later a query can end and need
+/// no others.
+const PERHAPS_LATE_AFTER: Nanos = 3 * SECOND;
 /// Fewer other rows are read with the late ones at less cost than that of another row group.
 const TIMELY_ROWS_MIN: usize = 1024;
 
@@ -114,10 +116,14 @@ pub(super) fn encode(
 
 /// None if it is not worth setting them apart.
 fn take_late(places: &mut Vec<RowRef>, began: Nanos) -> Vec<RowRef> {
-    let is_late = |place: &RowRef| place.time < began.saturating_sub(LATE_AFTER);
-    let mut timely = places.iter().filter(|it| !is_late(it));
-    match timely.nth(TIMELY_ROWS_MIN - 1) {
-        Some(_) => places.extract_if(.., |it| is_late(it)).collect(),
-        None => Vec::new(),
+    let is_older = |place: &RowRef, age| place.time < began.saturating_sub(age);
+    let count = |age| places.iter().filter(|it| is_older(it, age)).count();
+    let (age, late) = match [PERHAPS_LATE_AFTER, LATE_AFTER].map(count) {
+        [more, fewer] if more <= 2 * fewer => (PERHAPS_LATE_AFTER, more),
+        [_, fewer] => (LATE_AFTER, fewer),
+    };
+    match places.len() - late >= TIMELY_ROWS_MIN {
+        true => places.extract_if(.., |it| is_older(it, age)).collect(),
+        false => Vec::new(),
     }
 }
