@@ -5,7 +5,7 @@
 //! once merged. So the newest are sought in up to three steps, each only if rows are still missing:
 //!
 //! 1. in the stand-ins for the last two seconds of the range;
-//! 2. in those for the rows that have no summary, and for ten seconds if that promises to be enough;
+//! 2. in those back to the start of a period that summaries count by, and of the rows that they lack;
 //! 3. in the snapshot, by a scan of the earlier times.
 
 use std::sync::Arc;
@@ -13,17 +13,16 @@ use std::sync::Arc;
 use futures::{StreamExt, future::try_join, stream};
 use stratum_model::{Nanos, SECOND, TimeRange};
 use stratum_plan::ScanRequest;
+use stratum_summary::Resolution;
 use tokio::task::JoinSet;
 
-use super::recent::{Batches, RECENT};
+use super::recent::Batches;
 use crate::{
     Result, Scan,
     top_k::{First, Top, TopK},
 };
 
 const FIRST_STEP: Nanos = 2 * SECOND;
-/// How many times further the second step reaches.
-const GROWTH: usize = 5;
 
 impl Scan {
     pub(super) fn find_with_stand_ins(&self, now: Nanos) -> Option<Batches> {
@@ -31,20 +30,13 @@ impl Scan {
         if self.filter.services().is_some() || self.filter.is_for_index() {
             return None;
         }
+        let last_seconds = TimeRange::since(times.max.min(now) - FIRST_STEP);
         let first = match top.first {
-            First::Newest => self.if_recent(self.last(FIRST_STEP, now), now),
+            First::Newest => self.if_recent(times.intersection(last_seconds), now),
             First::Slowest => self.if_recent(times, now).hull(self.unsummarized_end(now)),
             First::Oldest => self.if_recent(times, now),
         };
         (!first.is_empty()).then(|| self.later(self.clone().find_in_steps(top, first, now)))
-    }
-
-    /// Of its times, beside any that are still to come.
-    fn last(&self, length: Nanos, now: Nanos) -> TimeRange {
-        let times = self.filter.window;
-        times.intersection(TimeRange::since(
-            (times.max.min(now) - length).max(now - RECENT),
-        ))
     }
 
     async fn find_in_steps(self, top: Top, mut searched: TimeRange, now: Nanos) -> Result<Batches> {
@@ -54,20 +46,16 @@ impl Scan {
         let (mut all_rows, mut missing) = (vec![rows], top.rows);
         if top.first == First::Newest {
             missing = missing.saturating_sub(found);
-            let mut further = searched;
-            if missing > 0 {
-                let reach = if found * (GROWTH - 1) >= top.rows {
-                    GROWTH
-                } else {
-                    1
-                };
-                further =
-                    (self.last(reach as Nanos * FIRST_STEP, now)).hull(self.unsummarized_end(now));
-            }
-            if let Some(next) = self.before(searched, further, missing)
-                && let Some((found, rows)) = next.step().await?
+            let period = TimeRange::window(searched.min, Resolution::TenSeconds.length());
+            let further = || searched.hull(period).hull(self.unsummarized_end(now));
+            if missing > 0
+                && let Some(next) = self.before(searched, further(), missing)
             {
-                (searched, missing) = (further, missing.saturating_sub(found));
+                searched = searched.hull(next.filter.window);
+                let Some((found, rows)) = next.step().await? else {
+                    return Ok(self.read_snapshot());
+                };
+                missing = missing.saturating_sub(found);
                 all_rows.push(rows);
             }
         }

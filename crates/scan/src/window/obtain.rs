@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use stratum_format::KeyClass;
-use stratum_window::{Block, Part};
+use stratum_window::{Block, Part, Tokens};
 use tokio::{task::JoinSet, time::Instant};
 
 use super::{
@@ -24,7 +24,7 @@ use super::{
 use crate::{Result, Scan};
 
 /// So many are built in about a round trip.
-const FEW_ROWS: u64 = 250_000;
+const FEW_ROWS: u64 = 100_000;
 /// What one request builds at a time. It keeps a few cores busy while other files are fetched.
 const BUILT_ROWS_MAX: u64 = 600_000;
 const BUILT_FILES_MAX: usize = 256;
@@ -38,6 +38,8 @@ struct Needs {
     services: Option<Vec<String>>,
     only_prunes: bool,
     seeks_ids: bool,
+    /// Whether a scan would cost it too little for its parts to be worth building, but of late rows.
+    is_soon_scanned: bool,
     /// To answer for a file, and to rule it out by its ids.
     parts: [Arc<[Part]>; 2],
     /// By those, and by whether the rows are late: whether they are in demand. Asking notes that they are.
@@ -65,6 +67,8 @@ impl Scan {
             services: self.filter.services(),
             only_prunes: plan.job == Job::Prune,
             seeks_ids: self.filter.seeks_ids() && !self.filter.seeks_plain_words(),
+            is_soon_scanned: plan.parts.contains(&Part::Words(Tokens::WithNumbers))
+                && (plan.job == Job::Find || self.filter.services().is_some()),
             parts: [plan.parts[..].into(), [Part::IdFilters].into()],
             are_in_demand: Default::default(),
         });
@@ -150,6 +154,9 @@ impl Needs {
     }
 
     fn is_in_demand(&self, priority: Priority, is_by_ids: bool) -> bool {
+        if self.is_soon_scanned && priority != Priority::Late {
+            return false;
+        }
         let (window, kind) = (&self.scan.query.resources.window, usize::from(is_by_ids));
         let note = || window.note_demand(&self.table, priority, &self.parts[kind]);
         *self.are_in_demand[kind][usize::from(priority == Priority::Late)].get_or_init(note)
