@@ -81,6 +81,14 @@ pub trait Bucket: Send + Sync {
     fn objects_with_lengths(&self) -> BoxStream<'_, Result<(ObjectName, Option<u64>)>> {
         Box::pin(self.objects().map_ok(|object| (object, None)))
     }
+    /// How many objects there are, of whatever kind, and their bytes. It lists them all.
+    async fn size(&self) -> Result<(u64, u64)> {
+        let add = async |sum: (u64, u64), it: (_, Option<u64>)| {
+            Ok((sum.0 + 1, sum.1 + it.1.unwrap_or(0)))
+        };
+        self.objects_with_lengths().try_fold((0, 0), add).await
+    }
+
     /// The data file whose name holds the highest version.
     async fn newest_data_file(&self) -> Result<Option<ObjectName>>;
     /// The paths in a folder of a few control objects, in order.

@@ -71,14 +71,15 @@ mod watched;
 
 pub use backup::{Backup, BackupProgress, FileCopier, back_up, check_backup_is_outside};
 pub use catalog::{
-    Catalog, Claim, Clock, CommitOutcome, Committed, Holder, Now, Status, SwapOutcome, Tentative,
+    Catalog, Claim, Clock, CommitOutcome, Committed, ExpiredOnArrival, Holder, Now, Status,
+    SwapOutcome, Tentative,
 };
 pub use config::{Backlog, Config};
 pub use error::{CatalogError, Result};
 pub use leader::OnlyLogged;
-pub use protocol::{CarriedFile, NodeInfo, RowRange};
+pub use protocol::{CarriedFile, NodeInfo, Rewrite, RowRange};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};
-pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, recover};
+pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, Tombstones, recover};
 pub use settings::Settings;
 pub use state::{Fingerprint, Level, Partition, Revision, Snapshot, Totals};
 pub use strain::{CompactionDebt, CompactorLoad, LIVE_AGE_MAX, ServiceNote, Trouble};

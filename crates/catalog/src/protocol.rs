@@ -6,12 +6,13 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use stratum_dedup::{Ids, Known};
 use stratum_model::{
-    Entry, Nanos, ObjectName, Signal, SnapshotNumber, Tenant, TimeRange, TimeRanges, Version,
+    Entry, Nanos, ObjectName, Region, RetentionPolicy, Signal, SnapshotNumber, Tenant, TimeRange,
+    TimeRanges, Version,
 };
 use stratum_wire::{message, oneof};
 
 use crate::{
-    state::{Cursor, Level, Page, Revision, Totals},
+    state::{Cursor, Level, Page, Revision, RuleHistory, Totals},
     strain::{CompactionDebt, ServiceNote, StrainReport},
 };
 
@@ -61,6 +62,7 @@ pub enum Request {
     },
     Claimed,
     Totals(Tenant),
+    RetentionRules,
     /// Asks which of a batch's ids are stored or held, and holds the others for it.
     Hold {
         holder: u64,
@@ -97,6 +99,7 @@ oneof!(Request {
     6 Release { 1 id },
     7 Claimed,
     8 Totals(tenant),
+    71 RetentionRules,
     9 Hold { 1 holder, 2 ids, 3 tenant },
     10 Peers,
     11 PingLeader,
@@ -116,7 +119,7 @@ pub struct RowRange {
     pub times: TimeRanges,
     /// In order. None, if they may be of any.
     pub services: Vec<String>,
-    /// The version by which they were committed, if that is known.
+    /// The version by which they were committed, if that is known. Their tombstones are then named too.
     pub stored_by: Option<Version>,
 }
 message!(RowRange { 1 tenant, 2 signal, 3 times, 4 services, 5 stored_by });
@@ -143,6 +146,7 @@ pub enum Reply {
     /// Ask whoever leads now. An operation may have been applied all the same.
     NotLeader,
     Totals(Totals),
+    RetentionRules(RuleHistory),
     Known(Box<Known>),
     Peers(Vec<NodeInfo>),
     Timed {
@@ -170,6 +174,7 @@ oneof!(Reply {
     6 Overloaded,
     7 NotLeader,
     8 Totals(totals),
+    71 RetentionRules(rules),
     9 Known(known),
     10 Peers(nodes),
     11 Timed { 1 read_time, 2 is_in_touch },
@@ -191,12 +196,14 @@ pub struct NodeInfo {
     pub holds_files: bool,
     /// Whether it has found itself worse off than its peers.
     pub is_unhealthy: bool,
+    /// Its caches have nothing of the purges that were unlisted by this version. `None` if it has none.
+    pub erased_through: Option<Version>,
     /// Always true. A leader at the base level takes a node without it for one of format 3.
     pub tags_files: bool,
     /// As in a [`Call`].
     pub level_max: u32,
 }
-message!(NodeInfo { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_unhealthy, 130 tags_files, 180 level_max });
+message!(NodeInfo { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_unhealthy, 71 erased_through, 130 tags_files, 180 level_max });
 
 pub(crate) fn least_merge_memory(nodes: &[NodeInfo]) -> Option<u64> {
     nodes
@@ -217,7 +224,10 @@ pub struct Heartbeat {
     pub outvoting: Option<Nanos>,
     pub disputing: Option<Nanos>,
     pub clock_went_back: bool,
+    /// The longest, if there are rules.
     pub retention: Duration,
+    /// The version in which those last changed, or 0.
+    pub rules_since: Version,
     pub expired_before: Nanos,
     pub totals: Totals,
     pub is_backlogged: bool,
@@ -286,6 +296,7 @@ message!(Heartbeat {
     51 date,
     70 outvoting,
     71 disputing,
+    72 rules_since,
     90 running,
     110 former_ids_before,
     111 stamped_until,
@@ -369,7 +380,12 @@ pub enum Change {
         remove: Vec<Arc<Entry>>,
         add: Vec<Arc<Entry>>,
     },
+    /// For the records that no rule matches.
     SetRetention(Duration),
+    /// The same, and the rules.
+    SetRetentionPolicy(RetentionPolicy),
+    /// The leader works out what that means for derived objects.
+    Rewrite(Arc<Rewrite>),
     /// Starts to replace this derived object. The leader works out what else that takes.
     Rederive(Arc<Entry>),
     /// Sent under the id of this file's commit, in its place. Whichever is decided first gives the
@@ -384,8 +400,23 @@ oneof!(Change {
     3 SetRetention(retention),
     4 Rederive(object),
     5 Withdraw(object),
+    71 SetRetentionPolicy(policy),
+    72 Rewrite(rewrite),
     180 RaiseLevel(level),
 });
+
+/// Replaces a data file with one that lacks some of its rows.
+#[derive(Clone, Debug)]
+pub struct Rewrite {
+    /// It may have been described anew since.
+    pub input: Arc<Entry>,
+    /// `None` if no row is left. It takes the input's place in all that its bytes do not tell.
+    pub output: Option<Arc<Entry>>,
+    pub removed: Region,
+    /// Otherwise the rows are below the floor of a retention rule, and no query counts them.
+    pub is_purge: bool,
+}
+message!(Rewrite { 1 input, 2 output, 3 removed, 4 is_purge });
 
 impl Change {
     /// The new objects that it adds.
@@ -393,7 +424,12 @@ impl Change {
         let (added, removed) = match self {
             Self::Commit { entry, .. } => (entry.as_slice(), &[][..]),
             Self::Swap { remove, add } => (&add[..], &remove[..]),
-            Self::Rederive(_) | Self::SetRetention(_) | Self::Withdraw(_) | Self::RaiseLevel(_) => {
+            Self::Rewrite(rewrite) => (rewrite.output.as_slice(), &[][..]),
+            Self::Rederive(_)
+            | Self::SetRetention(_)
+            | Self::SetRetentionPolicy(_)
+            | Self::Withdraw(_)
+            | Self::RaiseLevel(_) => {
                 return Vec::new();
             }
         };

@@ -19,12 +19,14 @@ mod login;
 mod output;
 mod patterns;
 mod preview;
+mod purge;
 mod scope;
 mod search;
 mod sql;
 mod status;
 mod suspects;
 mod trace;
+mod usage;
 mod waterfall;
 
 use std::process::ExitCode;
@@ -32,6 +34,7 @@ use std::process::ExitCode;
 pub use self::{
     client::{Client, Connection},
     failure::Failure,
+    output::{agrees, counted, inert, size},
     scope::with_flags_apart,
 };
 
@@ -60,6 +63,10 @@ pub enum Command {
     Logout(Connection),
     /// Searches the audit trail, such as: stratum audit action:change --since 7d
     Audit(audit::Args),
+    /// Removes for good the records that a search finds, once it has shown them and asked.
+    Purge(purge::Args),
+    /// Shows what each service stores, and what that costs.
+    Usage(usage::Args),
 }
 
 impl Command {
@@ -73,6 +80,8 @@ impl Command {
             Self::Trace(args) => trace::run(args).await,
             Self::Status(args) => status::run(args).await,
             Self::Ingest(args) => ingest::run(args).await,
+            Self::Purge(args) => purge::run(args).await,
+            Self::Usage(args) => usage::run(args).await,
             Self::Apply(args) => apply::run(args).await,
             Self::Login(args) => login::login(args).await,
             Self::Logout(connection) => login::logout(connection).await,

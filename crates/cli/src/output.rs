@@ -44,6 +44,13 @@ pub fn inert_json(json: &str) -> String {
     shown
 }
 
+/// Asks a person, whose answer is no unless it is yes.
+pub fn agrees(question: &str) -> io::Result<bool> {
+    write!(io::stderr(), "{question}")?;
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(matches!(&*answer.trim().to_lowercase(), "y" | "yes"))
+}
+
 pub fn warn(message: impl std::fmt::Display) {
     say!(
         "{}",

@@ -105,7 +105,7 @@ pub fn search_command(query: &str, signal: &str) -> String {
 }
 
 /// A query may start with a minus, so a mistyped flag would be taken for one.
-fn query(text: &str) -> Result<String, &'static str> {
+pub fn query(text: &str) -> Result<String, &'static str> {
     if text.starts_with("--") {
         Err("there is no such flag; to search for that, put it in \"quotes\"")
     } else {

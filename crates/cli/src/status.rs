@@ -47,6 +47,9 @@ pub async fn run(args: Args) -> Result<()> {
             output::size(number("bytes"))
         )?;
     }
+    if let bytes @ 1.. = number("bucket_bytes") {
+        writeln!(out, "The bucket holds {} in all", output::size(bytes))?;
+    }
     match number("compaction_backlog") {
         _ if status["stale"] == true => writeln!(out, "Snapshot {}\n", number("snapshot"))?,
         0 => writeln!(out, "Snapshot {}, nothing to compact\n", number("snapshot"))?,

@@ -17,12 +17,13 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config, RetentionRule,
+    Config,
     backlog::Backlog,
     debt::{DebtMeter, Queue},
     error::JobError,
     planner::{Planner, Situation},
     policy::Job,
+    removal::Remover,
     slots::{self, Lane, Slot},
     threads::Priority,
     watchlist::Watchlist,
@@ -83,12 +84,6 @@ impl Compactor {
         }
     }
 
-    /// Has first merges sort rows into retention classes. Rows that are merged already keep theirs.
-    pub fn with_retention_rules(mut self, rules: Vec<RetentionRule>) -> Self {
-        self.worker.rules = rules.into();
-        self
-    }
-
     /// Jobs are started by estimates, within the configured memory. This lets them really hold so many
     /// `bytes` before any is stopped.
     pub fn with_peak_memory(mut self, bytes: u64) -> Self {
@@ -113,7 +108,9 @@ impl Compactor {
     /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their
     /// work.
     pub async fn run(mut self, cancel: CancellationToken) {
-        cancel.run_until_cancelled(self.work()).await;
+        let remover = Remover::new(self.worker.clone(), self.config);
+        let work = futures::future::join(self.work(), Box::pin(remover.run()));
+        cancel.run_until_cancelled(work).await;
         self.worker.catalog.report_compactor_load(None);
         self.tasks.shutdown().await;
     }

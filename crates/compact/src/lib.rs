@@ -6,12 +6,12 @@
 //! the loop. Any number of compactors may run: each
 //! plans alike from its own snapshot, and claims keep them off each other's work.
 //!
-//! Invariant: a row leaves the store only by expiring. Outputs replace their inputs in one swap,
+//! Invariant: a row leaves the store only by expiring, or on purpose (`removal`). Outputs replace their inputs in one swap,
 //! and only when they hold every row that has not expired; an input that cannot be read stays where
 //! it is.
 
 mod backlog;
-mod classes;
+
 mod compactor;
 mod config;
 mod debt;
@@ -21,6 +21,7 @@ mod merge;
 mod planner;
 mod policy;
 mod read_back;
+mod removal;
 mod slots;
 mod stand_in;
 mod threads;
@@ -28,10 +29,10 @@ mod watchlist;
 mod worker;
 
 pub use backlog::ClusterBacklog;
-pub use classes::RetentionRule;
 pub use compactor::Compactor;
 pub use config::Config;
 pub use read_back::check_object;
+pub use removal::tombstones_for_recovery;
 pub use stand_in::stand_in;
 
 #[cfg(test)]

@@ -7,11 +7,10 @@ use stratum_format::{
     EncodedFile, FormatError, MergeOptions, Severity, merge_files, merge_indexes, merge_rollups,
     rows_by_service, sample_times,
 };
-use stratum_model::{Entry, Kind, Nanos, ObjectName, Rederiving, token};
+use stratum_model::{Class, ClassId, Entry, Kind, Nanos, ObjectName, Rederiving, token};
 use stratum_summary::merge_summaries;
 
 use crate::{
-    classes::{RetentionRule, class_of, classes},
     error::JobError,
     policy::{Cuts, Job, Limits, Step, should_cut},
 };
@@ -24,7 +23,7 @@ pub(crate) struct Output {
     pub merges: u8,
     pub covered: bool,
     pub summarized: bool,
-    pub retention_days: Option<u32>,
+    pub class: Option<ClassId>,
     pub rederiving: Option<Rederiving>,
     pub token_version: u32,
 }
@@ -41,7 +40,7 @@ impl Output {
             merges: job.merges(),
             covered: false,
             summarized: false,
-            retention_days: job.inputs[0].retention_days,
+            class: job.inputs[0].class,
             rederiving,
         }
     }
@@ -51,7 +50,7 @@ impl Output {
             merges: self.merges,
             covered: self.covered,
             summarized: self.summarized,
-            retention_days: self.retention_days,
+            class: self.class,
             rederiving: self.rederiving,
             token_version: self.token_version,
             ..self.file.entry(object)
@@ -63,7 +62,7 @@ pub(crate) fn merge(
     job: &Job,
     inputs: &[(Arc<Entry>, Bytes)],
     keep_since: Nanos,
-    rules: &[RetentionRule],
+    classes: &[Class],
     limits: Limits,
     group_bytes_max: usize,
 ) -> Result<Vec<Output>, FormatError> {
@@ -71,7 +70,8 @@ pub(crate) fn merge(
         Kind::Index => merge_indexes(inputs, should_cut(job, limits))?,
         Kind::Rollup => merge_rollups(inputs, should_cut(job, limits))?,
         Kind::Summary => merge_summaries(inputs, should_cut(job, limits))?,
-        Kind::Data => return merge_data(job, inputs, keep_since, rules, limits, group_bytes_max),
+        Kind::Tombstones => unreachable!("they are of no day, so no plan sees them"),
+        Kind::Data => return merge_data(job, inputs, keep_since, classes, limits, group_bytes_max),
     };
     let output = |file| Output::derived(file, job, job.inputs[0].rederiving);
     Ok(files.into_iter().map(output).collect())
@@ -81,7 +81,7 @@ fn merge_data(
     job: &Job,
     inputs: &[(Arc<Entry>, Bytes)],
     keep_since: Nanos,
-    rules: &[RetentionRule],
+    classes: &[Class],
     limits: Limits,
     group_bytes_max: usize,
 ) -> Result<Vec<Output>, FormatError> {
@@ -95,21 +95,27 @@ fn merge_data(
         &Vec::from_iter(rows_by_service(inputs)?),
         limits,
     );
-    let sorts = job.step == Step::First && !rules.is_empty();
+    // Each retention class gets objects of its own. From then on nothing mixes two.
+    let sorts = job.step == Step::First && classes.len() > 1;
     let classes = match sorts {
-        true => classes(rules).collect(),
-        false => vec![job.inputs[0].retention_days],
+        true => classes
+            .iter()
+            .map(|it| (it.id, Some(&it.selector)))
+            .collect(),
+        false => vec![(job.inputs[0].class, None)],
     };
     let mut outputs = Vec::new();
-    for class in classes {
-        let takes = |service: &str, severity: Severity| class_of(rules, service, severity) == class;
+    for (class, selector) in classes {
+        let takes = |service: &str, severity: Severity| {
+            selector.is_none_or(|it| it.matches(service, severity.name()))
+        };
         let options = MergeOptions {
             keep_since,
             group_bytes_max,
             window_of: &|time| cuts.window_of(time),
             range_of: &|window, service| cuts.range_of(window, service),
             takes: sorts.then_some(&takes),
-            class: stratum_model::checksum(format!("{rules:?} {class:?}").as_bytes()) as u64 | 1,
+            class: class.map_or(0, |it| it.0 | 1),
             ..MergeOptions::BY_DAY
         };
         for file in merge_files(inputs, &options)? {
@@ -120,7 +126,7 @@ fn merge_data(
                 merges: job.merges(),
                 covered: is_data && !is_held_back,
                 summarized: is_data && job.inputs[0].summarized,
-                retention_days: class.filter(|_| !is_held_back),
+                class: class.filter(|_| !is_held_back),
                 rederiving: None,
                 token_version: token::VERSION,
             });

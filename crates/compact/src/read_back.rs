@@ -10,6 +10,7 @@ use stratum_summary::SummaryFooter;
 pub fn check_object(entry: &Entry, whole: &Bytes) -> Result<(), FormatError> {
     match entry.object.kind {
         Kind::Data => check_file(entry, whole),
+        Kind::Tombstones => stratum_format::TombstoneFooter::check(entry, whole),
         Kind::Index => IndexFooter::check(entry, whole),
         Kind::Rollup => RollupFooter::check(entry, whole),
         Kind::Summary => SummaryFooter::check(entry, whole),

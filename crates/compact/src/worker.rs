@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, RetentionRule, check_object,
+    Config, check_object,
     derive::{derive, described_anew},
     error::JobError,
     merge::{Output, check_rows, merge},
@@ -46,7 +46,6 @@ pub(crate) struct Worker {
     pub cores: Arc<[Semaphore; 2]>,
     /// What its jobs really hold.
     pub memory: Arc<Pool>,
-    pub rules: Arc<[RetentionRule]>,
 }
 
 /// What a running job and its compactor tell each other.
@@ -68,7 +67,6 @@ impl Worker {
             limits: Limits::within(config.memory_bytes),
             cores: Arc::new([config.cores; 2].map(Semaphore::new)),
             memory: Pool::new(config.memory_bytes),
-            rules: Arc::default(),
         }
     }
 
@@ -151,7 +149,9 @@ impl Worker {
             let computing = self.compute(job, inputs, keep_since, memory.clone(), progress);
             outputs = computing.or_else(|error| self.confirm(error)).await?;
         }
-        let mut entries = self.put(job, outputs).await?;
+        let Some(mut entries) = self.put(job, outputs).await? else {
+            return Ok(());
+        };
         let (files, bytes) = (entries.len(), entries.iter().map(|it| it.bytes).sum());
         match job.step {
             Step::First | Step::Grow | Step::Settle => {
@@ -193,7 +193,12 @@ impl Worker {
             Step::Summarize | Step::Rederive => Some(self.rows_per_second(job).await?),
             _ => None,
         };
-        let (limits, rules, job) = (self.limits, self.rules.clone(), job.clone());
+        // Classes that are out of date only cost a rewrite later.
+        let (snapshot, first) = (self.catalog.local_snapshot(), &job.inputs[0]);
+        let classes = snapshot.map_or_else(Vec::new, |it| {
+            it.classes(&first.object.tenant, first.signal)
+        });
+        let (limits, job) = (self.limits, job.clone());
         progress.wants_core.store(true, Relaxed);
         let cores = &self.cores[usize::from(progress.priority.is_live())];
         let _core = cores.acquire().await;
@@ -218,7 +223,7 @@ impl Worker {
                     };
                     derive(&job, &inputs, &options)
                 }
-                None => merge(&job, &inputs, keep_since, &rules, limits, group_bytes),
+                None => merge(&job, &inputs, keep_since, &classes, limits, group_bytes),
             };
             let outputs = outputs.map_err(|error| with_reply(error, &inputs))?;
             drop(inputs);
@@ -240,7 +245,7 @@ impl Worker {
     }
 
     /// Always fails, but blames an input only once the bucket has confirmed its damage.
-    async fn confirm<T>(&self, error: JobError) -> Result<T, JobError> {
+    pub async fn confirm<T>(&self, error: JobError) -> Result<T, JobError> {
         let JobError::Unconfirmed {
             error,
             object,
@@ -317,25 +322,42 @@ impl Worker {
         })
     }
 
-    async fn put(&self, job: &Job, outputs: Vec<Output>) -> Result<Vec<Entry>, JobError> {
+    /// As a job may whose claim has lapsed. Asked after its outputs are named, this ensures that none with
+    /// purged rows is named after their purge is unlisted, and would escape its erasure.
+    async fn has_lost_inputs_to_a_purge(&self, job: &Job) -> Result<bool, CatalogError> {
+        let snapshot = self.catalog.snapshot_since_naming().await?;
+        let has_purges = snapshot
+            .purges(&job.inputs[0].object.tenant)
+            .next()
+            .is_some();
+        Ok(has_purges && !job.inputs.iter().all(|it| snapshot.lists(it)))
+    }
+
+    /// `None` if they must not be uploaded.
+    async fn put(&self, job: &Job, outputs: Vec<Output>) -> Result<Option<Vec<Entry>>, JobError> {
         let tenant = &job.inputs[0].object.tenant;
-        let put = |output: Output| async move {
-            let object = self.catalog.new_object(tenant, output.file.kind)?;
+        let name = |it: &Output| self.catalog.new_object(tenant, it.file.kind);
+        let names = outputs.iter().map(name).collect::<Result<Vec<_>, _>>()?;
+        if self.has_lost_inputs_to_a_purge(job).await? {
+            return Ok(None);
+        }
+        let put = |(object, output): (ObjectName, Output)| async move {
             self.catalog.check_name(&object).await?;
             self.store.put(&object, output.file.bytes.clone()).await?;
             Ok(output.entry(object))
         };
         let in_flight = transfers_in_flight(job.bytes() / outputs.len().max(1) as u64);
-        stream::iter(outputs)
+        stream::iter(names.into_iter().zip(outputs))
             .map(put)
             .buffer_unordered(in_flight)
             .try_collect()
+            .map_ok(Some)
             .await
     }
 }
 
 /// Keeps the bytes of the input that an `error` calls damaged, to compare them with the bucket's.
-fn with_reply(error: FormatError, inputs: &[(Arc<Entry>, Bytes)]) -> JobError {
+pub(crate) fn with_reply(error: FormatError, inputs: &[(Arc<Entry>, Bytes)]) -> JobError {
     let is_blamed = |input: &Entry| matches!(&error, FormatError::Damaged { object, .. } if *object == input.object);
     match inputs.iter().find(|(input, _)| is_blamed(input)) {
         Some((input, reply)) => JobError::Unconfirmed {

@@ -53,6 +53,27 @@ impl Fingerprint {
             ..self
         }
     }
+
+    /// As a tombstone keeps it.
+    pub fn to_bytes(self) -> [u8; 21] {
+        let mut bytes = [0; 21];
+        bytes[..16].copy_from_slice(&self.hash.to_le_bytes());
+        bytes[16..20].copy_from_slice(&self.block.unwrap_or(0).to_le_bytes());
+        bytes[20] = u8::from(self.is_name)
+            | u8::from(self.block.is_some()) << 1
+            | u8::from(self.is_time_observed) << 2;
+        bytes
+    }
+
+    /// The inverse of [`Self::to_bytes`].
+    pub fn from_bytes([hash @ .., a, b, c, d, flags]: [u8; 21]) -> Self {
+        Self {
+            hash: u128::from_le_bytes(hash),
+            is_name: flags & 1 != 0,
+            is_time_observed: flags & 4 != 0,
+            block: (flags & 2 != 0).then_some(u32::from_le_bytes([a, b, c, d])),
+        }
+    }
 }
 
 /// Takes the fingerprints of one tenant's rows.

@@ -23,6 +23,7 @@ mod sealed;
 mod severity;
 pub mod template;
 pub mod tokens;
+mod tombstones;
 
 pub use bloom::Bloom;
 pub use column::{AttributeMap, Column, Fixed, Storage};
@@ -32,6 +33,7 @@ pub use data::{
     merge_files, rows_by_service, sample_times, verify_checksums, visit_by_service, visit_file,
     visit_rows, without_repeats,
 };
+pub use data::{Remainder, Removal, without_rows};
 pub use encoded::EncodedFile;
 pub use error::FormatError;
 pub use index::{
@@ -43,3 +45,4 @@ pub use rows::{
     Additions, Likeness, Restored, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
 };
 pub use severity::{Severities, Severity};
+pub use tombstones::{Tombstone, TombstoneBlock, TombstoneFooter, TombstoneWriter};

@@ -251,8 +251,10 @@ impl Ingester {
         let random = catalog.random() as u32;
         let decoding = &self.decoding[usize::from(memory.is_small)];
         let (ingester, tenant) = (self.clone(), envelope.tenant.clone());
+        let expired = catalog.expired_on_arrival(&tenant, signal, &clock);
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
+            intake.expired = expired;
             intake.sender = Some(ingester.shedder.begin(&tenant, ingester.strain_on(&tenant)));
             let decoded = decode(&mut intake);
             let sender = intake.sender.take().expect("it was just set");

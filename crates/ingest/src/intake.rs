@@ -1,10 +1,12 @@
 //! Turns one request's records into rows: decides which can be stored, and charges their memory as
 //! they come.
 
-use stratum_catalog::Clock;
+use stratum_catalog::{Clock, ExpiredOnArrival};
 use stratum_dedup::{Identity, IdentityBuilder, TooManyIds};
 use stratum_format::{Additions, Rows, RowsBuilder};
-use stratum_model::{Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span};
+use stratum_model::{
+    Level, Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, Version,
+};
 
 use crate::{
     Reservation, WriteError,
@@ -36,6 +38,8 @@ pub struct Intake {
     rejections: Rejections,
     newest_too_old: Option<Nanos>,
     unstamped_logs: Nanos,
+    pub(crate) expired: ExpiredOnArrival,
+    is_any_expired_by_rule: bool,
     builder: RowsBuilder,
     builder_has_resource: bool,
     builder_has_scope: bool,
@@ -77,6 +81,8 @@ pub(crate) struct Request {
     pub relies_on: Option<Clock>,
     /// The latest time of a record that was found too old.
     pub newest_too_old: Option<Nanos>,
+    /// When the retention rules were set by which a record was found too old.
+    pub relies_on_rules: Option<Version>,
     pub urgency: Urgency,
     _memory: Reservation,
 }
@@ -98,6 +104,8 @@ impl Intake {
             rejections: Rejections::default(),
             newest_too_old: None,
             unstamped_logs: 0,
+            expired: ExpiredOnArrival::default(),
+            is_any_expired_by_rule: false,
             builder: RowsBuilder::new(signal),
             builder_has_resource: false,
             builder_has_scope: false,
@@ -172,7 +180,7 @@ impl Intake {
         log: &mut Log,
         additions: &Additions,
     ) -> Result<(), WriteError> {
-        let (time, verdict) = self.begin_log(log)?;
+        let (time, verdict) = self.begin_log(origin, log, additions.level)?;
         self.identity.add_log(origin, log, time, verdict);
         stratum_dedup::strip_line(log);
         let is_time_observed = log.time == 0 && log.observed_time.is_some();
@@ -190,7 +198,7 @@ impl Intake {
         origin: &Origin,
         mut row: Log,
     ) -> Result<Verdict, WriteError> {
-        let (time, verdict) = self.begin_log(&row)?;
+        let (time, verdict) = self.begin_log(origin, &row, None)?;
         let sent = match sent {
             Sent::Named(name) => stratum_dedup::named_line(name, row.time),
             Sent::Unnamed(log) => log,
@@ -203,20 +211,31 @@ impl Intake {
     }
 
     /// Returns the time of its row.
-    fn begin_log(&mut self, log: &Log) -> Result<(Nanos, Verdict), WriteError> {
+    fn begin_log(
+        &mut self,
+        origin: &Origin,
+        log: &Log,
+        parsed_level: Option<Level>,
+    ) -> Result<(Nanos, Verdict), WriteError> {
         self.give_ids_to_ended_block()?;
         let observed = log.observed_time.and_then(stated);
         let stated = stated(log.time).or(observed);
         let time = stated.unwrap_or(self.clock.now + self.unstamped_logs);
         self.unstamped_logs += Nanos::from(stated.is_none());
         self.pace.count(observed.unwrap_or(time));
-        Ok((time, self.judge(time)?))
+        let level = || Level::of(log.severity_number, &log.severity_text).or(parsed_level);
+        let verdict = self
+            .judge(time)?
+            .and_then(|()| self.judge_by_rules(time, origin, level));
+        Ok((time, verdict))
     }
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
         self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
-        let verdict = self.judge(time)?;
+        let verdict = self
+            .judge(time)?
+            .and_then(|()| self.judge_by_rules(time, origin, || None));
         self.pace.count(time.saturating_add(span.duration_ns));
         self.identity.add_span(origin, span, time, verdict);
         self.push(origin, time, verdict, |builder| builder.push_span(span))
@@ -236,6 +255,9 @@ impl Intake {
         }
         self.buffer_bytes = 0;
         self.charge_with(self.identity.bytes_to_end_block())?;
+        let relies_on_rules = self
+            .is_any_expired_by_rule
+            .then_some(self.expired.rules_since);
         let Self {
             signal,
             identity,
@@ -266,6 +288,7 @@ impl Intake {
             rejections,
             parts,
             relies_on: is_relied_on.then_some(clock),
+            relies_on_rules,
             newest_too_old,
             _memory: memory,
         })
@@ -288,6 +311,30 @@ impl Intake {
             self.newest_too_old = self.newest_too_old.max(Some(time));
         }
         Ok(verdict)
+    }
+
+    /// Counts a rejection too.
+    fn judge_by_rules(
+        &mut self,
+        time: Nanos,
+        origin: &Origin,
+        level: impl Fn() -> Option<Level>,
+    ) -> Verdict {
+        if self.expired.rows.iter().all(|it| it.before <= time) {
+            return Ok(());
+        }
+        let (service, level) = (RowsBuilder::service_of(origin), level().map(Level::name));
+        if !self
+            .expired
+            .rows
+            .iter()
+            .any(|it| it.covers(&service, level, time))
+        {
+            return Ok(());
+        }
+        self.is_any_expired_by_rule = true;
+        self.rejections.add(Rejection::TooOld);
+        Err(Rejection::TooOld)
     }
 
     fn push(
@@ -396,6 +443,8 @@ mod tests {
     #[test]
     fn times_are_accepted_from_the_retention_to_a_day_ahead() {
         let clock = Clock {
+            rules_since: Version(0),
+            time_of_rules: None,
             now: 100 * DAY,
             earliest: 100 * DAY,
             is_in_doubt: false,

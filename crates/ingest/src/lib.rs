@@ -33,6 +33,7 @@ mod slow_retry_checks;
 mod stalls;
 mod time_check;
 mod times;
+mod tombstones;
 mod urgency;
 
 pub use ack::Ack;
@@ -42,6 +43,7 @@ pub use ingester::{Config, Envelope, Ingester, SMALL_BODY_BYTES_MAX};
 pub use intake::{Intake, Sent, Verdict};
 pub use memory::Reservation;
 pub use stratum_format::{Additions, bytes_as_text};
+pub use tombstones::add_tombstones;
 
 #[cfg(test)]
 mod tests;

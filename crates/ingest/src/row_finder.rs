@@ -15,8 +15,9 @@
 //! Invariant: all the files are of one snapshot, which is no older than the answer about ids. So every
 //! row under an id that the answer lacks is seen, and none twice.
 //!
-//! Whatever removes rows before they expire must leave *tombstones* for them in that same snapshot, and
-//! step 1 must fetch those with the files. Otherwise a retry would bring the rows back.
+//! A purge lists *tombstones* for its rows before it removes any. Step 1 names those with the files, and
+//! each counts as a stored row. Otherwise a retry would bring the row back, and double its neighbours.
+//! Rows that a retention rule has dropped are turned away sooner, as too old (`intake`).
 
 mod reader;
 mod wanted;
@@ -31,7 +32,6 @@ use stratum_model::{Entry, Signal, Tenant, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::timeout;
 
-#[cfg(test)]
 pub(crate) use self::wanted::fingerprint;
 use self::{
     reader::{Hit, Reader},
@@ -205,7 +205,8 @@ impl Search<'_> {
         gaps.iter().flatten().next()?;
         let (reader, wanted) = (&self.finder.reader, Wanted::of_gaps(&self.late, &gaps));
         let found = Mutex::new(BlockTimes::of(gaps.iter().flatten()));
-        let files = self.live_files(&wanted).await.ok()?;
+        let mut files = self.live_files(&wanted).await.ok()?;
+        files.retain(|it| it.object.kind == stratum_model::Kind::Data);
         let reads = (files.iter()).map(|it| (it, reader.blocks(it, &wanted, &found).boxed()));
         let unreadable = read_all(reads.collect(), drop).await;
         let found = found.into_inner();

@@ -37,7 +37,9 @@ pub(crate) struct RejectionCheck {
 
 impl RejectionCheck {
     pub fn is_needed(request: &Request) -> bool {
-        request.newest_too_old.is_some() || request.rejections.count(Rejection::TooNew) > 0
+        request.newest_too_old.is_some()
+            || request.relies_on_rules.is_some()
+            || request.rejections.count(Rejection::TooNew) > 0
     }
 
     /// A request that passes needs no [`TimeCheck`].
@@ -45,7 +47,11 @@ impl RejectionCheck {
         let confirmed = self.confirmed_clock(catalog).await?;
         if (request.relies_on.take()).is_some_and(|clock| clock.lags_behind(&confirmed)) {
             Err(WriteError::unavailable(CLOCK_WAS_BEHIND))
-        } else if request.newest_too_old >= Some(confirmed.oldest_retryable) {
+        } else if request.newest_too_old >= Some(confirmed.oldest_retryable)
+            || request
+                .relies_on_rules
+                .is_some_and(|it| it != confirmed.rules_since || confirmed.time_of_rules.is_none())
+        {
             Err(WriteError::unavailable(RETENTION_WAS_OUTDATED))
         } else {
             Ok(())

@@ -8,7 +8,10 @@ use std::{
 
 use stratum_wire::{message, oneof};
 
-use crate::{Extent, Kind, NestedKeys, ObjectName, Signal, TimeRange, TimeRanges, Version, token};
+use crate::{
+    ClassId, Extent, Kind, NestedKeys, ObjectName, PurgeMark, PurgeState, Region, Signal,
+    TimeRange, TimeRanges, Version, token,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -37,9 +40,10 @@ pub struct Entry {
     pub covered: bool,
     /// For covered data: whether its rows are in the summaries too, which hold no other rows.
     pub summarized: bool,
-    /// Its *retention class*: for how many days its rows are kept, if that is less than the store's
-    /// retention. Flushed files have none. No other object has rows of two classes.
-    pub retention_days: Option<u32>,
+    /// The retention class of all its rows. Without one, as in a flushed file, they may be of any.
+    pub class: Option<ClassId>,
+    /// Its part in a purge.
+    pub purge: Option<Arc<PurgeMark>>,
     /// Its part in replacing derived objects, while that is under way.
     pub rederiving: Option<Rederiving>,
     /// Whether compactors have failed on it.
@@ -51,6 +55,7 @@ pub struct Entry {
     /// For an index whose blocks can be found without that.
     pub key_layout: Option<KeyLayout>,
 }
+// Field 13 is retired.
 message!(Entry {
     1 object,
     2 signal,
@@ -64,7 +69,8 @@ message!(Entry {
     10 footer,
     11 summarized,
     12 rederiving,
-    13 retention_days,
+    91 class,
+    92 purge,
     50 setback,
     51 group_bytes,
     20 token_version,
@@ -99,6 +105,39 @@ impl Entry {
         match self.rederiving {
             Some(Rederiving::Source(wanted)) => wanted,
             _ => Derivatives::default(),
+        }
+    }
+
+    /// Only tombstones have one.
+    pub fn purge_state(&self) -> Option<PurgeState> {
+        match self.purge.as_deref()? {
+            PurgeMark::State(state, _) => Some(*state),
+            PurgeMark::Stale(_) => None,
+        }
+    }
+
+    /// Of tombstones: when their purge was asked for.
+    pub fn purge_time(&self) -> crate::Nanos {
+        match self.purge.as_deref() {
+            Some(&PurgeMark::State(_, asked_at)) => asked_at,
+            _ => 0,
+        }
+    }
+
+    /// The same tombstones, once their purge has reached this `state`.
+    #[must_use]
+    pub fn with_purge_state(&self, state: PurgeState) -> Self {
+        Self {
+            purge: Some(PurgeMark::State(state, self.purge_time()).into()),
+            ..self.clone()
+        }
+    }
+
+    /// Where a derived object still has rows that a purge has removed.
+    pub fn stale_region(&self) -> Option<&Region> {
+        match self.purge.as_deref()? {
+            PurgeMark::State(..) => None,
+            PurgeMark::Stale(region) => Some(region),
         }
     }
 
@@ -164,7 +203,7 @@ message!(Derivatives { 1 index, 2 rollup, 3 summary });
 impl Derivatives {
     pub fn includes(self, kind: Kind) -> bool {
         match kind {
-            Kind::Data => false,
+            Kind::Data | Kind::Tombstones => false,
             Kind::Index => self.index.is_some(),
             Kind::Rollup => self.rollup,
             Kind::Summary => self.summary,

@@ -9,9 +9,11 @@ mod ids;
 mod lineage;
 mod nested_keys;
 mod object;
+mod purge;
 mod rate;
 mod record;
 mod rejection;
+mod retention;
 mod service;
 mod time;
 pub mod token;
@@ -24,12 +26,14 @@ pub use ids::{InvalidTenant, SnapshotNumber, SpanId, Tenant, TraceId, Version};
 pub use lineage::{Ancestors, Lineage};
 pub use nested_keys::NestedKeys;
 pub use object::{Extent, Kind, ObjectName, checksum};
+pub use purge::{PurgeMark, PurgeState, Region};
 pub use rate::MovingRate;
 pub use record::{
     EntityRef, Event, Level, Link, Log, Origin, Signal, Span, SpanKind, SpanStatus, StoredSpan,
     UNKNOWN_SERVICE,
 };
 pub use rejection::{Rejection, Rejections};
+pub use retention::{Class, ClassId, Expiry, RetentionPolicy, RetentionRule, Selector};
 pub use service::kubernetes_service;
 pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges, nanos};
 pub use value::{Attributes, Value, attribute};

@@ -26,7 +26,7 @@ pub struct Lineage {
     /// For a flushed file: the ids of its requests and blocks, and the rows under each. It is an
     /// encoded `stratum_dedup::FileIds`.
     pub ids: Bytes,
-    /// For a merged file: how many rows the inputs had. Early files say 0.
+    /// For a merged file: how many rows the inputs had, less any that were purged. Early files say 0.
     pub input_rows: u64,
     /// For a merged file: the times of which it has every row of the inputs that is of its `class`.
     /// `None` if it has only a range of the services, and in early files.

@@ -6,18 +6,29 @@ use stratum_wire::{enumeration, message};
 
 use crate::{Tenant, Version};
 
-/// What an object holds. Only data is irreplaceable; the others are derived from it.
+/// What an object holds. Indexes, rollups and summaries are derived from the data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
     Data,
     Index,
     Rollup,
     Summary,
+    /// Stand for the rows of one purge.
+    Tombstones,
 }
-enumeration!(Kind { 0 Data, 1 Index, 2 Rollup, 3 Summary });
+enumeration!(Kind { 0 Data, 1 Index, 2 Rollup, 3 Summary, 7 Tombstones });
 
 impl Kind {
+    /// All that queries read.
     pub const ALL: [Kind; 4] = [Kind::Data, Kind::Index, Kind::Rollup, Kind::Summary];
+    /// All that the catalog lists.
+    pub const LISTED: [Kind; 5] = [
+        Kind::Data,
+        Kind::Index,
+        Kind::Rollup,
+        Kind::Summary,
+        Kind::Tombstones,
+    ];
 
     /// The top-level folder of such objects.
     pub fn folder(self) -> &'static str {
@@ -26,6 +37,7 @@ impl Kind {
             Kind::Index => "index",
             Kind::Rollup => "rollup",
             Kind::Summary => "summary",
+            Kind::Tombstones => "tombstones",
         }
     }
 
@@ -37,7 +49,7 @@ impl Kind {
     pub fn extension(self) -> &'static str {
         match self {
             Kind::Data => "parquet",
-            Kind::Index | Kind::Rollup | Kind::Summary => self.folder(),
+            _ => self.folder(),
         }
     }
 }
@@ -63,7 +75,9 @@ impl ObjectName {
         let (began, unique) = file.split_once('.')?.0.split_once('-')?;
         let name = Self {
             tenant: tenant.parse().ok()?,
-            kind: Kind::ALL.into_iter().find(|kind| kind.folder() == folder)?,
+            kind: Kind::LISTED
+                .into_iter()
+                .find(|kind| kind.folder() == folder)?,
             began: Version(began.parse().ok()?),
             unique: u64::from_str_radix(unique, 16).ok()?,
         };

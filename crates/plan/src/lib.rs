@@ -21,6 +21,7 @@ pub mod postings;
 mod predicate;
 mod request;
 mod scalar;
+mod selector;
 mod slices;
 mod sources;
 mod sql_text;

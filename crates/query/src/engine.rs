@@ -38,6 +38,8 @@ use crate::{
 };
 
 mod answering;
+pub mod purge;
+mod sizes;
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
 const QUERIES_MAX: usize = 4096;
@@ -162,6 +164,7 @@ struct Inner {
     running: Arc<FairSemaphore>,
     _prefetch: AbortOnDropHandle<()>,
     _window: AbortOnDropHandle<()>,
+    _erasing: AbortOnDropHandle<()>,
     slow_query: Duration,
     /// For the traces of other nodes' joins.
     runtime_filter_bytes: usize,
@@ -200,6 +203,8 @@ struct Terms {
     text: String,
     options: QueryOptions,
     never_stale: bool,
+    /// It sees the expired rows that files still hold. Such a query is never stale either.
+    sees_hidden_rows: bool,
 }
 
 impl Terms {
@@ -209,6 +214,7 @@ impl Terms {
             text,
             options: QueryOptions::default(),
             never_stale: false,
+            sees_hidden_rows: false,
         }
     }
 }
@@ -272,6 +278,10 @@ impl Engine {
                     resources.clone(),
                     interest.clone(),
                     peers.clone(),
+                ))),
+                _erasing: AbortOnDropHandle::new(tokio::spawn(purge::keep_caches_erased(
+                    catalog.clone(),
+                    resources.clone(),
                 ))),
                 _window: AbortOnDropHandle::new(tokio::spawn(Window::follow(resources.clone()))),
                 resources,

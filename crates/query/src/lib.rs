@@ -15,7 +15,9 @@ mod slow_log;
 #[cfg(test)]
 mod tests;
 mod traces;
+mod visible;
 
+pub use engine::purge::{Matches, SampledRow};
 pub use engine::{
     Answer, Config, Engine, LARGE_QUERY_CPU, QueryOptions, SqlRequest, TIMEOUT_DEFAULT,
 };

@@ -56,6 +56,7 @@ pub(crate) async fn follow(
 async fn open(resources: Arc<Resources>, entry: Arc<Entry>) -> Result<()> {
     let (footers, reads) = (&resources.footers, &Reads::default());
     match entry.object.kind {
+        Kind::Tombstones => {}
         Kind::Index => drop(footers.index(&entry, reads).await?),
         Kind::Rollup => drop(footers.rollup(&entry, reads).await?),
         Kind::Summary => drop(footers.summary(&entry, reads).await?),

@@ -22,7 +22,10 @@ use stratum_scan::{
 use stratum_sql::Host;
 use stratum_telemetry::span;
 
-use crate::progress::RecordedQuery;
+use crate::{
+    progress::RecordedQuery,
+    visible::{self, Piecewise},
+};
 
 /// An answer is held whole, so that a failure can still be reported as one.
 const RESULT_BYTES_MAX: usize = 256 << 20;
@@ -148,15 +151,34 @@ impl Session {
         .boxed()
     }
 
-    /// The only way to a [`Scan`].
-    pub fn start(&self, request: ScanRequest, counters: Arc<Counters>) -> Result<Scan> {
+    /// The only way to a [`Scan`]: all that `read` gives of each of the request's [pieces](visible).
+    pub fn run<T: Piecewise>(
+        &self,
+        request: ScanRequest,
+        counters: Arc<Counters>,
+        read: impl Fn(&Scan) -> BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
         // What a scan skips would tell of the rows that may not be seen.
         let counters = if self.row_filter.is_some() {
             Arc::default()
         } else {
             counters
         };
-        Scan::new(self.query.clone(), self.narrowed(request), counters)
+        let (query, first_by_time) = (&self.query, request.first_by_time());
+        let start = |visible::Piece {
+                         request,
+                         trusts_counts,
+                     }| {
+            let times = request.times;
+            let mut scan = Scan::new(query.clone(), request, counters.clone())?;
+            scan.trusts_counts = trusts_counts;
+            Ok((times, read(&scan)))
+        };
+        let pieces = visible::pieces(&query.snapshot, &query.tenant, self.narrowed(request));
+        match pieces.into_iter().map(start).collect() {
+            Ok(scans) => visible::joined(scans, first_by_time),
+            Err(error) => stream::iter([Err(error)]).boxed(),
+        }
     }
 
     /// The request for the rows that may be seen, and without the members of lists and maps that this
@@ -264,10 +286,7 @@ impl Host for Session {
         request: ScanRequest,
         counters: Arc<Counters>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let run = |request| match self.start(request, counters) {
-            Ok(scan) => traced(&scan, scan.partial_results()),
-            Err(error) => stream::iter([Err(error)]).boxed(),
-        };
+        let run = |request| self.run(request, counters, |it| traced(it, it.partial_results()));
         match &self.scans {
             Scans::Run => run(request),
             Scans::Record(recorded) => recorded.keep(request.clone(), run(request)),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use stratum_format::{Column, Footer};
-use stratum_model::{Signal, StoredSpan};
+use stratum_format::{Column, Footer, Rows};
+use stratum_model::{Entry, Signal, StoredSpan};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -115,5 +115,33 @@ impl Reducer for WholeSpans {
         morsel
             .send_each(&self.0, results, |rows| Ok(rows.reader().spans()?))
             .await
+    }
+}
+
+/// Gives rows as they are stored, each row group's with its file.
+pub(crate) struct WholeRows(Vec<Column>);
+
+impl WholeRows {
+    pub fn of(signal: Signal) -> Self {
+        Self(Footer::all_columns(signal))
+    }
+}
+
+impl Reducer for WholeRows {
+    type Item = (Arc<Entry>, Rows);
+
+    fn columns(&self, _: &Candidate) -> &[Column] {
+        &self.0
+    }
+
+    async fn deliver(&self, morsel: &Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
+        let output = |_: &_| &self.0[..];
+        let mut reading = morsel.read(&output);
+        while let Some((place, mut selected)) = reading.next().await? {
+            let file = morsel.candidates[place].file.clone();
+            let rows = selected.reader().whole_rows(file.signal)?;
+            reading.without_core(results.send((file, rows))).await.ok();
+        }
+        Ok(())
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     aggregate::{Aggregation, RollupScan, SummaryScan, cells_in},
     filter::Filter,
     projection::Projection,
-    reducer::{Batcher, WholeSpans},
+    reducer::{Batcher, WholeRows, WholeSpans},
     top_k::Top,
 };
 
@@ -32,6 +32,9 @@ pub struct Scan {
     pub(crate) share: Share,
     /// Where summaries have found the rows that are wanted.
     pub(crate) located: Option<Arc<Located>>,
+    /// False where rollups and summaries still count rows that were purged. They may then rule rows out,
+    /// but nothing may rely on a row being there because they say so.
+    pub trusts_counts: bool,
 }
 
 impl Scan {
@@ -64,6 +67,7 @@ impl Scan {
             top,
             share: Share::All,
             located: None,
+            trusts_counts: true,
         })
     }
 
@@ -75,6 +79,9 @@ impl Scan {
     /// - For groups, they have the keys and partial states of [`crate::state_schema`]. A group may
     ///   come many times, and each time stands for other rows: at least one.
     pub fn partial_results(&self) -> BoxStream<'static, Result<RecordBatch>> {
+        if !self.trusts_counts {
+            return self.read_share(Share::All);
+        }
         let sources = self.sources();
         (self.with_stand_ins(&sources)).unwrap_or_else(|| self.read_from(sources))
     }
@@ -118,6 +125,11 @@ impl Scan {
     /// The matching spans as they were sent, in place of the request's output.
     pub fn spans(&self) -> BoxStream<'static, Result<Vec<StoredSpan>>> {
         self.run(Arc::new(WholeSpans::default()))
+    }
+
+    /// The matching rows with all their columns, and the files that they are in. It runs on this node alone.
+    pub fn whole_rows(&self) -> BoxStream<'static, Result<(Arc<Entry>, stratum_format::Rows)>> {
+        self.run(Arc::new(WholeRows::of(self.request.signal)))
     }
 
     /// The same scan, at the cost of another query, and with counters of its own.

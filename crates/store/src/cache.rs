@@ -96,6 +96,7 @@ impl Key {
 #[derive(Clone)]
 pub(crate) struct Cache {
     entries: HybridCache<Key, Cached>,
+    disk: Option<Arc<dyn Device>>,
     /// A larger extent would push out too much else, or not fit at all.
     extent_bytes_max: usize,
     bytes: u64,
@@ -150,7 +151,7 @@ impl Cache {
             .with_weighter(|_: &Key, cached: &Cached| cached.0.len() + ENTRY_OVERHEAD_BYTES)
             .storage()
             .with_recover_mode(RecoverMode::None);
-        if let Some(disk) = disk {
+        if let Some(disk) = disk.clone() {
             let block_bytes = (disk.capacity() / BLOCKS_MAX).next_multiple_of(BLOCK_BYTES as usize);
             let engine = BlockEngineConfig::new(disk)
                 .with_block_size(block_bytes)
@@ -161,6 +162,7 @@ impl Cache {
         let extent_bytes_max = (memory_bytes / shards).min(BLOCK_BYTES) as usize / 2;
         Ok(Self {
             entries: builder.build().await?,
+            disk,
             extent_bytes_max,
             bytes,
             inserted_bytes: Arc::default(),
@@ -224,6 +226,32 @@ impl Cache {
     /// What the disk has no room or time for is forgotten.
     pub fn empty_memory(&self) {
         self.entries.memory().evict_all();
+    }
+
+    /// foyer only forgets what its files hold, so they are cut to nothing and extended again. A read that
+    /// races with this fails its checksum.
+    #[expect(
+        unsafe_code,
+        reason = "foyer gives out its files only as raw descriptors"
+    )]
+    pub async fn erase(&self) -> std::io::Result<()> {
+        self.entries.clear().await.map_err(std::io::Error::other)?;
+        self.inserted_bytes.store(0, Relaxed);
+        let Some(disk) = self.disk.clone() else {
+            return Ok(());
+        };
+        let truncate = move || {
+            for partition in (0..disk.partitions() as u32).map(|id| disk.partition(id)) {
+                // SAFETY: the partition owns the descriptor, and outlives the borrow.
+                let file =
+                    unsafe { std::os::fd::BorrowedFd::borrow_raw(partition.translate(0).0.0) };
+                let file = std::fs::File::from(file.try_clone_to_owned()?);
+                file.set_len(0)
+                    .and_then(|()| file.set_len(partition.size() as u64))?;
+            }
+            Ok(())
+        };
+        tokio::task::spawn_blocking(truncate).await?
     }
 
     pub fn remove(&self, key: &Key) {

@@ -37,17 +37,19 @@ pub(crate) fn claim(root: &Path) -> io::Result<()> {
 
 /// Those that a store could follow.
 fn links(root: &Path) -> Vec<PathBuf> {
-    const OWN: [&str; 13] = [
+    const OWN: [&str; 15] = [
         "data",
         "index",
         "rollup",
         "summary",
+        "tombstones",
         "catalog",
         "checkpoints",
         "cluster",
         "commits",
         "ids",
         "id-copies",
+        "log-keys",
         "spare",
         "unlisted",
         "watermark",

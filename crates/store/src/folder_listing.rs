@@ -123,7 +123,7 @@ fn could_be_own_folder(path: &Path) -> bool {
     const DEPTH_MAX: usize = 6;
     let is_name = |name: &str| name.parse::<Tenant>().is_ok();
     let parts = Vec::from_iter(path.as_ref().split('/'));
-    if !Kind::ALL.iter().any(|kind| kind.folder() == parts[0]) {
+    if !Kind::LISTED.iter().any(|kind| kind.folder() == parts[0]) {
         return parts.len() <= DEPTH_MAX && parts.into_iter().all(is_name);
     }
     match parts[1..] {

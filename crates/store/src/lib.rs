@@ -186,6 +186,17 @@ impl Store {
         self.cache.iter().for_each(Cache::empty_memory);
     }
 
+    /// Drops all that is cached, and leaves none of it in the cache's files.
+    pub async fn erase_cache(&self) -> std::io::Result<()> {
+        if let Some(tier) = self.readers[0].tier.clone() {
+            tokio::task::spawn_blocking(move || tier.forget_unlisted()).await?;
+        }
+        match &self.cache {
+            Some(cache) => cache.erase().await,
+            None => Ok(()),
+        }
+    }
+
     /// The folder, if the store is one. A folder has no conditional update.
     pub fn folder(&self) -> Option<&Path> {
         Some(&self.bucket.backend.folder.as_ref()?.path)

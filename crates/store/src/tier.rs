@@ -18,6 +18,9 @@ pub trait Tier: Send + Sync {
 
     /// Whether the object's home has a copy, or soon will.
     fn holds(&self, object: &ObjectName) -> bool;
+
+    /// Drops at once its copies of the objects that have left the catalog. It blocks.
+    fn forget_unlisted(&self) {}
 }
 
 /// A read of a copy.

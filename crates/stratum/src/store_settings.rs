@@ -36,7 +36,7 @@ pub async fn check(flags: &Flags, catalog: &Catalog) -> anyhow::Result<()> {
     );
     if let Some(given) = differs(flags.retention, created.retention) {
         catalog.ready_or_unusable().await?;
-        let current = catalog.settings().retention;
+        let current = catalog.retention_policy().default;
         ensure!(
             given == current,
             "this store's retention is {}: --retention applies only to a new store. Run `stratum \
@@ -69,7 +69,7 @@ pub async fn check(flags: &Flags, catalog: &Catalog) -> anyhow::Result<()> {
 
 /// Once the node is ready. Whoever reads the flag may count on records that are about to expire.
 pub fn warn_of_shorter_retention(flags: &Flags, catalog: &Catalog) {
-    let current = catalog.settings().retention;
+    let current = catalog.retention_policy().default;
     if current < for_new_store(flags).retention {
         tracing::warn!(
             "this store's retention is {}, which `stratum retention` changes. --retention applies \

@@ -107,6 +107,11 @@ impl Follower {
         Some(())
     }
 
+    pub fn forget_unlisted(&mut self, places: &Places) {
+        self.known.clear();
+        self.plan(self.homes.clone(), places);
+    }
+
     fn needs_plan(&self, homes: &Homes) -> bool {
         self.version.is_none()
             || *homes != self.homes

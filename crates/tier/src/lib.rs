@@ -146,4 +146,11 @@ impl stratum_store::Tier for Tier {
     fn holds(&self, object: &ObjectName) -> bool {
         self.shared.place(object).is_some()
     }
+
+    fn forget_unlisted(&self) {
+        self.shared
+            .follower
+            .lock()
+            .forget_unlisted(&self.shared.places);
+    }
 }

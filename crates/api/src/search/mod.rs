@@ -6,7 +6,7 @@ mod counts;
 mod hints;
 mod history;
 mod patterns;
-mod range;
+pub mod range;
 mod relations;
 mod rows;
 mod run;

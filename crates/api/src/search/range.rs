@@ -14,6 +14,24 @@ pub struct Now {
     pub end: Nanos,
 }
 
+impl Now {
+    /// For a request that has no previews.
+    pub async fn of(
+        engine: &stratum_query::Engine,
+        tenant: &stratum_model::Tenant,
+    ) -> Result<Self, Failure> {
+        let time = engine
+            .now()
+            .await?
+            .timestamp_nanos_opt()
+            .unwrap_or_default();
+        Ok(Self {
+            time,
+            end: engine.end_of_present(tenant, time).await?,
+        })
+    }
+}
+
 /// `to` is not included. What is not given is as in `default`.
 pub fn read_range(
     from: &Option<String>,

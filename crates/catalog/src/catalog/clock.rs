@@ -35,6 +35,10 @@ pub struct Clock {
     /// While clocks disagree on what has expired, the retention's start by the earlier. A snapshot may
     /// hide records from this time on that have not expired.
     pub oldest_disputed: Option<Nanos>,
+    /// The time by which a retention rule may turn a record away. `None` while any clock is in doubt.
+    pub time_of_rules: Option<Nanos>,
+    /// The version in which those rules were set.
+    pub rules_since: stratum_model::Version,
     /// Newer records have a wrong time.
     pub newest_accepted: Nanos,
     /// The last time on which the bucket and a leader agreed, carried on.
@@ -82,6 +86,9 @@ impl Clock {
             oldest_accepted,
             oldest_retained,
             oldest_disputed,
+            time_of_rules: (!is_in_doubt && oldest_disputed.is_none())
+                .then_some(heartbeat.earliest),
+            rules_since: heartbeat.rules_since,
             oldest_retryable: match oldest_disputed {
                 Some(time) => oldest_retained.min(time),
                 None if heartbeat.clock_went_back => oldest_retained,

@@ -28,7 +28,7 @@ pub(super) const DEADLINE: Duration = Duration::from_secs(20);
 pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The longest that one ordinarily takes.
-const TAKEOVER: Duration = Duration::from_secs(6);
+pub(super) const TAKEOVER: Duration = Duration::from_secs(6);
 
 /// A node that is in touch hears from the leader several times in that, and a recovery seldom fits in it.
 const SILENCE_BEFORE_UPLOAD_MAX: Duration = Duration::from_secs(8);

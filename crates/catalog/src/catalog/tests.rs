@@ -57,7 +57,8 @@ fn entry(catalog: &Catalog, age: Nanos) -> Entry {
         merges: 0,
         covered: false,
         summarized: false,
-        retention_days: None,
+        class: None,
+        purge: None,
         rederiving: None,
         setback: None,
         group_bytes: 0,
@@ -347,18 +348,28 @@ async fn a_retention_class_expires_a_whole_day_at_a_time_and_takes_no_other_with
         ..Config::default()
     };
     let catalog = join(&Store::in_memory(), config).await;
-    let of_class = |kind, age, retention_days| {
+    let of_class = |kind, age, class| {
         let mut entry = entry(&catalog, age);
         (entry.object.kind, entry.covered) = (kind, kind == Kind::Data);
-        Entry {
-            retention_days,
-            ..entry
-        }
+        Entry { class, ..entry }
     };
+    let rule = |(level, days): (&str, u64)| stratum_model::RetentionRule {
+        tenant: None,
+        signal: None,
+        query: String::new(),
+        selector: stratum_model::Selector::Level(level.into()),
+        retention: Duration::from_hours(24 * days),
+    };
+    let policy = stratum_model::RetentionPolicy {
+        default: new_store.retention,
+        rules: [("DEBUG", 3), ("INFO", 7)].map(rule).into(),
+    };
+    let ids = policy.classes(&Tenant::default(), Signal::Logs);
+    catalog.set_retention_policy(policy).await.unwrap();
     let classes = [
-        (5 * DAY, Some(3)),
-        (3 * DAY - HOUR, Some(3)),
-        (5 * DAY, Some(7)),
+        (5 * DAY, ids[0].id),
+        (3 * DAY - HOUR, ids[0].id),
+        (5 * DAY, ids[1].id),
         (5 * DAY, None),
     ];
     let all = classes.map(|(age, days)| Kind::ALL.map(|kind| of_class(kind, age, days)));

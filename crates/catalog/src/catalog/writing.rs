@@ -184,10 +184,11 @@ impl Catalog {
             "a swap adds an object twice",
         )?;
         let add = add.into_iter().map(Arc::new).collect();
-        match self
-            .apply(self.new_id()?, Change::Swap { remove, add })
-            .await?
-        {
+        self.replace(Change::Swap { remove, add }).await
+    }
+
+    pub(super) async fn replace(&self, change: Change) -> Result<SwapOutcome> {
+        match self.apply(self.new_id()?, change).await? {
             Outcome::Applied(_) => Ok(SwapOutcome::Swapped),
             Outcome::InputsGone => Ok(SwapOutcome::InputsGone),
             Outcome::BelowFloor => Ok(SwapOutcome::BelowFloor),
@@ -224,7 +225,7 @@ impl Catalog {
     }
 
     /// A shorter retention expires rows at once. A longer one brings back those that expired within
-    /// the grace period.
+    /// the grace period. Any rules stay as they are.
     pub async fn set_retention(&self, retention: Duration) -> Result<()> {
         require(
             !retention.is_zero(),
@@ -234,11 +235,14 @@ impl Catalog {
     }
 
     pub(super) async fn change_setting(&self, change: Change) -> Result<()> {
-        let Outcome::Applied(_) = self.apply(self.new_id()?, change).await? else {
-            return Err(CatalogError::unavailable(
-                "this node has been out of touch with the leader",
-            ));
-        };
+        match self.apply(self.new_id()?, change).await? {
+            Outcome::Applied(_) => Ok(()),
+            Outcome::Backlogged => {
+                Err("the retention rules have changed too often within the last minutes")
+            }
+            _ => Err("this node has been out of touch with the leader"),
+        }
+        .map_err(CatalogError::unavailable)?;
         // So that this node's settings show it at once; the others follow within a heartbeat.
         self.link.heartbeat(ATTEMPT_TIMEOUT).await.ok();
         Ok(())

@@ -11,6 +11,7 @@
 //! In the last case a crash can leave a durable version whose file is not in the bucket. So the file
 //! is *logged*: the metadata DB's write and the commit's copy both hold its bytes, as a redo log
 //! would. The version is published once all three are durable, and the next one drops the row.
+//! The row is encrypted, so that a purge can erase it (`log_key`).
 //!
 //! Invariant: only the last durable version can lack a file, and then nobody has seen it. Whoever
 //! goes on from that version first does [`LoggedFiles::redo`]: a new leader from the row, and a recovery
@@ -32,7 +33,13 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{context::Context, leadership::Leadership, room::PROBE_PERIOD, rows};
+use super::{
+    context::Context,
+    leadership::Leadership,
+    log_key::{LOG_KEYS_FOLDER, LogKey},
+    room::PROBE_PERIOD,
+    rows,
+};
 use crate::{
     env::{Bucket, MetadataDb, within},
     error::{CatalogError, Result},
@@ -55,6 +62,9 @@ pub struct CarriedFiles {
     leadership: Arc<Leadership>,
     /// In bytes.
     log_room: Arc<Semaphore>,
+    /// It is taken away only together with all of `log_room`.
+    key: Mutex<Option<Arc<LogKey>>>,
+    is_making_a_key: tokio::sync::Mutex<()>,
     uploads: Semaphore,
     /// When the last upload ended, and whether it succeeded in time.
     last_upload: Mutex<Option<(Instant, bool)>>,
@@ -66,8 +76,10 @@ pub struct CarriedFiles {
 #[derive(Clone, Debug, Default)]
 pub struct LoggedFiles {
     files: Vec<LoggedFile>,
+    /// The id of the key, if their contents are encrypted.
+    key: Option<u64>,
 }
-message!(LoggedFiles { 1 files });
+message!(LoggedFiles { 1 files, 2 key });
 
 #[derive(Clone, Debug)]
 struct LoggedFile {
@@ -82,6 +94,8 @@ impl CarriedFiles {
             context,
             leadership,
             log_room: Arc::new(Semaphore::new(LOGGED_BYTES_MAX)),
+            key: Mutex::default(),
+            is_making_a_key: Default::default(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE_MAX),
             last_upload: Mutex::default(),
             unconfirmed: Mutex::default(),
@@ -95,7 +109,65 @@ impl CarriedFiles {
         let bytes = u32::try_from(file.content.len())
             .ok()
             .filter(|_| is_logged)?;
-        self.log_room.clone().try_acquire_many_owned(bytes).ok()
+        let room = self.log_room.clone().try_acquire_many_owned(bytes).ok();
+        room.filter(|_| self.key.lock().is_some())
+    }
+
+    /// The metadata DB's row for files that have been given room. `None` deletes it.
+    pub fn row_of(&self, logged: &LoggedFiles) -> Option<Bytes> {
+        logged.files.first()?;
+        let key = self
+            .key
+            .lock()
+            .clone()
+            .expect("it is there while any room is taken");
+        let encrypted = |it: &LoggedFile| LoggedFile {
+            object: it.object.clone(),
+            content: key.apply(&it.object, &it.content),
+        };
+        Some(rows::encode(&LoggedFiles {
+            files: logged.files.iter().map(encrypted).collect(),
+            key: Some(key.id),
+        }))
+    }
+
+    /// Makes unreadable every file that has been logged so far, by any leader.
+    pub async fn delete_keys(&self) -> Result<()> {
+        let bucket = &self.context.bucket;
+        let paths = {
+            let _alone = self.is_making_a_key.lock().await;
+            let paths = bucket.list(LOG_KEYS_FOLDER).await?;
+            // Room is given back only once its version's files are in the bucket, or the term has failed.
+            let _all_room = self.log_room.acquire_many(LOGGED_BYTES_MAX as u32).await;
+            if !self.unconfirmed.lock().is_empty() {
+                return Err(CatalogError::unavailable(
+                    "a logged file is not in the bucket yet",
+                ));
+            }
+            self.key.lock().take();
+            paths
+        };
+        for path in paths {
+            self.leadership.until_seen_afresh().await;
+            bucket.remove(&path).await?;
+        }
+        Ok(())
+    }
+
+    /// If this fails, files are only not logged.
+    async fn make_key_if_needed(&self, file: &CarriedFile) {
+        if let Ok(_alone) = self.is_making_a_key.try_lock()
+            && file.may_be_logged
+            && self.key.lock().is_none()
+        {
+            let key = within(
+                UPLOAD_TIMEOUT,
+                "writing a key",
+                LogKey::create(&self.context),
+            )
+            .await;
+            *self.key.lock() = key.ok();
+        }
     }
 
     /// For a file that is not logged. After an error its ingester uploads it.
@@ -112,8 +184,8 @@ impl CarriedFiles {
             return Err(CatalogError::unavailable("the leader uploads no more"));
         };
         let upload = self.context.bucket.put(object, file.content.clone());
-        self.timed(within(UPLOAD_TIMEOUT, "an upload", upload))
-            .await
+        let upload = self.timed(within(UPLOAD_TIMEOUT, "an upload", upload));
+        futures::join!(upload, self.make_key_if_needed(file)).0
     }
 
     /// Runs beside the writes that hold them.
@@ -165,6 +237,7 @@ impl LoggedFiles {
         });
         Self {
             files: files.collect(),
+            key: None,
         }
     }
 
@@ -176,11 +249,6 @@ impl LoggedFiles {
 
     pub fn is_empty(&self) -> bool {
         self.files.is_empty()
-    }
-
-    /// `None` deletes the row.
-    pub fn row(&self) -> Option<Bytes> {
-        (!self.is_empty()).then(|| rows::encode(self))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&ObjectName, &Bytes)> {
@@ -198,12 +266,17 @@ impl LoggedFiles {
         Ok(!missing.is_empty())
     }
 
-    /// Those that the bucket lacks.
+    /// Those that the bucket lacks, decrypted.
     pub async fn missing(&self, bucket: &dyn Bucket) -> Result<Self> {
         let found = try_join_all(self.files.iter().map(|it| bucket.has(&it.object))).await?;
         let files = self.files.iter().zip(found).filter(|it| !it.1);
-        Ok(Self {
-            files: files.map(|it| it.0.clone()).collect(),
-        })
+        let mut files = Vec::from_iter(files.map(|it| it.0.clone()));
+        if let Some(id) = self.key.filter(|_| !files.is_empty()) {
+            let key = LogKey::read(bucket, id).await?;
+            for file in &mut files {
+                file.content = key.apply(&file.object, &file.content);
+            }
+        }
+        Ok(Self { files, key: None })
     }
 }

@@ -21,6 +21,8 @@
 //! A file that was replaced has the last copy of its rows if what replaced it is missing or cut
 //! short. It then becomes unknown, and nothing unknown goes until all live files are whole.
 //!
+//! Unknown objects that may have purged rows get no grace (`erasure`).
+//!
 //! A listing may hold anything: a name twice, or an operator's copy of a file under another tenant.
 //! So objects are only ever compared by their full names. And however one came to be chosen, it is
 //! checked against the newest state just before the request that deletes it.
@@ -36,7 +38,12 @@ use parking_lot::Mutex;
 use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
 
 use super::{
-    clocks::Clocks, commit_copies::CommitCopies, context::Context, epochs::Epochs, ids::StoredIds,
+    clocks::Clocks,
+    commit_copies::CommitCopies,
+    context::Context,
+    epochs::Epochs,
+    erasure::{Due, Erasure, Leftovers},
+    ids::StoredIds,
     leadership::Leadership,
 };
 use crate::{
@@ -66,6 +73,7 @@ pub struct Garbage {
     collected: Mutex<Version>,
     wants_checkpoint: Mutex<bool>,
     damaged_files: Mutex<usize>,
+    pub erasure: Erasure,
 }
 
 impl Garbage {
@@ -192,7 +200,8 @@ impl Collector {
         self.has_failed_to_delete = deleted.is_err();
         deleted?;
 
-        let head = state.head().clone();
+        let (head, purges) = (state.head().clone(), Due::of(&state));
+        let has_seen_all = unlisted.len() < UNKNOWN_OBJECTS_MAX;
         drop(state);
 
         let (refused, unknown): (Vec<_>, _) = {
@@ -212,11 +221,17 @@ impl Collector {
             .refused
             .lock()
             .retain(|object| object.began >= floor);
-        self.collect_unknown(unknown, &missing, &head, &provenance)
+        let leftovers = self
+            .collect_unknown(unknown, &missing, &head, &provenance, &purges)
             .await?;
         let (bucket, grace) = (&*self.context.bucket, self.context.settings.grace);
         old_markers.remove(bucket, &markers).await?;
         (old_markers.remove_abandoned(bucket, &markers, floor)).await?;
+        let finish = (self.garbage.erasure).finish_sweep(&self.context, purges, &leftovers);
+        if has_seen_all && finish.await? {
+            self.garbage.want_checkpoint(true);
+            copies.renew_the_one_with_data();
+        }
         bucket.remove_unfinished(grace).await
     }
 
@@ -249,13 +264,17 @@ impl Collector {
         missing: &[Arc<Entry>],
         head: &Head,
         provenance: &Provenance,
-    ) -> Result<()> {
+        purges: &Due,
+    ) -> Result<Leftovers> {
+        let mut leftovers = Leftovers::default();
+        let with_path = |it: &ObjectName| (it.tenant.clone(), it.to_string());
+        (leftovers.files).extend(missing.iter().map(|it| with_path(&it.object)));
         let (uptime, floor) = (head.uptime, head.timeline.commit_floor);
         let accounts = provenance.accounts();
         metrics::gauge!("stratum_catalog_unknown_objects").set(objects.len() as f64);
         // Only an object below the floor is unknown, so a new store has never had a list of them.
         if floor == Version(0) {
-            return Ok(());
+            return Ok(leftovers);
         }
         let (bucket, grace) = (&*self.context.bucket, self.context.settings.grace);
         let damaged = self.list_damaged(head).await?;
@@ -279,15 +298,22 @@ impl Collector {
                 self.clocks.uptime()
             });
             unknown.insert(path, found);
-            if found.saturating_add(grace) <= uptime && (!is_foreign || has_expired(found, head)) {
-                due.push(object);
+            let may_be_purged = purges.may_be_in(&object);
+            let is_due = (may_be_purged && !is_foreign || found.saturating_add(grace) <= uptime)
+                && (!is_foreign || has_expired(found, head));
+            if may_be_purged && !(is_due && missing.is_empty()) {
+                leftovers.files.push(with_path(&object));
             }
+            due.extend(is_due.then_some(object));
         }
         let mut expired = Vec::new();
         for path in damaged {
             let found = before.get(&path).copied().unwrap_or(self.clocks.uptime());
             if found.saturating_add(grace) <= uptime && has_expired(found, head) {
                 expired.push(path.clone());
+            } else {
+                (leftovers.files)
+                    .extend(original_of_damaged(&path).map(|it| (it.tenant, path.clone())));
             }
             unknown.insert(path, found);
         }
@@ -308,7 +334,7 @@ impl Collector {
             bucket.remove(&path).await?;
         }
         if due.is_empty() {
-            return Ok(());
+            return Ok(leftovers);
         }
         if let Some(missing) = missing.first() {
             tracing::error!(
@@ -316,7 +342,7 @@ impl Collector {
                 objects = due.len(),
                 "keeping unknown objects beyond the grace, since they may hold the rows of a missing file"
             );
-            return Ok(());
+            return Ok(leftovers);
         }
         // A recovery lists none of the files that merges had replaced, but takes their ids.
         self.ids.archive_through(floor).await?;
@@ -324,7 +350,7 @@ impl Collector {
         for object in &due {
             tracing::warn!(%object, "deleting an unknown object");
         }
-        self.delete(&due).await
+        self.delete(&due).await.map(|()| leftovers)
     }
 
     /// Only a store that has been recovered can have any.
@@ -333,8 +359,7 @@ impl Collector {
             true => Vec::new(),
             false => self.context.bucket.list(DAMAGED_FOLDER).await?,
         };
-        let original = |path: &str| ObjectName::parse(path.split_once('/')?.1);
-        paths.retain(|path| original(path).is_some());
+        paths.retain(|path| original_of_damaged(path).is_some());
         *self.garbage.damaged_files.lock() = paths.len();
         Ok(paths)
     }
@@ -363,6 +388,10 @@ impl Collector {
         }
         Ok(())
     }
+}
+
+fn original_of_damaged(path: &str) -> Option<ObjectName> {
+    ObjectName::parse(path.split_once('/')?.1)
 }
 
 /// Whether the record keeps its object from being deleted. The commit floor is never above the read

@@ -223,6 +223,12 @@ impl CommitCopies {
         }
     }
 
+    /// Has the next version's copy take the place of any that is kept in `data/commits/`.
+    pub fn renew_the_one_with_data(&self) {
+        let is_kept = self.kept_with_data.lock().is_some();
+        self.owes_one_with_data.fetch_or(is_kept, Relaxed);
+    }
+
     /// Once a checkpoint of `version` is in the bucket.
     pub fn rely_on_checkpoint(&self, version: Version) {
         let named = &mut *self.named.lock();

@@ -43,7 +43,7 @@ use crate::{
     protocol::Operation,
     provenance::{Epoch, Loss},
     settings::Settings,
-    state::{Head, Level, Revision},
+    state::{Head, Level, Revision, RuleHistory},
 };
 
 /// Without the data, and with it.
@@ -63,6 +63,7 @@ pub struct CommitCopy {
     /// As the store was created.
     pub settings: Settings,
     pub retention: Duration,
+    pub rules: RuleHistory,
     pub dropped_before: Nanos,
     /// Of the live data files.
     pub rows: u64,
@@ -93,7 +94,7 @@ pub struct CommitCopy {
     /// Short-lived ids within this may have been dropped.
     pub id_cutoff: Cutoff,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 180 level, 67 id_cutoff });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 71 rules, 180 level, 67 id_cutoff });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -103,6 +104,7 @@ impl CommitCopy {
             opened,
             settings,
             retention: head.retention,
+            rules: head.rules.clone(),
             dropped_before: head.timeline.dropped_before(),
             rows: head.totals.rows,
             files: Vec::new(),

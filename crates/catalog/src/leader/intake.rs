@@ -42,8 +42,10 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    /// One that an earlier leader applied to the same state, for this leader's first version.
-    pub fn again(operation: Arc<Operation>) -> Self {
+    /// One that an earlier leader applied to the same state, for this leader's first version. Any file
+    /// that it carries must have been uploaded.
+    pub fn again(mut operation: Arc<Operation>) -> Self {
+        Arc::make_mut(&mut operation).file = None;
         Self {
             operation,
             lookup: None,

@@ -7,6 +7,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use stratum_model::Version;
 use tokio::time::Instant;
 
 use crate::{
@@ -28,7 +29,10 @@ pub struct Membership {
     /// When another node last showed that it gets the leader's answers, or else when the leader
     /// began.
     pub last_company: Instant,
+    began: Instant,
     swept: Instant,
+    /// The least [`NodeInfo::erased_through`], once every live node has had the time to be heard.
+    pub erased_through: Version,
     pub peers: Vec<NodeInfo>,
     pub peers_digest: u64,
 }
@@ -40,7 +44,9 @@ impl Membership {
             heard: BTreeMap::new(),
             strains: BTreeMap::new(),
             last_company: now,
+            began: now,
             swept: now,
+            erased_through: Version(0),
             peers: Vec::new(),
             peers_digest: 0,
         }
@@ -95,5 +101,9 @@ impl Membership {
         self.peers = PEERS_MAX.into_iter().flat_map(some).cloned().collect();
         self.peers_digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.peers);
         self.swept = now;
+        if now >= self.began + SILENCE_MAX {
+            let reports = self.heard.values().filter_map(|it| it.0.erased_through);
+            self.erased_through = reports.min().unwrap_or(Version(u64::MAX));
+        }
     }
 }

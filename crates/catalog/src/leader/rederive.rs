@@ -11,8 +11,9 @@
 //! The leader does this, since a node could not: on a busy day some merge would always finish
 //! between its look at the files and its swap.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
+use itertools::Itertools;
 use stratum_model::{DAY, Entry, Kind, Part, Rederiving, TimeRange};
 
 use crate::state::Snapshot;
@@ -36,24 +37,37 @@ impl Marks {
     }
 }
 
-/// `object` is live.
-pub fn start(snapshot: &Snapshot, object: &Entry) -> Marks {
+/// The `objects` are live, and of one kind, class and day.
+pub fn start(snapshot: &Snapshot, objects: &[Arc<Entry>]) -> Marks {
+    let Some(object) = objects.first() else {
+        return Marks::default();
+    };
+    let names: HashSet<_> = objects.iter().map(|it| &it.object).collect();
+    let part = objects
+        .iter()
+        .map(|it| it.part)
+        .all_equal_value()
+        .unwrap_or(Part::WHOLE);
     let (kind, day) = (
         object.object.kind,
         TimeRange::window(object.times.hull().min, DAY),
     );
     let is_concerned = |entry: &Arc<Entry>| match entry.object.kind {
         Kind::Data => kind != Kind::Summary || entry.summarized,
-        other => other == kind && (kind != Kind::Index || **entry == *object),
+        other => other == kind && (kind != Kind::Index || names.contains(&entry.object)),
     };
     let of_day = snapshot.of_day(&object.object.tenant, object.signal, day);
     // An earlier attempt's sources may have merged with other files since, so its work is dropped.
     let (incoming, entries): (Vec<_>, Vec<_>) = of_day
-        .filter(|entry| entry.retention_days == object.retention_days && is_concerned(entry))
+        .filter(|entry| entry.class == object.class && is_concerned(entry))
         .partition(|entry| entry.rederiving == Some(Rederiving::Incoming));
+    let times = objects.iter().flat_map(|it| it.times.ranges()).copied();
     let times = match kind {
-        Kind::Index => object.times.ranges().to_vec(),
-        _ => vec![closure(object.times.hull(), &entries)],
+        Kind::Index => times.sorted().dedup().collect(),
+        _ => vec![closure(
+            times.fold(TimeRange::EMPTY, TimeRange::hull),
+            &entries,
+        )],
     };
 
     let mut marks = Marks {
@@ -66,13 +80,13 @@ pub fn start(snapshot: &Snapshot, object: &Entry) -> Marks {
         }
         let mut wanted = entry.wanted();
         match kind {
-            Kind::Index if wanted.index.is_some_and(|part| part != object.part) => {
+            Kind::Index if wanted.index.is_some_and(|other| other != part) => {
                 wanted.index = Some(Part::WHOLE)
             }
-            Kind::Index => wanted.index = Some(object.part),
+            Kind::Index => wanted.index = Some(part),
             Kind::Rollup => wanted.rollup = true,
             Kind::Summary => wanted.summary = true,
-            Kind::Data => {}
+            Kind::Data | Kind::Tombstones => {}
         }
         match entry.object.kind {
             Kind::Data => marks.set(entry, Rederiving::Source(wanted)),

@@ -88,11 +88,7 @@ impl Sequencer {
 
     fn idle_time(&self) -> Duration {
         let head = self.state.head();
-        let period = Settings {
-            retention: head.retention,
-            ..self.settings
-        }
-        .tick_period();
+        let period = head.tick_period(&self.settings);
         let next_tick = head.timeline.last_tick().unwrap_or_default() + period;
         let idle = if self.has_more_to_expire {
             Duration::ZERO
@@ -129,6 +125,7 @@ impl Sequencer {
             wall_clock: self.clocks.wall_clock(),
             observation: self.clocks.observation(),
             collected: self.garbage.collected(),
+            erased: self.garbage.erasure.erased(),
             is_forced: std::mem::take(&mut self.must_write),
         };
         let stamped_until = tick.observation.stamped_until;
@@ -143,7 +140,7 @@ impl Sequencer {
             let had_logged_files =
                 std::mem::replace(&mut self.has_logged_files, !logged.is_empty());
             if had_logged_files || self.has_logged_files {
-                batch.insert(rows::LOGGED_FILES_KEY, logged.row());
+                batch.insert(rows::LOGGED_FILES_KEY, self.carried_files.row_of(&logged));
             }
             // The copy is about as large.
             let bytes: usize = batch.values().flatten().map(|row| row.len()).sum();
@@ -198,6 +195,10 @@ fn log_settings(before: &Head, after: &Head, grace: Duration) {
         let [from, to, grace] =
             [before.retention, after.retention, grace].map(humantime::format_duration);
         tracing::warn!(%from, %to, %grace, "changed the retention");
+    }
+    if after.rules.since() == after.version {
+        let policy = after.rules.policy(after.retention);
+        tracing::warn!(?policy, "changed the retention rules");
     }
     if before.level != after.level {
         tracing::warn!(from = %before.level, to = %after.level, "raised the feature level");

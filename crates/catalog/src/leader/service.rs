@@ -197,6 +197,7 @@ impl Leader {
                 strain,
             } => {
                 self.membership.lock().hear(node, in_touch, strain, now);
+                (self.garbage.erasure).note_caches(self.membership.lock().erased_through);
                 if in_touch {
                     // A lapse is news too: the sooner a standby hears of it, the sooner it leads.
                     let news = pin!(self.news_for(cursor));
@@ -248,6 +249,7 @@ impl Leader {
             | Request::Stopwatch
             | Request::TimeBucket { .. }
             | Request::ReadBack { .. } => Reply::NotLeader,
+            Request::RetentionRules => Reply::RetentionRules(self.state().head().rules.clone()),
             Request::Totals(tenant) => Reply::Totals(self.state().snapshot().totals(&tenant)),
         }
     }
@@ -261,7 +263,17 @@ impl Leader {
             rows.stored_by.is_none_or(|it| file.oldest_version() <= it)
                 && (services.is_empty() || file.services.among(&services).next().is_some())
         };
-        let files = files.filter(may_hold);
+        let may_stand_in = |purge: &&Arc<Entry>| {
+            rows.stored_by.is_some()
+                && purge.signal == rows.signal
+                && rows
+                    .times
+                    .ranges()
+                    .iter()
+                    .any(|&it| purge.times.overlaps(it))
+        };
+        let tombstones = snapshot.purges(&rows.tenant).filter(may_stand_in);
+        let files = files.filter(may_hold).chain(tombstones.cloned());
         files.unique_by(|it| it.object.clone()).collect()
     }
 
@@ -326,6 +338,7 @@ impl Heartbeat {
             jumped: (head.clock).jumped_by(bucket_time.saturating_sub(nanos(uptime)), false),
             clock_went_back: times.went_back,
             retention: head.retention,
+            rules_since: head.rules.since(),
             expired_before: head.expired_before(),
             totals: state.file_index().totals,
             is_backlogged: transaction::is_backlogged(state),

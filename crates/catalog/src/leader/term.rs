@@ -105,13 +105,21 @@ pub async fn lead(
         let again = copies.to_apply_again(state.version());
         let again = within(OPEN_TIMEOUT, "reading the last commit", again).await?;
         leadership.until_valid().await?;
-        let redo = logged.redo(&*context.bucket);
+        let only_copied = LoggedFiles::of(&again);
+        let redo = try_join(
+            logged.redo(&*context.bucket),
+            only_copied.redo(&*context.bucket),
+        );
         within(OPEN_TIMEOUT, "uploading the last commit's files", redo).await?;
         let carried_files = Arc::new(CarriedFiles::new(context.clone(), leadership.clone()));
         let watermark = Arc::new(Watermark::new(context.clone(), epochs));
         last_watermark = Some(watermark.clone());
 
         let garbage = Arc::new(Garbage::default());
+        garbage
+            .erasure
+            .carried_files
+            .get_or_init(|| carried_files.clone());
         garbage.want_checkpoint(checkpoint.is_some_and(|it| it.lacks_a_copy));
         let clocks = Arc::new(Clocks::new(
             context.host.clone(),

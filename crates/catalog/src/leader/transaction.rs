@@ -3,14 +3,21 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use stratum_model::{DAY, Entry, Nanos, ObjectName, SECOND, TimeRange, Version, nanos};
+use stratum_model::{
+    Entry, Kind, Nanos, ObjectName, PurgeState, RetentionPolicy, SECOND, TimeRange, Version, nanos,
+};
 
-use super::{rederive, rows};
+use super::{
+    rederive::{self, Marks},
+    removals,
+    rewrite::{self, Draft},
+    rows,
+};
 use crate::{
     env::Batch,
-    protocol::{Change, Operation, Outcome},
+    protocol::{Change, Operation, Outcome, Rewrite},
     settings::Settings,
-    state::{Head, Level, Observation, Position, Record, Skip, Stage, State},
+    state::{Head, Level, Observation, Position, Record, Skip, Snapshot, State},
 };
 
 /// Beyond this, commits are refused until compaction catches up. It is a hundred megabytes on each
@@ -27,15 +34,24 @@ pub fn is_backlogged(state: &State) -> bool {
 /// whose times are rounded up.
 fn end_of_expired_entries(state: &State, expired_before: Nanos) -> Nanos {
     let expired = TimeRange::until(expired_before.saturating_sub(1));
-    let sets = state.file_index().all();
     let mut end = Nanos::MIN;
-    for (_, entry) in sets.flat_map(|it| it.overlapping(expired)) {
+    for entry in with_rows_in(state, expired) {
         end = end.max(entry.times.hull().max.saturating_add(SECOND));
         if end >= expired_before {
             break;
         }
     }
     end
+}
+
+fn with_rows_in(state: &State, times: TimeRange) -> impl Iterator<Item = &Arc<Entry>> {
+    let entries = state
+        .file_index()
+        .all()
+        .flat_map(move |it| it.overlapping(times));
+    entries
+        .map(|it| it.1)
+        .filter(|it| it.object.kind != Kind::Tombstones)
 }
 
 /// What a tick needs from outside the state.
@@ -45,6 +61,8 @@ pub struct Tick {
     pub observation: Observation,
     /// See [`Garbage::collected`](super::collector::Garbage::collected).
     pub collected: Version,
+    /// See [`Erasure`](super::erasure::Erasure).
+    pub erased: BTreeSet<ObjectName>,
     pub is_forced: bool,
 }
 
@@ -92,10 +110,12 @@ impl Transaction {
             Change::Swap { remove, add } => self.swap(remove, add),
             Change::Rederive(object) => self.rederive(object),
             Change::Withdraw(_) => Err(Outcome::Withdrawn),
-            Change::SetRetention(retention) => {
-                self.head.retention = *retention;
-                Ok(())
-            }
+            &Change::SetRetention(default) => self.set_retention(RetentionPolicy {
+                default,
+                ..self.head.rules.policy(default)
+            }),
+            Change::SetRetentionPolicy(policy) => self.set_retention(policy.clone()),
+            Change::Rewrite(rewrite) => self.rewrite(rewrite),
             Change::RaiseLevel(level) => {
                 self.head.level = self.head.level.max(*level);
                 Ok(())
@@ -113,7 +133,11 @@ impl Transaction {
                     .extend(objects.filter(|it| !removed.contains(it)).cloned());
             }
             Change::Withdraw(object) => self.refused.push(object.clone()),
-            Change::Rederive(_) | Change::SetRetention(_) | Change::RaiseLevel(_) => {}
+            Change::Rewrite(_) => self.refused.extend(operation.change.uploads()),
+            Change::Rederive(_)
+            | Change::SetRetention(_)
+            | Change::SetRetentionPolicy(_)
+            | Change::RaiseLevel(_) => {}
         }
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
         self.batch.insert(
@@ -170,10 +194,37 @@ impl Transaction {
         Ok(())
     }
 
-    fn rederive(&mut self, object: &Entry) -> Result<(), Outcome> {
+    fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Outcome> {
+        if (rewrite.output.iter()).any(|it| !self.is_committable(it.object.began)) {
+            return Err(Outcome::BelowFloor);
+        }
+        if !rewrite::apply(self, rewrite) {
+            return Err(Outcome::InputsGone);
+        }
+        self.head.last_removal = self.head.version;
+        Ok(())
+    }
+
+    fn set_retention(&mut self, policy: RetentionPolicy) -> Result<(), Outcome> {
+        let Head {
+            rules,
+            retention,
+            version,
+            ..
+        } = &mut self.head;
+        let (before, longest) = (rules.policy(*retention), policy.longest());
+        let has_rules = !before.rules.is_empty() || !policy.rules.is_empty();
+        if has_rules && policy != before && !rules.change(policy, *version) {
+            return Err(Outcome::Backlogged);
+        }
+        *retention = longest;
+        Ok(())
+    }
+
+    fn rederive(&mut self, object: &Arc<Entry>) -> Result<(), Outcome> {
         let files = self.state.file_index();
         files.find(object).ok_or(Outcome::InputsGone)?;
-        let rederive::Marks { remove, add } = rederive::start(&self.state.snapshot(), object);
+        let Marks { remove, add } = rederive::start(&self.snapshot(), std::slice::from_ref(object));
         self.swap(&remove, &add)
     }
 
@@ -194,9 +245,12 @@ impl Transaction {
         let (
             period,
             Head {
-                clock, timeline, ..
+                clock,
+                timeline,
+                rules,
+                ..
             },
-        ) = (settings.tick_period(), &mut self.head);
+        ) = (self.head.tick_period(&settings), &mut self.head);
         clock.observe(tick.observation, settings.grace);
         let now = clock.time_for_expiry(tick.bucket_time, uptime);
         let latest = tick.observation.offset.saturating_add(nanos(uptime));
@@ -207,6 +261,7 @@ impl Transaction {
         let distance = Duration::from_nanos(next.abs_diff(timeline.expired_before(version)));
         if tick.is_forced
             || retention != self.state.head().retention
+            || rules.since() == version
             || distance > period.saturating_mul(2)
             || timeline
                 .last_tick()
@@ -223,27 +278,32 @@ impl Transaction {
             }
             timeline.collected = timeline.collected.max(tick.collected);
             self.ticked = true;
-            self.expire_classes(undisputed.saturating_sub(nanos(settings.grace)));
+            if !rules.is_empty() {
+                let are_rows = |times| with_rows_in(&self.state, times).next().is_some();
+                rules.raise_floors((undisputed, uptime), settings.grace, are_rows);
+                let settled = rules.settled_time().unwrap_or(Nanos::MIN);
+                timeline.set_time_of_rules(outvoting.unwrap_or(now).max(settled));
+                rules.forget(timeline.read_floor, timeline.dropped_before());
+                self.expire_classes();
+            }
+            self.apply(removals::advance_purges(
+                &self.snapshot(),
+                version,
+                &tick.erased,
+            ));
         }
     }
 
-    /// Removes each day of a retention class that had expired by `time`. Queries know nothing of
-    /// classes, so its files and all that counts their rows must go in one version.
-    fn expire_classes(&mut self, time: Nanos) {
-        let mut gone = Vec::new();
-        for entry_set in self.state.file_index().all() {
-            let is_over = |(days, day): &&(u32, TimeRange)| {
-                day.max.saturating_add(DAY.saturating_mul((*days).into())) < time
-            };
-            for &(days, day) in entry_set.classes.keys().filter(is_over) {
-                let of_day = entry_set.overlapping_at(Stage::COVERED, day);
-                let of_class = of_day.filter(|(_, entry)| entry.retention_days == Some(days));
-                gone.extend(of_class.map(|(added, entry)| (added, entry.clone())));
-            }
+    /// A class's files and all that counts their rows go in one version.
+    fn expire_classes(&mut self) {
+        let remove = removals::expired_by_rules(&self.snapshot());
+        if !remove.is_empty() {
+            self.head.last_removal = self.head.version;
         }
-        for (added, entry) in gone {
-            self.remove(added, entry);
-        }
+        self.apply(Marks {
+            remove,
+            add: Vec::new(),
+        });
     }
 
     /// Removes entries whose rows are all past the grace, after a tick or if some were `left_over`.
@@ -260,6 +320,7 @@ impl Transaction {
             .flat_map(|entry_set| entry_set.overlapping(expired));
         let gone = touched
             .filter(|(_, entry)| expired.covers(entry.times.hull()))
+            .filter(|(_, entry)| matches!(entry.purge_state(), None | Some(PurgeState::Erased(_))))
             .take(EXPIRIES_PER_VERSION_MAX);
         let gone: Vec<_> = gone.map(|(added, entry)| (added, entry.clone())).collect();
         let is_full = gone.len() == EXPIRIES_PER_VERSION_MAX;
@@ -313,5 +374,19 @@ impl Transaction {
             Some(rows::encode(&record)),
         );
         self.state.apply(record);
+    }
+}
+
+impl Draft for Transaction {
+    fn snapshot(&self) -> Snapshot {
+        self.state.draft(&self.head)
+    }
+
+    fn apply(&mut self, Marks { remove, add }: Marks) {
+        for entry in remove {
+            let added = self.state.file_index().find(&entry);
+            self.remove(added.expect("it was taken from this state"), entry);
+        }
+        add.iter().for_each(|entry| self.add(entry));
     }
 }

@@ -55,6 +55,9 @@ pub async fn follow(link: &Link) {
             Some(state) => replica.advance(state),
             None => under_way = catch_up,
         }
+        if link.rules.read(|it| it.since()) != heartbeat.rules_since {
+            link.fetch_rules(TIMEOUT).await.ok();
+        }
         link.hear(heartbeat, asked);
         if peers_digest != Some(heartbeat.peers_digest)
             && let Ok(Reply::Peers(peers)) = link.call(&Request::Peers, TIMEOUT).await

@@ -71,6 +71,11 @@ pub struct Link {
     /// Set to have this node give up the lead once, if it has it and another could take it.
     pub is_leaving: Watched<bool>,
     pub strain: Watched<Strain>,
+    /// As the leader last told of them. Their floors may be out of date.
+    pub rules: Watched<crate::state::RuleHistory>,
+    /// See [`NodeInfo::erased_through`].
+    pub erased_through: Watched<Option<stratum_model::Version>>,
+    pub bucket_size: Watched<crate::catalog::bucket_size::BucketSize>,
     pub timer: Timer,
     pub names: Names,
     pub(super) leaderless: Leaderless,
@@ -94,6 +99,9 @@ impl Link {
             is_leaving: Watched::default(),
             names: Names::default(),
             strain: Watched::default(),
+            rules: Watched::default(),
+            erased_through: Watched::default(),
+            bucket_size: Watched::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),
@@ -109,10 +117,21 @@ impl Link {
             may_lead: config.may_lead,
             holds_files: self.holds_files(),
             tags_files: true,
+            erased_through: self.erased_through.read(|it| *it),
             level_max: Level::NEWEST.number(),
             is_unhealthy: self.health.read(Health::is_unhealthy)
                 || self.store_instance.standing().is_observer,
         }
+    }
+
+    /// Asks the leader, and keeps its answer.
+    pub async fn fetch_rules(&self, timeout: Duration) -> Result<crate::state::RuleHistory> {
+        let Reply::RetentionRules(rules) = self.call(&Request::RetentionRules, timeout).await?
+        else {
+            return Err(Self::misunderstood());
+        };
+        self.rules.update(|known| known.clone_from(&rules));
+        Ok(rules)
     }
 
     pub fn holds_files(&self) -> bool {

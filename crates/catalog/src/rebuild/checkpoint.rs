@@ -24,7 +24,7 @@ use crate::{
     error::{CatalogError, Result},
     provenance::{Epoch, Provenance},
     settings::Settings,
-    state::{Level, Position, Revision, State},
+    state::{Level, Position, Revision, RuleHistory, State},
 };
 
 pub(crate) const FOLDERS: [&str; 2] = ["checkpoints", "spare"];
@@ -52,6 +52,8 @@ pub struct Checkpoint {
     pub commit_floor: Version,
     /// It may have been changed since.
     pub retention: Duration,
+    /// So may these. Derived objects may count rows that are below their floors.
+    pub rules: RuleHistory,
     /// Rows before this time are gone for good.
     pub dropped_before: Nanos,
     /// Data files, and what is derived from them.
@@ -85,6 +87,7 @@ message!(Checkpoint {
     22 replaced,
     23 segments,
     24 number,
+    71 rules,
     180 level,
 });
 
@@ -131,6 +134,7 @@ impl Checkpoint {
             version: head.version,
             commit_floor,
             retention: head.retention,
+            rules: head.rules.clone(),
             dropped_before: head.timeline.dropped_before(),
             ids,
             settings: Some(settings),

@@ -362,7 +362,7 @@ pub(super) fn uncover(files: &mut Vec<Recovered>, removed: &Entry) {
             merges: 0,
             covered: false,
             summarized: false,
-            retention_days: None,
+            class: None,
             rederiving: None,
             ..Entry::clone(&file.entry)
         });

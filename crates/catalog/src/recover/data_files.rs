@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use stratum_dedup::Ids;
-use stratum_model::{Entry, ObjectName};
+use stratum_model::{Entry, ObjectName, Version};
 
 use crate::{
     error::Result,
+    protocol::Rewrite,
     rebuild::{Lineages, Upload},
 };
 
@@ -24,6 +25,22 @@ pub trait DataFiles: Lineages {
     /// Uploads as `output` the rows of `input` that are not `repeats`. Its lineage must be that of
     /// a merge.
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry>;
+
+    /// Reads the tombstones of a purge. `None` if they are damaged.
+    async fn tombstones(&self, object: &ObjectName) -> Result<Option<Box<dyn Tombstones>>>;
+}
+
+/// Those of one purge.
+#[async_trait]
+pub trait Tombstones: Send + Sync {
+    /// As the purge began.
+    fn entry(&self) -> &Entry;
+
+    /// All its rows had been committed by this version.
+    fn as_of(&self) -> Version;
+
+    /// Uploads as `output` what the purge leaves of `input`. `None` if that has none of its rows.
+    async fn apply(&self, input: &Arc<Entry>, output: ObjectName) -> Result<Option<Rewrite>>;
 }
 
 /// When two rows are equal.

@@ -204,7 +204,11 @@ pub(super) async fn cut(
 }
 
 /// It is below the new floor, so that no later recovery opens it.
-fn new_name(tenant: &Tenant, surviving: &SurvivingObjects, context: &Context) -> ObjectName {
+pub(super) fn new_name(
+    tenant: &Tenant,
+    surviving: &SurvivingObjects,
+    context: &Context,
+) -> ObjectName {
     ObjectName {
         tenant: tenant.clone(),
         kind: Kind::Data,

@@ -5,7 +5,7 @@
 //!    If a leader died between the copy of its last commit and a file that this holds, upload the file.
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
 //!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
-//! 3. Files that repeat some rows of another are written again without them.
+//! 3. Files that repeat some rows of another are written again without them, as are those with purged rows (`purges`).
 //! 4. Write a commit's copy. Its version is the bucket's time in microseconds, so that no other
 //!    recovery, of any copy, has used it. From here on nodes refuse the old catalog as out of date.
 //! 5. Gather the ids (`valid_ids`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
@@ -20,6 +20,7 @@
 mod data_files;
 mod keeping;
 mod last_commit;
+mod purges;
 mod rebuilt;
 mod recovered_ids;
 mod report;
@@ -39,7 +40,7 @@ use stratum_store::Store;
 use tokio::time::sleep;
 
 pub use self::{
-    data_files::{DataFiles, Equality, Opened},
+    data_files::{DataFiles, Equality, Opened, Tombstones},
     report::{InDoubt, Progress, Recovery},
 };
 use self::{

@@ -26,7 +26,8 @@ use crate::{
     rebuild::{Flushed, RecoveryWarning, rebuild, rebuild_foreign_files},
     settings::Settings,
     state::{
-        ClusterClock, DISAGREEMENT_MIN, Head, Level, READING_LAG_MAX, Record, State, Timeline,
+        ClusterClock, DISAGREEMENT_MIN, Head, Level, READING_LAG_MAX, Record, RuleHistory, State,
+        Timeline,
     },
 };
 
@@ -150,6 +151,7 @@ impl<'a> Rebuilt<'a> {
             .add_foreign_files(foreign, &valid_ids, surviving, context, files)
             .await?;
         recovery.add_misplaced(surviving, context, files).await?;
+        recovery.apply_purges(surviving, context, files).await?;
         if !recovery.warnings.is_empty() {
             flushed.keep_only_proven(inventory);
         }
@@ -186,7 +188,16 @@ impl<'a> Rebuilt<'a> {
             .iter()
             .filter_map(|it| it.history.as_ref());
         let earlier = earlier.filter_map(|it| it.baseline.times_of_lost_ids);
-        let hashed = hashed.iter().map(|it| it.times.hull());
+        // Tombstones answer for the lost ids of their rows, as files do.
+        let may_lack_ids = self.recovery.has_forgotten_ids
+            || self.recovery.ids_lost_before.is_some()
+            || !(hashed.is_empty()
+                && self.recovery.warnings.is_empty()
+                && self.recovery.damaged.is_empty());
+        let tombstones = live
+            .iter()
+            .filter(|it| may_lack_ids && it.object.kind == Kind::Tombstones);
+        let hashed = hashed.iter().chain(tombstones).map(|it| it.times.hull());
         let mut baseline = Baseline {
             times_of_lost_ids: hashed.chain(earlier).reduce(TimeRange::hull),
             version: *version,
@@ -224,7 +235,8 @@ impl<'a> Rebuilt<'a> {
         let listed = live
             .iter()
             .map(|it| &it.object)
-            .filter(|it| it.kind == Kind::Data);
+            .filter(|it| it.kind == Kind::Data)
+            .chain(&self.recovery.replaced_by_purges);
         listed
             .clone()
             .for_each(|it| _ = compared.remove(&it.unique));
@@ -271,6 +283,19 @@ impl<'a> Rebuilt<'a> {
                 .chain([settings.retention, enough, RETENTION_IF_UNKNOWN])
                 .fold(retention, Ord::max);
         }
+        let copies = surviving.last_commit.copies.iter();
+        // A deposed leader may have left other rules. Without any, nothing is hidden that should not be.
+        let policy = copies
+            .clone()
+            .map(|it| it.rules.policy(retention))
+            .all_equal_value();
+        let policy = policy.ok().filter(|_| surviving.last_commit.is_current);
+        let policy = policy.unwrap_or_else(|| RuleHistory::default().policy(retention));
+        self.recovery.retention = policy.default;
+        self.recovery.rules = policy.rules.len();
+        let saved = surviving.checkpoints.iter().take(1).map(|it| &it.rules);
+        let rules =
+            RuleHistory::recovered(copies.map(|it| &it.rules).chain(saved), policy, version);
         let mut state = leader::empty_state(context, now);
         for (entry, id) in live.iter().zip(0..) {
             state.apply(Record {
@@ -282,7 +307,9 @@ impl<'a> Rebuilt<'a> {
         }
         let mut id_cutoff = surviving.id_cutoff();
         if !surviving.last_commit.is_current && level >= Level::SHORT_LIVED_IDS {
-            let data = live.iter().filter(|it| it.object.kind == Kind::Data);
+            let data = live
+                .iter()
+                .filter(|it| matches!(it.object.kind, Kind::Data | Kind::Tombstones));
             let newest_row = data.map(|it| it.times.hull().max).max();
             id_cutoff = id_cutoff.join(Cutoff::through(Some(surviving.newest), newest_row));
         }
@@ -303,6 +330,9 @@ impl<'a> Rebuilt<'a> {
             Nanos::MIN,
             &settings,
         );
+        if !rules.is_empty() {
+            timeline.set_time_of_rules(time);
+        }
         let stamps = surviving
             .last_commit
             .copies
@@ -316,12 +346,14 @@ impl<'a> Rebuilt<'a> {
             clock,
             next_entry: live.len() as u64,
             retention,
+            rules,
+            last_removal: version,
             level,
             timeline,
             totals: state.file_index().totals,
             ..Head::clone(state.head())
         }));
-        self.recovery.retention = retention;
+
         self.recovery.is_retention_known = surviving.last_commit.is_current;
         state
     }

@@ -43,6 +43,8 @@ pub struct Recovery {
     /// The version of the checkpoint that it started from.
     pub checkpoint: Option<Version>,
     pub retention: Duration,
+    /// How many retention rules there are beside it.
+    pub rules: usize,
     /// Otherwise `retention` is one that hides nothing.
     pub is_retention_known: bool,
     pub live: Vec<Arc<Entry>>,
@@ -50,6 +52,10 @@ pub struct Recovery {
     pub repeats: u64,
     /// Rows without an identity that are left out, because their clients were refused.
     pub refused: u64,
+    /// Rows that are left out because they have been purged.
+    pub purged: u64,
+    /// The files that had those. It had taken them in, so they are accounted for like live ones.
+    pub replaced_by_purges: Vec<ObjectName>,
     /// If there are none, the store has every acknowledged record once.
     pub warnings: Vec<RecoveryWarning>,
     /// Live files that may repeat rows of others.

@@ -37,6 +37,8 @@ pub(super) struct SurvivingObjects {
     pub is_checkpoint_overruled: bool,
     /// Every data file.
     pub present: HashSet<ObjectName>,
+    /// Those of every purge, oldest first.
+    pub tombstones: Vec<ObjectName>,
     pub inventory: FileInventory,
     /// The sound files that the newest checkpoint does not account for. `inventory` lacks their uploads.
     pub foreign: FileInventory,
@@ -109,6 +111,8 @@ impl SurvivingObjects {
             .filter(is_short)
             .map(|it| it.object.clone())
             .collect();
+        let tombstones = objects.keys().filter(|it| it.kind == Kind::Tombstones);
+        let tombstones = tombstones.cloned().sorted().collect();
         let present: HashSet<_> = objects
             .into_keys()
             .filter(|it| it.kind == Kind::Data)
@@ -117,6 +121,7 @@ impl SurvivingObjects {
             checkpoints,
             is_checkpoint_overruled,
             present: present.clone(),
+            tombstones,
             foreign: FileInventory::default(),
             misplaced: Vec::new(),
             claimed,

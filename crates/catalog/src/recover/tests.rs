@@ -43,6 +43,10 @@ impl DataFiles for Flushes {
         Ok(Vec::new())
     }
 
+    async fn tombstones(&self, _: &ObjectName) -> Result<Option<Box<dyn crate::Tombstones>>> {
+        unreachable!()
+    }
+
     async fn cut(&self, _: &Arc<Entry>, _: &[bool], _: ObjectName) -> Result<Entry> {
         unreachable!()
     }

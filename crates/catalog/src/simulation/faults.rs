@@ -107,6 +107,7 @@ fn random_retention(universe: &Universe) -> Duration {
 }
 
 pub fn put_to_work(member: Member, quiet: &CancellationToken) {
+    super::removals::put_to_work(&member, quiet);
     for _ in 0..2 {
         member.keep_doing(1500, quiet, |worker| async move {
             worker.ingest().await.map(drop)

@@ -43,7 +43,7 @@ pub async fn with_backups(universe: Arc<Universe>) {
     backups::story(universe).await;
 }
 
-fn shorten_window(universe: &Universe) {
+pub fn shorten_window(universe: &Universe) {
     let seconds = universe.pick(&[0, 0, 5, 15]).unwrap_or_default();
     (universe.id_window).get_or_init(|| Duration::from_secs(seconds));
 }

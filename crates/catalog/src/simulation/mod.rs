@@ -29,6 +29,7 @@ mod readiness;
 mod rebuilding;
 mod rebuilding_ids;
 mod recoveries;
+mod removals;
 mod row;
 mod salvage;
 mod scenarios;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::{
     rebuilding::{Evidence, Expected},
+    removals,
     row::Row,
 };
 use crate::{
@@ -35,6 +36,8 @@ struct Truth {
     live: OrdMap<ObjectName, Arc<Entry>>,
     expired_before: Nanos,
     dropped_before: Nanos,
+    /// Below a rule's floor, a file waits for its first merge and for the files that overlap it.
+    dropped_by_retention: Nanos,
     retention: Duration,
     uptime: Duration,
     durable_at: Instant,
@@ -88,7 +91,9 @@ pub struct Oracle {
     /// Those that a reply counted as rejected, since they equal rows whose ids a recovery had lost.
     pub rejected_events: HashSet<u64>,
     /// Events that a recovery has doubled, or whose ids were lost.
-    may_be_doubled: HashSet<u64>,
+    pub may_be_doubled: HashSet<u64>,
+    /// `None` in a story without any.
+    pub purges: Option<removals::Purges>,
     /// In a story that loses them while nodes run.
     pub loses_ids: bool,
     last_rebuilt: (usize, Option<Version>, usize, Nanos, u64),
@@ -100,6 +105,15 @@ pub struct Oracle {
     /// When the newest version known to have been acknowledged rose, and to what.
     acknowledged: Vec<(Instant, Version)>,
     read_until: HashMap<ObjectName, Instant>,
+}
+
+/// The times before which rows are hidden, and dropped.
+fn horizons(head: &Head) -> [Nanos; 2] {
+    let [hidden, dropped] = removals::horizons(head);
+    [
+        hidden.max(head.expired_before()),
+        dropped.max(head.timeline.dropped_before()),
+    ]
 }
 
 impl Oracle {
@@ -223,7 +237,7 @@ impl Oracle {
             return;
         };
         let head: Head = rows::decode(head).unwrap();
-        let (version, expired_before) = (head.version, head.expired_before());
+        let (version, [expired_before, dropped_before]) = (head.version, horizons(&head));
         assert_eq!(
             version.0,
             self.recovered.0.max(1) + self.versions.len() as u64,
@@ -236,8 +250,6 @@ impl Oracle {
         {
             self.misdated_through = Some(version);
         }
-        let dropped_before = head.timeline.dropped_before();
-
         let records = batch
             .iter()
             .filter(|(key, _)| key[0] == b'e')
@@ -312,6 +324,7 @@ impl Oracle {
                 );
             }
         }
+        moved.retain(|row| !self.is_condemned(row.event));
         assert!(moved.is_empty(), "{version} lost {moved:?}");
         self.versions.insert(
             version,
@@ -320,11 +333,15 @@ impl Oracle {
                 live,
                 expired_before,
                 dropped_before,
+                dropped_by_retention: head.timeline.dropped_before(),
                 retention: head.retention,
                 uptime: head.uptime,
                 durable_at: Instant::now(),
             },
         );
+        if self.purges.is_some() {
+            self.check_purges();
+        }
     }
 
     /// Checks that a recovery has kept every event, or named a file that has it. Returns the time from
@@ -349,7 +366,10 @@ impl Oracle {
         for event in &self.acknowledged_events {
             let (time, copies) = (self.stored[event].0, copies.get(event).copied());
             assert!(
-                time < kept_since || copies.is_some() || !is_sure && newest.contains_key(event),
+                time < kept_since
+                    || copies.is_some()
+                    || self.is_condemned(*event)
+                    || !is_sure && newest.contains_key(event),
                 "a recovery lost event {event}"
             );
             if is_sure && !self.may_be_doubled.contains(event) {
@@ -371,8 +391,12 @@ impl Oracle {
         let dropped_before = head.timeline.dropped_before();
         let (kept_since, newest) = self.check_recovery(head, recovery);
         self.ever_dropped_before = kept_since;
-        self.stored
-            .retain(|event, (time, _)| *time < kept_since || newest.contains_key(event));
+        let condemned = self.purges.as_ref().map(|it| &it.condemned);
+        self.stored.retain(|event, (time, _)| {
+            *time < kept_since
+                || newest.contains_key(event)
+                || condemned.is_some_and(|it| it.contains(event))
+        });
         for (&event, &time) in &newest {
             let stored = self.stored.entry(event).or_insert((time, version));
             stored.0 = time;
@@ -389,6 +413,7 @@ impl Oracle {
             .collect(),
             expired_before: head.expired_before(),
             dropped_before,
+            dropped_by_retention: head.timeline.dropped_before(),
             retention: head.retention,
             uptime: head.uptime,
             durable_at: Instant::now(),
@@ -404,21 +429,26 @@ impl Oracle {
         self.refused.clear();
         self.read_until.clear();
         self.is_recovering = false;
+        self.check_purges();
     }
 
     /// No row may be hidden early by the true time and this version's retention, unless it has been
     /// dropped. So a longer retention must bring rows back at once. And none may be dropped before
     /// it has been expired for the grace period, both in uptime and in true time.
     fn check_horizons(&mut self, head: &Head, now: Nanos) {
-        let (expired_before, dropped_before) =
-            (head.expired_before(), head.timeline.dropped_before());
+        let [expired_before, dropped_before] = horizons(head);
+        let policy = head.rules.policy(head.retention);
+        let retention = policy
+            .rules
+            .first()
+            .map_or(policy.default, |it| it.retention);
         let last = self.versions.values().next_back();
         assert!(
             last.is_none_or(|last| dropped_before >= last.dropped_before),
             "dropped rows came back"
         );
         assert!(expired_before >= dropped_before, "dropped rows are shown");
-        let due = now - nanos(head.retention) + 3 * SECOND + nanos(self.drift_unchecked);
+        let due = now - nanos(retention) + 3 * SECOND + nanos(self.drift_unchecked);
         assert!(
             expired_before <= due.max(dropped_before),
             "rows expired early, or did not come back"
@@ -545,11 +575,15 @@ impl Oracle {
             .collect();
         listed.sort_by(|a, b| a.object.cmp(&b.object));
         assert!(
-            listed.iter().eq(truth.live.values()),
+            listed
+                .iter()
+                .eq(truth.live.values().filter(|it| it.purge_state().is_none())),
             "snapshot {version} lists the wrong files"
         );
         assert_eq!(
-            snapshot.expired_before(),
+            snapshot
+                .expired_before()
+                .max(removals::horizons_in(snapshot)[0]),
             truth.expired_before,
             "snapshot {version} has the wrong expiry"
         );
@@ -628,7 +662,12 @@ impl Oracle {
         assert!(
             last.live
                 .values()
-                .all(|entry| entry.times.hull().max >= last.dropped_before),
+                // A purge is listed until it has ended.
+                .filter(|it| matches!(
+                    it.purge_state(),
+                    None | Some(stratum_model::PurgeState::Erased(_))
+                ))
+                .all(|entry| entry.times.hull().max >= last.dropped_by_retention),
             "kept an expired file"
         );
         assert!(

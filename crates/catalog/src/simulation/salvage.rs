@@ -232,7 +232,8 @@ async fn lose_and_recover(cluster: &Cluster, backups: &[Contents]) {
     let intact = Contents::of(universe);
     let harmed = intact.harmed(universe, backups);
     let mut worst = harmed.clone();
-    let live = universe.oracle.lock().live().keys().cloned().collect_vec();
+    let mut live = universe.oracle.lock().live().keys().cloned().collect_vec();
+    live.retain(|it| it.kind == stratum_model::Kind::Data);
     if let Some(file) = universe.pick(&live).filter(|_| universe.chance(0.25)) {
         worst.files.remove(&file);
     }
@@ -429,6 +430,14 @@ impl DataFiles for Files {
         let is_sound = !oracle.damaged.contains_key(&file.object);
         let rows = oracle.objects.get(&file.object).filter(|_| is_sound);
         Ok(row::ids_of(rows.cloned().unwrap_or_default()))
+    }
+
+    async fn tombstones(&self, object: &ObjectName) -> Result<Option<Box<dyn crate::Tombstones>>> {
+        let purge = self.0.oracle.lock().purge(object).clone();
+        Ok(Some(Box::new(super::removals::Recovered(
+            purge,
+            Self(self.0.clone()),
+        ))))
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

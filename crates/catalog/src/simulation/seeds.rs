@@ -208,6 +208,24 @@ fn a_backup_knows_which_ids_have_expired() {
     check_few(late_retries::with_backups, &["backup without expired ids"]);
 }
 
+#[test]
+fn a_purge_removes_its_rows_and_no_others_whatever_the_faults() {
+    check_few(super::removals::story, &super::removals::EVENTS);
+}
+
+#[test]
+fn no_recovery_undoes_a_purge() {
+    check_few(
+        super::removals::with_recoveries,
+        &["recovery that purges again"],
+    );
+}
+
+#[test]
+fn retention_rules_and_purges_drop_no_row_early_whatever_the_faults() {
+    check_few(super::removals::with_rules, &["floor of a rule", "rewrite"]);
+}
+
 /// Of a long story. Each of the `events` must happen in some run.
 fn check_few<F: Future<Output = ()> + Send + 'static>(
     story: fn(Arc<Universe>) -> F,

@@ -179,6 +179,13 @@ impl Worker {
                 equal.add(row.fingerprint(&mut fingerprinter));
             }
         }
+        for file in files.iter().filter(|it| it.object.kind == Kind::Tombstones) {
+            let purged = self.universe.oracle.lock().purge(&file.object).rows.clone();
+            for row in purged.iter().filter(|row| times.contains(&row.time)) {
+                self.universe.note("read of tombstones");
+                equal.add(row.fingerprint(&mut fingerprinter));
+            }
+        }
         let by_ids = Selection::of(&[identity], stored).kept_rows;
         equal.note_in(identity, &late, horizon);
         if Selection::of(&[identity], stored).kept_rows != by_ids {
@@ -195,14 +202,19 @@ impl Worker {
             universe.true_time(),
         );
         let mut batch = Vec::<Request>::new();
+        let by_rules = self
+            .catalog
+            .expired_on_arrival(&Tenant::default(), Signal::Logs, &clock);
+        let oldest_accepted = by_rules
+            .rows
+            .iter()
+            .map(|it| it.before)
+            .fold(clock.oldest_accepted, Ord::max);
         for _ in 0..universe.roll(1..4) {
             let senders = &mut self.clients.lock().senders;
             let request = senders.next_request(universe, universe.true_time());
             let (identity, rows) = request.decode(universe, clock.now);
-            if request
-                .oldest()
-                .is_none_or(|time| time >= clock.oldest_accepted)
-            {
+            if request.oldest().is_none_or(|time| time >= oldest_accepted) {
                 batch.push((identity, rows));
             }
         }
@@ -474,7 +486,8 @@ impl Worker {
             merges,
             covered: merges > 0,
             summarized: false,
-            retention_days: None,
+            class: None,
+            purge: None,
             token_version: stratum_model::token::VERSION,
             key_layout: None,
             rederiving: None,

@@ -8,7 +8,9 @@ use std::{
 };
 
 use imbl::OrdMap;
-use stratum_model::{DAY, Entry, Kind, Nanos, Rederiving, Signal, Tenant, TimeRange, checksum};
+use stratum_model::{
+    ClassId, DAY, Entry, Kind, Nanos, Rederiving, Region, Signal, Tenant, TimeRange, checksum,
+};
 use stratum_wire::message;
 
 use super::{partition::Partition, parts::Parts, record::Position};
@@ -72,9 +74,9 @@ impl Add for Fingerprint {
 }
 
 /// The UTC day in which an entry starts. A data file has none until it is covered, for until then
-/// it may span many.
+/// it may span many, as tombstones do.
 pub fn day_of(entry: &Entry) -> Option<TimeRange> {
-    (entry.covered || entry.object.kind != Kind::Data)
+    (entry.covered || !matches!(entry.object.kind, Kind::Data | Kind::Tombstones))
         .then(|| TimeRange::window(entry.times.hull().min, DAY))
 }
 
@@ -104,7 +106,9 @@ pub struct EntrySet {
     partitions: OrdMap<(Stage, u8, i64), LazyPartition>,
     pub days: OrdMap<TimeRange, Fingerprint>,
     /// How many entries each retention class has of each day.
-    pub classes: OrdMap<(u32, TimeRange), u64>,
+    pub classes: OrdMap<(Option<ClassId>, TimeRange), u64>,
+    /// Each [stale region](Entry::stale_region), and how many entries have it. They are few.
+    pub stale: Arc<Vec<(Region, u64)>>,
     /// The entries of no day, again. Every look-up wants them, and they are few.
     pub uncovered: OrdMap<Position, Arc<Entry>>,
     /// Indexes, again. A look-up wants one part in thousands.
@@ -285,7 +289,8 @@ impl EntrySet {
             Some(day) => self.days.entry(day).or_default().count(added, 1),
             None => drop(self.uncovered.insert(added, entry.clone())),
         }
-        if let Some(class) = entry.retention_days.zip(day_of(entry)) {
+        self.count_stale(entry, 1);
+        if let Some(class) = day_of(entry).map(|day| (entry.class, day)) {
             *self.classes.entry(class).or_default() += 1;
         }
         if entry.object.kind.is_cut_by_hash() {
@@ -311,7 +316,8 @@ impl EntrySet {
             }
             None => drop(self.uncovered.remove(&added)),
         }
-        if let Some(class) = entry.retention_days.zip(day_of(entry)) {
+        self.count_stale(entry, -1);
+        if let Some(class) = day_of(entry).map(|day| (entry.class, day)) {
             self.classes[&class] -= 1;
             if self.classes[&class] == 0 {
                 self.classes.remove(&class);
@@ -321,6 +327,18 @@ impl EntrySet {
             self.parts.remove(added, entry);
         }
         true
+    }
+
+    fn count_stale(&mut self, entry: &Entry, sign: i64) {
+        let Some(region) = entry.stale_region() else {
+            return;
+        };
+        let stale = Arc::make_mut(&mut self.stale);
+        match stale.iter_mut().find(|it| it.0 == *region) {
+            Some((_, count)) => *count = count.wrapping_add_signed(sign),
+            None => stale.push((region.clone(), 1)),
+        }
+        stale.retain(|it| it.1 > 0);
     }
 
     /// Forgets what was built of the partition that gains or loses a file.

@@ -18,6 +18,8 @@ use super::{
     level::Level,
     numbering::Numbering,
     record::{Position, Record},
+    removals::Removals,
+    rules::RuleHistory,
     snapshot::Snapshot,
     timeline::Timeline,
 };
@@ -38,7 +40,11 @@ pub struct Head {
     /// The id that the next entry gets.
     pub next_entry: u64,
     pub uptime: Duration,
+    /// The longest, if there are `rules`.
     pub retention: Duration,
+    pub rules: RuleHistory,
+    /// See [`Snapshot::last_removal`].
+    pub last_removal: Version,
     pub timeline: Timeline,
     pub clock: ClusterClock,
     /// Of the live entries, so that whoever loads them can tell that it has the right ones.
@@ -50,7 +56,7 @@ pub struct Head {
     pub numbering: Numbering,
     pub level: Level,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 110 former_ids_before, 130 numbering, 180 level });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 110 former_ids_before, 130 numbering, 180 level });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.
@@ -75,6 +81,16 @@ impl Head {
 
     pub fn expired_before(&self) -> Nanos {
         self.timeline.expired_before(self.version)
+    }
+
+    /// How often the floors and the expiry advance.
+    pub fn tick_period(&self, settings: &Settings) -> Duration {
+        let retention = self.rules.shortest().unwrap_or(self.retention);
+        Settings {
+            retention,
+            ..*settings
+        }
+        .tick_period()
     }
 
     /// `None` while a node of an earlier release may take writes, which would not look at rows.
@@ -140,6 +156,15 @@ impl State {
         self.snapshot_at(self.version())
     }
 
+    /// With the records that have been applied since, for a version that is to be sealed with `head`.
+    pub fn draft(&self, head: &Head) -> Snapshot {
+        Snapshot {
+            file_index: self.file_index.clone(),
+            removals: Removals::at(head, head.version),
+            ..Snapshot::empty()
+        }
+    }
+
     /// `version` must lie between the read floor and this state's own.
     pub fn snapshot_at(&self, version: Version) -> Snapshot {
         let mut file_index = self.file_index.clone();
@@ -156,6 +181,7 @@ impl State {
             version,
             number: self.head.numbering.number(version),
             expired_before: self.head.timeline.expired_before(version),
+            removals: Removals::at(&self.head, version),
             dropped_before: self.head.timeline.dropped_before(),
             file_index,
             history: Some(self.clone()),
@@ -180,6 +206,7 @@ impl State {
             version,
             number: self.head.numbering.number(version),
             expired_before: Nanos::MIN,
+            removals: Removals::hiding_nothing(&self.head, version),
             dropped_before: self.head.timeline.dropped_before(),
             file_index,
             history: None,

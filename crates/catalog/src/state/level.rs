@@ -36,6 +36,8 @@ impl Level {
     pub const SHORT_LIVED_IDS: Self = Self(1);
     /// A node must prove that it can write the bucket. The cluster's secret is no longer enough.
     pub const NODE_KEYS: Self = Self(1);
+    /// The catalog may list tombstones and hold retention rules, which queries must heed.
+    pub const REMOVALS: Self = Self(1);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
 

@@ -11,7 +11,9 @@ mod numbering;
 mod partition;
 mod parts;
 mod record;
+mod removals;
 mod replica;
+mod rules;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -19,12 +21,13 @@ mod timeline;
 
 pub use cluster_clock::{ClusterClock, DISAGREEMENT_MIN, Observation, READING_LAG_MAX};
 pub use feed::{CatchUp, Cursor, Page};
-pub use file_index::{Fingerprint, Stage, Totals};
+pub use file_index::{Fingerprint, Totals};
 pub use history::{Head, Revision, State};
 pub use level::Level;
 pub use numbering::{Skip, microseconds};
 pub use partition::Partition;
 pub use record::{Position, Record};
 pub use replica::Replica;
+pub use rules::RuleHistory;
 pub use snapshot::Snapshot;
 pub use timeline::Timeline;

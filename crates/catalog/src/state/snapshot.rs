@@ -9,6 +9,7 @@ use super::{
     history::State,
     partition::Partition,
     record::Position,
+    removals::Removals,
 };
 
 /// Never changes, and is cheap to clone. Its objects exist for at least `query_timeout_max` after
@@ -23,6 +24,7 @@ pub struct Snapshot {
     /// That of which it is a version. `None` if it has only some of a version's files.
     pub(super) history: Option<State>,
     pub(super) is_stale: bool,
+    pub(super) removals: Removals,
 }
 
 impl Snapshot {
@@ -36,6 +38,7 @@ impl Snapshot {
             file_index: FileIndex::default(),
             history: None,
             is_stale: false,
+            removals: Removals::default(),
         }
     }
 

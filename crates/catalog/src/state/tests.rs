@@ -38,7 +38,8 @@ fn entry(unique: u64, times: Vec<TimeRange>) -> Arc<Entry> {
         merges: 0,
         covered: false,
         summarized: false,
-        retention_days: None,
+        class: None,
+        purge: None,
         rederiving: None,
         setback: None,
         group_bytes: 0,
@@ -75,7 +76,7 @@ proptest! {
         mut positions in prop::collection::vec(any::<u32>(), 0..5),
     ) {
         let (tenant, signal, position) = (&Tenant::default(), Signal::Logs, |id| Position { version: Version(1), id });
-        let mut all = Snapshot { number: Default::default(), version: Version(1), expired_before: 0, dropped_before: 0, file_index: FileIndex::default(), history: None, is_stale: false };
+        let mut all = Snapshot { number: Default::default(), version: Version(1), expired_before: 0, dropped_before: 0, file_index: FileIndex::default(), history: None, is_stale: false, removals: Default::default() };
         let (mut kept, mut removed) = (Vec::new(), Vec::new());
         for (id, (times, part, kind, [covered, is_kept])) in (0..).zip(objects) {
             let mut made = Entry { part, covered, ..Entry::clone(&entry(id, vec![times])) };

@@ -37,8 +37,10 @@ struct Mark {
     /// When its write began. The version before it was public by then.
     uptime: Duration,
     expired_before: Nanos,
+    /// By which retention rules hide rows. 0 if there are none.
+    time_of_rules: Nanos,
 }
-message!(Mark { 1 version, 2 uptime, 3 expired_before });
+message!(Mark { 1 version, 2 uptime, 3 expired_before, 71 time_of_rules });
 
 impl Timeline {
     /// For a catalog that knows of no version before `version`.
@@ -68,6 +70,21 @@ impl Timeline {
     pub fn expired_before(&self, version: Version) -> Nanos {
         let mark = self.marks.iter().rfind(|mark| mark.version <= version);
         mark.map_or(Nanos::MIN, |mark| mark.expired_before)
+    }
+
+    /// The time by which retention rules hide rows in `version`.
+    pub fn time_of_rules(&self, version: Version) -> Nanos {
+        let mark = self.marks.iter().rfind(|mark| mark.version <= version);
+        mark.map_or(0, |mark| mark.time_of_rules)
+    }
+
+    /// Sets that of the last tick. Rows do not come back for a reading's jitter.
+    pub fn set_time_of_rules(&mut self, time: Nanos) {
+        if let Some(last) = self.marks.last_mut()
+            && !(0..READING_LAG_MAX).contains(&last.time_of_rules.saturating_sub(time))
+        {
+            last.time_of_rules = time;
+        }
     }
 
     /// Rows before this time have been expired for the grace period, and are gone for good. It only
@@ -152,6 +169,7 @@ impl Timeline {
             version,
             uptime,
             expired_before,
+            time_of_rules: self.time_of_rules(version),
         });
         // Nodes learn of a mark only when its write ends, which may be as late as the next mark. So
         // go by that one's age.

@@ -26,7 +26,7 @@ use crate::{
     rebuild::{Checkpoint, LIVE_PATH, Markers},
 };
 
-const CONTROL_FOLDERS: [&str; 11] = [
+const CONTROL_FOLDERS: [&str; 12] = [
     backup_folder::FOLDER,
     "catalog",
     "checkpoints",
@@ -35,6 +35,7 @@ const CONTROL_FOLDERS: [&str; 11] = [
     "data/commits",
     "ids",
     "id-copies",
+    crate::leader::LOG_KEYS_FOLDER,
     "spare",
     "unlisted",
     "watermark",
@@ -44,7 +45,7 @@ const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
 
 /// Whether a store has a folder of this `name`, at its top.
 pub fn is_own_folder(name: &str) -> bool {
-    Kind::ALL.map(Kind::folder).contains(&name)
+    Kind::LISTED.map(Kind::folder).contains(&name)
         || CONTROL_FOLDERS.contains(&name)
         || [DAMAGED_FOLDER, "probe"].contains(&name)
 }
@@ -151,7 +152,7 @@ impl Bucket for StoreBucket {
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {
-        stream::select_all(Kind::ALL.map(|kind| self.store.list(kind)))
+        stream::select_all(Kind::LISTED.map(|kind| self.store.list(kind)))
             .map_err(CatalogError::unavailable)
             .boxed()
     }
@@ -160,7 +161,7 @@ impl Bucket for StoreBucket {
         let list = |kind: Kind| self.store.raw().list(Some(&kind.folder().into()));
         let parse =
             |it: ObjectMeta| Some((ObjectName::parse(it.location.as_ref())?, Some(it.size)));
-        stream::select_all(Kind::ALL.map(list))
+        stream::select_all(Kind::LISTED.map(list))
             .try_filter_map(move |it| futures::future::ok(parse(it)))
             .map_err(CatalogError::unavailable)
             .boxed()
@@ -204,11 +205,27 @@ impl Bucket for StoreBucket {
                 || generation::is_of_metadata_db(path)
                 || FIXED_PATHS.contains(&path)
         };
-        for folder in Kind::ALL.map(Kind::folder).iter().chain(&CONTROL_FOLDERS) {
+        for folder in Kind::LISTED
+            .map(Kind::folder)
+            .iter()
+            .chain(&CONTROL_FOLDERS)
+        {
             let removal = self.store.remove_unfinished(folder, age, is_own);
             removal.await.map_err(CatalogError::unavailable)?;
         }
         Ok(())
+    }
+
+    async fn size(&self) -> Result<(u64, u64)> {
+        let (mut listing, mut size) = (self.store.raw().list(None), (0, 0));
+        while let Some(object) = listing
+            .try_next()
+            .await
+            .map_err(CatalogError::unavailable)?
+        {
+            size = (size.0 + 1, size.1 + object.size);
+        }
+        Ok(size)
     }
 
     async fn has_metadata_db(&self) -> Result<bool> {

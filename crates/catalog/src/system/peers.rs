@@ -42,6 +42,7 @@ fn as_reader(mut call: Call) -> Option<Call> {
     match &mut call.request {
         Request::Follow { node, strain, .. } => {
             *node = NodeInfo {
+                erased_through: None,
                 tags_files: true,
                 level_max: call.level_max,
                 is_unhealthy: true,

@@ -89,7 +89,7 @@ impl Limits {
             Kind::Summary => {
                 SUMMARY_WEIGHT_MAX.min(self.job_memory_bytes / MEMORY_PER_SUMMARY_WEIGHT)
             }
-            Kind::Rollup | Kind::Data => CELLS_MAX.min(self.job_memory_bytes / MEMORY_PER_CELL),
+            _ => CELLS_MAX.min(self.job_memory_bytes / MEMORY_PER_CELL),
         }
     }
 
@@ -123,6 +123,7 @@ impl Limits {
 /// group.
 pub(super) fn memory_to_merge(file: &Entry) -> u64 {
     match file.object.kind {
+        Kind::Tombstones => 0,
         Kind::Index => file.rows * MEMORY_PER_POSTING,
         Kind::Rollup => file.rows * MEMORY_PER_CELL,
         Kind::Summary => file.rows * MEMORY_PER_SUMMARY_WEIGHT,

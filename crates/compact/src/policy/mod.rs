@@ -112,7 +112,7 @@ fn plan_by_day<O: Observer>(
 
     let days = rest
         .into_iter()
-        .into_group_map_by(|it| (it.times.hull().min.div_euclid(DAY), it.retention_days));
+        .into_group_map_by(|it| (it.times.hull().min.div_euclid(DAY), it.class));
     for ((day, _), entries) in days
         .into_iter()
         .sorted_by_key(|&((day, class), _)| (-day, class))
@@ -295,7 +295,8 @@ pub(crate) fn made_up_file(unique: u64, bytes: u64) -> Entry {
         merges: 0,
         covered: false,
         summarized: false,
-        retention_days: None,
+        class: None,
+        purge: None,
         token_version: stratum_model::token::VERSION,
         key_layout: None,
         rederiving: None,

@@ -41,13 +41,35 @@ fn counts(snapshot: &Snapshot) -> [usize; 3] {
     [Kind::Data, Kind::Index, Kind::Rollup].map(|kind| entries(snapshot, kind).count())
 }
 
+/// Keeps the errors of the `service`, or of any, for so many `days`.
+fn rule_for_errors(service: Option<&str>, days: u64) -> stratum_model::RetentionPolicy {
+    use stratum_model::{RetentionPolicy, RetentionRule, Selector};
+    let service = service.map(|it| Selector::Service(vec![it.into()]));
+    let rule = RetentionRule {
+        tenant: None,
+        signal: None,
+        query: String::new(),
+        selector: Selector::And(
+            service
+                .into_iter()
+                .chain([Selector::Level("ERROR".into())])
+                .collect(),
+        ),
+        retention: Duration::from_hours(24 * days),
+    };
+    RetentionPolicy {
+        default: Duration::from_hours(24 * 30),
+        rules: vec![rule],
+    }
+}
+
 struct Cluster {
     backlog: Backlog,
     store: Store,
     catalog: Catalog,
     /// Noon, three days ago.
     noon: Nanos,
-    rules: Vec<RetentionRule>,
+
     /// Whether flushes say what they decode to, as those of earlier releases did not.
     records_sizes: bool,
 }
@@ -67,7 +89,7 @@ impl Cluster {
             store,
             catalog,
             noon,
-            rules: Vec::new(),
+
             records_sizes: true,
         }
     }
@@ -77,20 +99,13 @@ impl Cluster {
             memory_bytes,
             cores: 1,
         };
-        Worker {
-            rules: self.rules.clone().into(),
-            ..Worker::new(self.catalog.clone(), self.store.clone(), config)
-        }
+        Worker::new(self.catalog.clone(), self.store.clone(), config)
     }
 
     fn start_compactor(&self) -> DropGuard {
         let cancel = CancellationToken::new();
         let compactor = Compactor::new(self.catalog.clone(), self.store.clone(), CONFIG);
-        tokio::spawn(
-            compactor
-                .with_retention_rules(self.rules.clone())
-                .run(cancel.clone()),
-        );
+        tokio::spawn(compactor.run(cancel.clone()));
         cancel.drop_guard()
     }
 

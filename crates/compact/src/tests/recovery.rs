@@ -4,9 +4,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stratum_format::{
-    EncodedFile, EqualRows, Fixed, Rows, Severities, visit_file, without_repeats,
-};
+use stratum_format::{EncodedFile, EqualRows, Fixed, Rows, visit_file, without_repeats};
 use stratum_memory::job::Pool;
 use stratum_model::{SECOND, Value, Version};
 
@@ -79,7 +77,7 @@ fn merged(
     step: Step,
     inputs: &[Stored],
     keep_since: Nanos,
-    rules: &[RetentionRule],
+    rules: &[stratum_model::Class],
 ) -> Vec<Stored> {
     let mut job = Job::new(step, &Vec::from_iter(inputs.iter().map(|it| &it.0)));
     job.range_bytes_max = job.bytes() / 3;
@@ -112,14 +110,11 @@ fn merged(
 /// The merges cut by day, service and class, hold days back, drop expired rows and copy row groups.
 #[test]
 fn no_merge_parts_equal_rows() {
-    let rule = RetentionRule {
-        service: Some("service-1".into()),
-        severities: Severities::ERRORS,
-        days: 3,
-    };
+    let classes =
+        super::rule_for_errors(Some("service-1"), 3).classes(&Default::default(), Signal::Logs);
     for seed in 0..4 {
         let (random, mut files) = (&mut SmallRng::seed_from_u64(seed), Vec::new());
-        for rules in [&[][..], std::slice::from_ref(&rule), &[]] {
+        for rules in [&[][..], &classes, &[]] {
             let flushed = [(); 3].map(|()| flush_of_equal_lines(random));
             files.extend(merged(Step::First, &flushed, 70 * DAY, rules));
         }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use stratum_format::{Grain, IndexFooter, Key, RollupFooter, Severities, derived::verified};
+use stratum_format::{Grain, IndexFooter, Key, RollupFooter, derived::verified};
 use stratum_memory::job::Pool;
 use stratum_model::{MINUTE, Rederiving, SECOND, TraceId, Value};
 
@@ -333,15 +333,12 @@ async fn rows_leave_no_trace_in_a_summary_whose_slice_is_derived_again() {
 
 #[tokio::test(start_paused = true)]
 async fn no_object_has_rows_of_two_retention_classes() {
-    let errors = |days| RetentionRule {
-        service: None,
-        severities: Severities::ERRORS,
-        days,
-    };
     // The rows are three days old.
     for (days, rows_kept) in [(9, 300_000), (1, 200_000)] {
-        let mut cluster = Cluster::start().await;
-        cluster.rules = vec![errors(days)];
+        let (cluster, policy) = (Cluster::start().await, super::rule_for_errors(None, days));
+        let [errors, others] =
+            [0, 1].map(|it| policy.classes(&Tenant::default(), Signal::Logs)[it].id);
+        cluster.catalog.set_retention_policy(policy).await.unwrap();
         for flush in 0..3 {
             let log = |number: Nanos| Log {
                 time: cluster.noon + flush * MINUTE + number,
@@ -357,11 +354,11 @@ async fn no_object_has_rows_of_two_retention_classes() {
         assert_eq!(covered_rows(&snapshot), rows_kept);
         assert_eq!(cluster.rolled_up(&snapshot).await, rows_kept);
         for kind in Kind::ALL {
-            let classes = BTreeSet::from_iter(entries(&snapshot, kind).map(|it| it.retention_days));
-            let expected = [None, Some(days).filter(|&days| days > 3)];
+            let classes = BTreeSet::from_iter(entries(&snapshot, kind).map(|it| it.class));
+            let expected = [others, if days > 3 { errors } else { others }];
             assert_eq!(classes, expected.into(), "{kind:?}");
         }
-        let of_class = entries(&snapshot, Kind::Data).filter(|it| it.retention_days.is_some());
+        let of_class = entries(&snapshot, Kind::Data).filter(|it| it.class == errors);
         assert_eq!(of_class.map(|it| it.rows).sum::<u64>(), rows_kept - 200_000);
     }
 }

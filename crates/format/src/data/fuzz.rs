@@ -123,7 +123,7 @@ fn blocks((entry, bytes): &Stored) -> Vec<Extent> {
                 .chain(footer.trace_filter())
                 .collect()
         }
-        Kind::Summary => unreachable!("its own crate fuzzes it"),
+        Kind::Summary | Kind::Tombstones => unreachable!("its own crate fuzzes it"),
         Kind::Rollup => RollupFooter::decode(entry, &footer)
             .unwrap()
             .blocks()
@@ -158,7 +158,7 @@ fn with_extent_replaced(entry: &Entry, footer: &[u8], old: Extent, new: Extent) 
                 .for_each(|block| replace(&mut block.extent));
             sealed::seal(Kind::Rollup, &contents)
         }
-        Kind::Summary => unreachable!("its own crate fuzzes it"),
+        Kind::Summary | Kind::Tombstones => unreachable!("its own crate fuzzes it"),
     }
 }
 

@@ -15,6 +15,7 @@ use super::{
     key_counts::KeyCounts,
     lineage,
     merge_order::{self, Next},
+    removal::{Keys, LeftOut, keys_kept},
     schema::Schema,
     whole_file::WholeFile,
     writer::{FileWriter, Purpose},
@@ -42,6 +43,8 @@ pub struct MergeOptions<'a> {
     pub takes: Option<Selection<'a>>,
     /// With `takes`: not 0, and the same only for selections that take the same rows.
     pub class: u64,
+    /// For [`without_rows`](super::without_rows).
+    pub left_out: Option<&'a LeftOut<'a>>,
 }
 
 type Selection<'a> = &'a dyn Fn(&str, Severity) -> bool;
@@ -56,6 +59,7 @@ impl MergeOptions<'_> {
         range_of: &|_, _| 0,
         takes: None,
         class: 0,
+        left_out: None,
     };
     /// The window of rows that a first merge leaves for a later one. Their file is like a flushed one.
     pub const LEFT_UNCOVERED: TimeRange = TimeRange::ALL;
@@ -82,7 +86,8 @@ pub fn merge_files(
         .iter()
         .map(|(entry, bytes)| WholeFile::open(entry, bytes))
         .collect::<Result<Vec<_>, _>>()?;
-    let schema = schema_of(first.signal, &files)?;
+    let keys = options.left_out.map(|it| keys_kept(&files, it));
+    let schema = schema_of(first.signal, &files, keys.transpose()?.flatten())?;
     let parents = std::iter::zip(inputs, &files).map(|((entry, bytes), file)| {
         // A flushed file has no ancestors, and its ids may be large. But a recovery lists merged files as such too.
         if entry.merges == 0 && file.footer.contents.lineage.length > MERGED_LINEAGE_BYTES_MAX {
@@ -96,6 +101,7 @@ pub fn merge_files(
     let mut lineage =
         Lineage::of_merge(inputs.iter().map(|(entry, _)| entry)).with_ancestors(&parents);
     drop(parents);
+    lineage.input_rows -= options.left_out.map_or(0, |it| it.rows);
     if options.takes.is_some() {
         (lineage.class, lineage.ancestors) = (options.class, Vec::new());
     }
@@ -115,6 +121,7 @@ pub fn merge_files(
     let may_copy = |times: TimeRange| {
         first.covered
             && options.takes.is_none()
+            && options.left_out.is_none_or(|it| it.spares(times))
             && times.min >= options.keep_since
             && (options.window_of)(times.min).covers(times)
     };
@@ -125,14 +132,23 @@ pub fn merge_files(
     outputs.finish()
 }
 
-/// For a file of the rows of `files`.
-pub(super) fn schema_of(signal: Signal, files: &[WholeFile]) -> Result<Schema, FormatError> {
+/// For a file of the rows of `files`, which may be known to have `only` some of their keys.
+pub(super) fn schema_of(
+    signal: Signal,
+    files: &[WholeFile],
+    only: Option<Keys>,
+) -> Result<Schema, FormatError> {
     let mut counts = KeyCounts::default();
     for file in files {
         counts.nested.extend(&file.footer.contents.nested_keys);
         for map in AttributeMap::ALL {
             for (key, count) in &file.footer.contents.keys(map).counts {
-                counts.add(map, key, *count);
+                if only
+                    .as_ref()
+                    .is_none_or(|it| it[map as usize].contains(&**key))
+                {
+                    counts.add(map, key, *count);
+                }
             }
         }
     }
@@ -246,6 +262,11 @@ impl Outputs<'_> {
             places.retain(|place| {
                 let (table, row) = (sources[place.source as usize].table(), place.row as usize);
                 takes(table.service_at(row), table.severity_at(row))
+            });
+        }
+        if let Some(LeftOut { removal, .. }) = self.options.left_out {
+            places.retain(|it| {
+                !removal.removes(sources[it.source as usize].table().row(it.row as usize))
             });
         }
         let mut by_window: BTreeMap<TimeRange, Vec<RowRef>> = BTreeMap::new();

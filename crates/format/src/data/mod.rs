@@ -33,6 +33,7 @@ mod merge_order;
 mod page;
 mod reader;
 mod records;
+mod removal;
 mod repeats;
 mod schema;
 #[cfg(test)]
@@ -56,5 +57,6 @@ pub use merge::{
     MergeOptions, merge_files, rows_by_service, sample_times, visit_by_service, visit_file,
 };
 pub use reader::GroupReader;
+pub use removal::{Remainder, Removal, without_rows};
 pub use repeats::{EqualRows, RowHashes, flush_without_repeats, visit_rows, without_repeats};
 pub use whole_file::{check_file, verify_checksums};

@@ -32,6 +32,11 @@ impl GroupReader {
     /// Those that are `wanted`, which some must be. Needs [`Footer::all_columns`](super::Footer::all_columns).
     pub fn into_rows(mut self, signal: Signal, wanted: &[bool]) -> Result<Rows, FormatError> {
         self.keep(&wanted.into());
+        self.whole_rows(signal)
+    }
+
+    /// Those that are selected. Needs the same columns.
+    pub fn whole_rows(&self, signal: Signal) -> Result<Rows, FormatError> {
         self.read_rows(Fixed::of(signal))
     }
 }

@@ -150,7 +150,7 @@ fn write_rest(
 ) -> Result<FileWriter, FormatError> {
     let mut positions = positions(entry, whole)?;
     let file = WholeFile::open(entry, whole)?;
-    let schema = schema_of(entry.signal, std::slice::from_ref(&file))?;
+    let schema = schema_of(entry.signal, std::slice::from_ref(&file), None)?;
     let mut writer = FileWriter::new(schema.clone(), Purpose::Flush);
     for group in 0..file.footer.groups().len() {
         let rows = file.whole_rows(group)?;

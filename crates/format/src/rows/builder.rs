@@ -45,6 +45,24 @@ pub struct RowsBuilder {
     positions: Vec<usize>,
 }
 
+/// Also says whether it was inferred, and not stated.
+fn service_of<'a>(origin: &'a Origin, may_infer: bool, scratch: &'a mut String) -> (&'a str, bool) {
+    let stated = attribute(&origin.resource, SERVICE_KEY).filter(|it| **it != Value::Empty);
+    let inferred = match stated {
+        _ if !may_infer => None,
+        None => kubernetes_service(&origin.resource),
+        Some(Value::Bytes(name)) => as_sent::bytes_as_text(name),
+        Some(_) => None,
+    };
+    let service = inferred
+        .or(stated.map(|it| it.text(scratch)))
+        .unwrap_or(UNKNOWN_SERVICE);
+    (
+        &service[..service.floor_char_boundary(SERVICE_BYTES_MAX)],
+        inferred.is_some(),
+    )
+}
+
 impl RowsBuilder {
     pub fn new(signal: Signal) -> Self {
         let mut builder = Self {
@@ -112,25 +130,19 @@ impl RowsBuilder {
         let host = host.map(|at| pairs.remove(at).value);
         self.origin_pairs = start..pairs.len() as u32;
 
-        let stated = attribute(&origin.resource, SERVICE_KEY).filter(|it| **it != Value::Empty);
-        let inferred = match stated {
-            _ if self.verbatim_suffix.is_some() => None,
-            None => kubernetes_service(&origin.resource),
-            Some(Value::Bytes(name)) => as_sent::bytes_as_text(name),
-            Some(_) => None,
-        };
-        self.is_service_inferred = inferred.is_some();
-        let service = inferred
-            .or(stated.map(|it| it.text(&mut self.scratch)))
-            .unwrap_or(UNKNOWN_SERVICE);
-        let service = self.shared.store(
-            &mut self.table,
-            &service[..service.floor_char_boundary(SERVICE_BYTES_MAX)],
-        );
+        let may_infer = self.verbatim_suffix.is_none();
+        let (service, is_inferred) = service_of(origin, may_infer, &mut self.scratch);
+        self.is_service_inferred = is_inferred;
+        let service = self.shared.store(&mut self.table, service);
         self.origin_cells[0] = (Fixed::Service, service);
         self.origin_cells[1] = (Fixed::Host, host.unwrap_or(Cell::NULL));
         self.resource_signature.clone_from(&self.signature);
         self.set_scope(origin);
+    }
+
+    /// That which the rows of an `origin` would have.
+    pub fn service_of(origin: &Origin) -> String {
+        service_of(origin, true, &mut String::new()).0.to_owned()
     }
 
     /// That of the rows which are pushed next.

@@ -19,6 +19,15 @@ impl Rows {
     }
 }
 
+impl Table {
+    pub(crate) fn row(&self, number: usize) -> Row<'_> {
+        Row {
+            table: self,
+            number,
+        }
+    }
+}
+
 impl<'a> Row<'a> {
     #[inline]
     pub fn time(self) -> Nanos {

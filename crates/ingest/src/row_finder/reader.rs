@@ -3,6 +3,8 @@
 //! Files never change, so nothing here goes stale. That a row which was found is still there is for
 //! `retry_check` to see.
 
+mod tombstones;
+
 use std::{any::Any, sync::Arc};
 
 use foyer::{Cache, CacheBuilder};
@@ -10,7 +12,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
 use stratum_format::{Column, Fixed, Footer, FormatError, GroupReader, Severities};
-use stratum_model::{Delivery, Entry, Extent, Nanos, ObjectName};
+use stratum_model::{Delivery, Entry, Extent, Kind, Nanos, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -27,7 +29,7 @@ type Result<T> = std::result::Result<T, StoreError>;
 /// The block and the time of each row of a row group that tells its block.
 type Blocks = Arc<Vec<(u32, Nanos)>>;
 
-/// A row group that has rows with these `keys`, which are in order.
+/// A row group, or a block of tombstones, that has rows with these `keys`, which are in order.
 pub(super) struct Hit {
     pub file: Arc<Entry>,
     group: usize,
@@ -43,6 +45,8 @@ enum Part {
     /// Of the rows of a [`Hit`]. With these, a search that takes too long gets further at each try.
     Fingerprints(usize, Vec<Key>),
     Blocks(usize),
+    /// Of one block.
+    Tombstones(usize),
 }
 
 struct Cached {
@@ -70,6 +74,9 @@ impl Reader {
     }
 
     pub async fn hits(&self, file: &Arc<Entry>, wanted: &Wanted) -> Result<Vec<Hit>> {
+        if file.object.kind == Kind::Tombstones {
+            return self.hits_among_tombstones(file, wanted).await;
+        }
         let footer = &self.footer(file).await?;
         let probe = |(group, mut keys): (usize, Vec<Key>)| async move {
             let stored = self.keys(footer, group).await?;
@@ -85,6 +92,9 @@ impl Reader {
 
     pub async fn fingerprints(&self, hit: &Hit) -> Result<Arc<Vec<Fingerprint>>> {
         let (file, group) = (&hit.file, hit.group);
+        if file.object.kind == Kind::Tombstones {
+            return self.fingerprints_of_tombstones(hit).await.map(Arc::new);
+        }
         let load = async {
             let (footer, keys) = (self.footer(file).await?, hit.keys.clone());
             let columns = Footer::all_columns(file.signal);

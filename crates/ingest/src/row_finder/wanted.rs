@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use stratum_catalog::RowRange;
 use stratum_dedup::{Fingerprint, Fingerprinter, Gap, IdHorizon};
-use stratum_format::{Footer, Restored, Row, Rows, Severities};
+use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
 use stratum_model::{Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, Version, checksum};
 
 use crate::{intake::Request, times::Times};
@@ -121,6 +121,27 @@ impl Wanted {
 
     pub fn may_be_in(&self, file: &Entry) -> bool {
         (file.services.among(&self.0)).any(|(_, times)| times.meet(&file.times))
+    }
+
+    /// As [`Self::keys_by_group`], of the blocks of a purge's tombstones.
+    pub fn keys_by_block(&self, footer: &TombstoneFooter) -> Vec<(usize, Vec<Key>)> {
+        let of_block = |(number, block): (usize, &TombstoneBlock)| {
+            let times = self
+                .0
+                .get(&*block.service)
+                .filter(|it| it.meet(&block.times))?;
+            let times = times
+                .overlapping(block.times.hull())
+                .iter()
+                .map(|it| it.min);
+            Some((number, times.map(Key::of(&block.service)).collect()))
+        };
+        footer
+            .blocks
+            .iter()
+            .enumerate()
+            .filter_map(of_block)
+            .collect()
     }
 
     /// The row groups of a `file` that overlap any of the times, each with the keys at which those begin.

@@ -139,7 +139,7 @@ fn merge_pool(mut pool: Vec<Object>) -> Result<Vec<Object>> {
     let uncut_max = match pool[0].0.object.kind {
         Kind::Summary => SUMMARY_ROWS_UNCUT_MAX,
         Kind::Index => 2 * PART_ROWS,
-        Kind::Rollup | Kind::Data => u64::MAX,
+        Kind::Rollup | Kind::Data | Kind::Tombstones => u64::MAX,
     };
     if writers::rows(&pool) > uncut_max {
         let cut = pool.into_par_iter().map(|it| writers::merge(&[it], true));

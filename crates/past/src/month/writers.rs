@@ -68,7 +68,7 @@ pub fn merge(inputs: &[Object], should_cut: bool) -> Result<Vec<Object>> {
         Kind::Index => merge_indexes(inputs, should_cut),
         Kind::Rollup => merge_rollups(inputs, should_cut),
         Kind::Summary => merge_summaries(inputs, should_cut),
-        Kind::Data => unreachable!("only derived objects are merged again"),
+        Kind::Data | Kind::Tombstones => unreachable!("only derived objects are merged again"),
     };
     Ok(outputs?.into_iter().map(named).collect())
 }

@@ -188,6 +188,9 @@ impl Admitted<'_> {
             ))
         };
         Ok(match options.arrived_after {
+            _ if self.terms.sees_hidden_rows => {
+                (catalog.fresh_snapshot().await.map_err(cut_off)?).with_hidden_rows()
+            }
             _ if self.terms.never_stale => catalog.fresh_snapshot().await.map_err(cut_off)?,
             None => catalog.snapshot(options.snapshot).await?,
             Some(after) => catalog.arrivals(after, options.snapshot).await?,

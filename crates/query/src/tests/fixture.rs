@@ -216,6 +216,7 @@ impl Fixture {
             Kind::Index => merge_indexes(&whole, cut),
             Kind::Rollup => merge_rollups(&whole, cut),
             Kind::Summary => merge_summaries(&whole, cut),
+            Kind::Tombstones => unreachable!("they are never merged"),
         };
         let mut outputs = outputs.unwrap();
         if summarizes && inputs[0].object.kind == Kind::Data {

@@ -19,6 +19,7 @@ mod priority;
 mod progress;
 mod random;
 mod records;
+mod removals;
 mod requests;
 mod row_filter;
 mod shortcuts;

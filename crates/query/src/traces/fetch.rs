@@ -60,7 +60,7 @@ pub(crate) async fn fetch(
     let bytes_max = session.query.resources.memory.bytes_max() / 2;
     let whole = Output::Rows(Vec::new());
     let request = ScanRequest::new(Signal::Spans, TimeRange::ALL, in_traces(ids), whole);
-    let mut found = session.start(request, Arc::default())?.spans();
+    let mut found = session.run(request, Arc::default(), |scan| scan.spans());
     while let Some(spans) = found.try_next().await? {
         for span in spans {
             traces[places[&span.1.trace_id]].add(span);

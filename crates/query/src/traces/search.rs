@@ -83,7 +83,7 @@ async fn confirmed_spans(
     let predicate = Predicate::all([in_traces(&traces), search.predicate()]);
     let whole = Output::Rows(Vec::new());
     let request = ScanRequest::new(Signal::Spans, search.start, predicate, whole);
-    let mut found = session.start(request, Arc::default())?.spans();
+    let mut found = session.run(request, Arc::default(), |scan| scan.spans());
     let (mut confirmed, memory) = (HashSet::new(), session.query.reserve("spans"));
     while let Some(mut spans) = found.try_next().await? {
         spans.retain(|span| search.tags.iter().all(|tag| has_type_for(tag, span)));

@@ -148,7 +148,9 @@ impl<'a> Locator<'a> {
             places: None,
             missing: top_k.top.rows,
         };
-        if top_k.top.first == First::Slowest {
+        if !locator.scan.trusts_counts {
+            locator.give_up();
+        } else if top_k.top.first == First::Slowest {
             locator.next = locator.first_step_for_slowest();
         }
         locator

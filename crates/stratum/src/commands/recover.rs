@@ -117,8 +117,19 @@ fn report(recovery: &Recovery) {
             recovery.refused
         );
     }
+    if recovery.purged > 0 {
+        println!(
+            "{} records had been purged, and are left out.",
+            recovery.purged
+        );
+    }
     let retention = humantime::format_duration(recovery.retention);
-    if recovery.is_retention_known {
+    if recovery.rules > 0 {
+        println!(
+            "The retention is {retention}, and its {} rules are kept.",
+            recovery.rules
+        );
+    } else if recovery.is_retention_known {
         println!("The retention is {retention}.");
     } else {
         println!(
@@ -341,6 +352,13 @@ impl DataFiles for Files {
             Err(FormatError::Damaged { .. }) => Ok(Vec::new()),
             Err(error) => Err(unusable(error)),
         }
+    }
+
+    async fn tombstones(
+        &self,
+        object: &ObjectName,
+    ) -> Result<Option<Box<dyn stratum_catalog::Tombstones>>> {
+        stratum_compact::tombstones_for_recovery(&self.store, object).await
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

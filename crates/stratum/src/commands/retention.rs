@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, Utc};
 use serde_json::{Value, json};
-use stratum_cli::{Client, Connection, Failure};
+use stratum_cli::{Client, Connection, Failure, agrees, counted, inert, size};
+use stratum_model::Tenant;
 use stratum_store::Store;
 use tokio::time::{error::Elapsed, timeout};
 
@@ -39,6 +40,16 @@ pub struct Args {
     /// For --url, if the node has keys: one with the scope admin
     #[arg(long, env = "STRATUM_KEY", hide_env_values = true)]
     key: Option<String>,
+    /// Keeps some records for another time, as in --rule 'level:debug=3d'. The first that matches
+    /// decides. These replace all earlier rules, and need a running node
+    #[arg(long = "rule", value_name = "[TENANT/][logs/|spans/]QUERY=DURATION", value_parser = parse_rule)]
+    rules: Vec<Value>,
+    /// Removes all rules. Otherwise they stay as they are
+    #[arg(long, conflicts_with = "rules")]
+    no_rules: bool,
+    /// Only shows what the change would remove. It needs a running node
+    #[arg(long)]
+    dry_run: bool,
     /// Shortens it without asking. Nothing is asked unless standard input is a terminal
     #[arg(long, short)]
     yes: bool,
@@ -61,6 +72,32 @@ fn parse_wanted(text: &str) -> Result<Wanted, humantime::DurationError> {
         retention: humantime::parse_duration(text)?,
         may_mean_months: has_unit("m") && !has_unit("h") && !has_unit("s"),
     })
+}
+
+/// As the API takes it.
+fn parse_rule(text: &str) -> anyhow::Result<Value> {
+    let (mut query, retention) = text
+        .rsplit_once('=')
+        .context("write it as level:debug=3d")?;
+    ensure!(
+        !parse_wanted(retention)?.may_mean_months,
+        "`m` could be minutes or months: write `min` or `months`"
+    );
+    let mut rule = json!({ "retention": retention });
+    while let Some((name, rest)) = query
+        .split_once('/')
+        .filter(|it| it.0.parse::<Tenant>().is_ok())
+    {
+        let key = if matches!(name, "logs" | "spans") {
+            "signal"
+        } else {
+            "tenant"
+        };
+        ensure!(rule.get(key).is_none(), "a rule has only one {key}");
+        (rule[key], query) = (name.into(), rest);
+    }
+    rule["query"] = query.into();
+    Ok(rule)
 }
 
 /// As this command takes it.
@@ -114,14 +151,30 @@ async fn change(args: Args) -> anyhow::Result<()> {
         retention,
         may_mean_months,
     } = args.duration;
-    if !args.yes && io::stdin().is_terminal() {
+    let mut body = json!({ "retention": humantime::format_duration(retention).to_string() });
+    let has_rules = args.no_rules || !args.rules.is_empty();
+    if has_rules {
+        body["rules"] = args.rules.into();
+    }
+    let is_asked = !args.yes && io::stdin().is_terminal();
+    if args.dry_run {
+        println!("{}", way.preview(&body).await?);
+        return Ok(());
+    } else if is_asked && has_rules {
+        let preview = way.preview(&body).await?;
+        let question = format!(
+            "Records that no rule matches would be kept for {}.\n{preview}\nGo on? [y/N] ",
+            in_words(retention)
+        );
+        ensure!(agrees(&question)?, "the retention is unchanged");
+    } else if is_asked {
         confirm(&way, retention).await?;
     } else if may_mean_months {
         bail!(Failure::Mistake(
             "`m` could be minutes or months: write `min` or `months`".into()
         ));
     }
-    way.set(retention).await?;
+    way.set(retention, &body).await?;
     tokio::time::sleep(SPREAD_TIME).await;
     println!(
         "The retention is now {}. Records that have been expired for longer than the grace period stay so.",
@@ -138,10 +191,8 @@ async fn confirm(way: &Way, wanted: Duration) -> anyhow::Result<()> {
     let Some(question) = question(url, current, wanted, Utc::now()) else {
         return Ok(());
     };
-    eprint!("{question}");
-    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
     ensure!(
-        matches!(&*answer.trim().to_lowercase(), "y" | "yes"),
+        agrees(&question)?,
         "the retention is still {}",
         in_words(current)
     );
@@ -190,6 +241,10 @@ fn in_words(duration: Duration) -> String {
         .unwrap_or_else(|| "no time".to_owned())
 }
 
+fn needs_a_node() -> Failure {
+    Failure::Mistake("rules and dry runs need a running node: pass --url".into())
+}
+
 impl Way {
     async fn get(&self) -> anyhow::Result<Duration> {
         match self {
@@ -205,18 +260,51 @@ impl Way {
             }
             Self::Store { url } => {
                 let store = Store::open_existing(url)?;
-                direct::with_catalog(&store, async |catalog| catalog.confirmed_retention().await)
-                    .await
+                direct::with_catalog(&store, async |catalog| {
+                    Ok(catalog.confirmed_retention_policy().await?.default)
+                })
+                .await
             }
         }
     }
 
-    async fn set(&self, retention: Duration) -> anyhow::Result<()> {
+    /// What the change in this `body` would remove, in words.
+    async fn preview(&self, body: &Value) -> anyhow::Result<String> {
+        let Self::Node { client, .. } = self else {
+            bail!(needs_a_node())
+        };
+        let preview: Value = client
+            .post(&format!("{ROUTE}/preview"), body, direct::TIMEOUT)
+            .await?;
+        let records = |of: &Value| counted(of["records"].as_u64().unwrap_or_default(), "record");
+        let text = |value: &Value| inert(value.as_str().unwrap_or_default());
+        let services = preview["services"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .take(10);
+        let lines = services.map(|it| {
+            format!(
+                "\n  {}/{}: {}",
+                text(&it["tenant"]),
+                text(&it["service"]),
+                records(it)
+            )
+        });
+        Ok(format!(
+            "This would expire {} at once, about {}. It could be undone for {}.{}",
+            records(&preview),
+            size(preview["bytes"].as_u64().unwrap_or_default()),
+            text(&preview["grace"]),
+            String::from_iter(lines),
+        ))
+    }
+
+    async fn set(&self, retention: Duration, body: &Value) -> anyhow::Result<()> {
         match self {
+            Self::Store { .. } if body.get("rules").is_some() => bail!(needs_a_node()),
             Self::Node { client, .. } => {
-                let body =
-                    json!({ "retention": humantime::format_duration(retention).to_string() });
-                let answer = timeout(direct::TIMEOUT, client.put(ROUTE, &body)).await;
+                let answer = timeout(direct::TIMEOUT, client.put(ROUTE, body)).await;
                 Ok(answer.context("no answer; the retention may or may not have changed")??)
             }
             Self::Store { url } => {

@@ -136,7 +136,7 @@ fn live_files(snapshot: &Snapshot, times: TimeRange) -> Vec<Arc<Entry>> {
         .tenants()
         .flat_map(|tenant| Signal::ALL.map(|signal| (tenant, signal)));
     let entry_sets =
-        streams.flat_map(|(tenant, signal)| Kind::ALL.map(|kind| (tenant, signal, kind)));
+        streams.flat_map(|(tenant, signal)| Kind::LISTED.map(|kind| (tenant, signal, kind)));
     let mut files: Vec<_> = entry_sets
         .flat_map(|(tenant, signal, kind)| snapshot.entries(tenant, signal, kind, times))
         .collect();
@@ -155,8 +155,9 @@ fn forget_replaced(damages: &mut Vec<Damage>, live: &[Arc<Entry>]) {
 
 /// Returns how many will not be repaired.
 async fn report(store: &Store, damages: &[Damage], repair: bool) -> anyhow::Result<usize> {
-    let (repairs, left): (Vec<_>, Vec<_>) =
-        (damages.iter()).partition(|damage| repair && damage.file.object.kind != Kind::Data);
+    let (repairs, left): (Vec<_>, Vec<_>) = (damages.iter()).partition(|damage| {
+        repair && !matches!(damage.file.object.kind, Kind::Data | Kind::Tombstones)
+    });
     for Damage { file, problem } in &left {
         println!("{problem}");
         if file.object.kind == Kind::Data {
@@ -165,6 +166,11 @@ async fn report(store: &Store, damages: &[Damage], repair: bool) -> anyhow::Resu
             println!(
                 "  It holds {} rows of {:?}, from {from} to {to}.",
                 file.rows, file.signal
+            );
+        } else if file.object.kind == Kind::Tombstones {
+            println!(
+                "  It keeps {} purged rows from coming back. Put it back from a backup.",
+                file.rows
             );
         } else {
             println!("  No rows are lost: run this with --repair to have it built again.");

@@ -37,6 +37,7 @@ mod python;
 mod real_data;
 mod records;
 mod reference;
+mod removal;
 mod retention;
 mod retries;
 mod sdks;

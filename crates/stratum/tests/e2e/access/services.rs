@@ -61,7 +61,8 @@ fn duty(method: &str, path: &str) -> Duty {
             | "/api/dependencies"
             | "/api/traces/{id}"
             | "/api/v3/traces/{id}"
-            | "alerts",
+            | "alerts"
+            | "usage",
         ) => hides(Value::Null),
         ("get", saved) if saved.starts_with("saved/") => hides(Value::Null),
         (_, saved) if saved.starts_with("saved/") => Duty::Refuses,
@@ -83,6 +84,7 @@ fn duty(method: &str, path: &str) -> Duty {
         ("put", "retention") | ("get", "/metrics") | ("post", "audit/fingerprints") => {
             Duty::Refuses
         }
+        (_, "purges" | "purges/{id}" | "retention/preview" | "usage/metrics") => Duty::Refuses,
         _ => panic!("what does {method} {path} owe someone who is limited to some services?"),
     }
 }

@@ -10,6 +10,7 @@ mod histories;
 mod lifecycle;
 mod power_cut;
 mod present;
+mod purges;
 mod put_back;
 mod recovery;
 mod resending;

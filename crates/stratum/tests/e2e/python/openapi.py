@@ -35,6 +35,8 @@ operations = [(path, *item) for path, methods in document["paths"].items() for i
 for path, method, operation in operations:
     print(method, path, file=sys.stderr)
     examples = {parameter["name"]: parameter["example"] for parameter in operation["parameters"] if "example" in parameter}
+    if path == "/api/v1/purges/{id}":
+        examples["id"] = requests.post(f"{url}/api/v1/purges", json={"query": "nowhere"}).json()["id"]
     media_type, body = next(iter(operation.get("requestBody", {"content": {JSON: {}}})["content"].items()))
     if body:
         Draft202012Validator(body["schema"]).validate(body["example"])

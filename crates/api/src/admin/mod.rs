@@ -1,10 +1,13 @@
-//! What operators ask of a node: readiness, metrics, status and retention.
+//! What operators ask of a node: readiness, metrics, status, `retention`, `purges` and `usage`.
 
-use axum::{Json, body::Body, extract::State, response::IntoResponse};
+mod purges;
+mod retention;
+mod usage;
+
+use axum::{Json, extract::State, response::IntoResponse};
 use http::{Method, header::CONTENT_TYPE};
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde::Serialize;
 use stratum_catalog::Trouble;
 
 use crate::{
@@ -14,28 +17,17 @@ use crate::{
         Scope::{Admin, Metrics, Read},
         policy::{Kind, Policy},
     },
-    body::{read_json, refuse_parameters},
     failure::Failure,
     openapi::{DescribedRouter, Operation},
 };
 
 /// Adds them all.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
-    const RETENTION: &str = "/api/v1/retention";
     let public = Policy::json(Kind::Public);
     let scrape = Policy::json(Kind::Control(&[Metrics, Admin]));
     let look = Policy::json(Kind::Control(&[Read, Admin]));
-    let change = Policy::json(Kind::Control(&[Admin]));
-    router
+    usage::routes(purges::routes(retention::routes(router)))
         .route(Method::GET, "/api/v1/status", look, status, about_status)
-        .route(Method::GET, RETENTION, look, retention, about_retention)
-        .route(
-            Method::PUT,
-            RETENTION,
-            change,
-            set_retention,
-            about_set_retention,
-        )
         .route(Method::GET, "/ready", public, ready, about_ready)
         .route(Method::GET, "/metrics", scrape, metrics, about_metrics)
 }
@@ -60,6 +52,9 @@ pub struct Status {
     own: Option<Holdings>,
     /// Only for a key with the scope `admin`.
     all_tenants: Option<Holdings>,
+    /// Likewise: all that the store holds, with the ids of records, the catalog, and objects that await
+    /// deletion. It rests on a listing, which in a large store may be hours old.
+    bucket_bytes: Option<u64>,
     /// Files that compaction would work on now, or is working on.
     compaction_backlog: usize,
     /// For how long compactors would be busy with the rows that wait for their first merge or their
@@ -138,6 +133,10 @@ async fn status(
         snapshot: status.snapshot.0,
         own: (!principal.services.is_limited()).then_some(own),
         all_tenants: principal.may(Admin).then_some(all),
+        bucket_bytes: match principal.may(Admin) {
+            true => Some(catalog.bucket_bytes(status.totals.bytes).await),
+            false => None,
+        },
         compaction_backlog: status.backlog,
         compaction_debt_seconds: catalog.compaction_debt().total.as_secs(),
         refused_services: services_with(Trouble::Refused),
@@ -157,35 +156,6 @@ async fn status(
     }))
 }
 
-#[derive(Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Retention {
-    /// Such as `30d`.
-    retention: String,
-}
-
-async fn retention(State(node): State<AppState>, _: Principal) -> Result<Json<Retention>, Failure> {
-    node.check_ready()?;
-    let retention = node.catalog()?.confirmed_retention().await?;
-    Ok(Json(Retention {
-        retention: humantime::format_duration(retention).to_string(),
-    }))
-}
-
-async fn set_retention(
-    State(node): State<AppState>,
-    principal: Principal,
-    uri: http::Uri,
-    body: Body,
-) -> Result<Json<Retention>, Failure> {
-    refuse_parameters(&uri)?;
-    let request: Retention = read_json(body).await?;
-    let retention = humantime::parse_duration(&request.retention).map_err(Failure::invalid)?;
-    tracing::warn!(retention = request.retention, tenant = %principal.tenant, "asked to change the retention");
-    node.catalog()?.set_retention(retention).await?;
-    Ok(Json(request))
-}
-
 fn about_ready(it: &mut Operation) {
     it.summary("Succeeds while this node can do its roles")
         .gives_text();
@@ -199,16 +169,4 @@ fn about_metrics(it: &mut Operation) {
 fn about_status(it: &mut Operation) {
     it.summary("The cluster's nodes, and how much it holds")
         .gives::<Status>();
-}
-
-fn about_retention(it: &mut Operation) {
-    it.summary("How long records are kept").gives::<Retention>();
-}
-
-fn about_set_retention(it: &mut Operation) {
-    it.summary(
-        "Changes how long records are kept, for all tenants. What expired within the grace period comes back",
-    )
-    .takes::<Retention>(json!({ "retention": "30d" }))
-    .gives::<Retention>();
 }

@@ -1,0 +1,263 @@
+//! `/api/v1/purges`: removes for good the records that a search finds. See docs/retention.md.
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{Path, State},
+};
+use http::{Method, StatusCode, Uri};
+use itertools::Itertools;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use stratum_model::{Entry, HOUR, Nanos, PurgeState, Signal, TimeRange};
+use stratum_plan::Output;
+use stratum_query::{Matches, QueryError};
+use stratum_search::{Search, format_time, parse_time};
+
+use crate::{
+    AppState,
+    access::{
+        Principal, Scope,
+        policy::{Kind::Control, Policy},
+    },
+    body::{read_json, refuse_parameters},
+    failure::Failure,
+    openapi::DescribedRouter,
+    search::range::{Now, read_range},
+};
+
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    const ALL: &str = "/api/v1/purges";
+    let look = Policy::json(Control(&[Scope::Purge, Scope::Admin]));
+    router
+        .route(
+            Method::POST,
+            ALL,
+            Policy::json(Control(&[Scope::Purge])),
+            begin,
+            |it| {
+                let example =
+                    json!({ "query": "*:4111111111111111", "from": "now-30d", "dry_run": true });
+                it.summary("Removes for good the records that a search finds")
+                    .takes::<Request>(example)
+                    .gives::<Begun>();
+            },
+        )
+        .route(Method::GET, ALL, look, list, |it| {
+            it.summary("The tenant's purges, newest first")
+                .gives::<List>();
+        })
+        .route(Method::GET, "/api/v1/purges/{id}", look, get, |it| {
+            it.summary("How far a purge has come")
+                .in_path("id", "5f3a9c0e12b47d68", "As its first answer gave it.")
+                .gives::<Purge>();
+        })
+}
+
+#[derive(Clone, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct Request {
+    /// In the search language. It is not stored or logged.
+    query: String,
+    /// `logs`, the default, or `spans`.
+    signal: Option<String>,
+    /// As in a search, so the default is an hour before the end.
+    from: Option<String>,
+    /// Not included. The default is no end.
+    to: Option<String>,
+    /// Only tells what would be removed.
+    #[serde(default)]
+    dry_run: bool,
+    /// For the search. The default is the longest that the store allows.
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct Purge {
+    /// Null in a dry run.
+    id: Option<String>,
+    /// The records that matched, with any that have expired and are still in a file.
+    rows: u64,
+    state: Progress,
+    requested_at: String,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[schemars(rename = "PurgeState")]
+enum Progress {
+    DryRun,
+    /// Compactors are writing files again without the records.
+    Running,
+    /// No new snapshot has them.
+    Removed,
+    /// No object or cache has them.
+    Erased,
+}
+
+impl From<&Entry> for Purge {
+    fn from(tombstones: &Entry) -> Self {
+        Self {
+            id: Some(format!("{:016x}", tombstones.object.unique)),
+            rows: tombstones.rows,
+            state: match tombstones.purge_state() {
+                None | Some(PurgeState::Running) => Progress::Running,
+                Some(PurgeState::Removed | PurgeState::Unlisted(_)) => Progress::Removed,
+                Some(PurgeState::Erased(_)) => Progress::Erased,
+            },
+            requested_at: format_time(tombstones.purge_time()),
+        }
+    }
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "PurgeBegun")]
+struct Begun {
+    #[serde(flatten)]
+    purge: Purge,
+    from: String,
+    to: Option<String>,
+    /// The data files that have any of the records.
+    files: u64,
+    /// Of those files, all of which are written again.
+    bytes: u64,
+    /// A few of the records. Only a dry run shows any.
+    sample: Vec<Sampled>,
+    /// The most that one purge may match on this node.
+    rows_max: u64,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "PurgeSample")]
+struct Sampled {
+    time: String,
+    service: String,
+    /// The start of a log's body, or a span's name.
+    text: String,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "PurgeList")]
+struct List {
+    purges: Vec<Purge>,
+}
+
+impl Request {
+    /// Refuses whatever a search could show otherwise than a purge would take it.
+    fn search(&self) -> Result<Search, Failure> {
+        if self.query.trim().is_empty() {
+            return Err(Failure::invalid(
+                "an empty query would purge every record: if that is meant, write service:*",
+            ));
+        }
+        let signal = self
+            .signal
+            .as_deref()
+            .map_or(Ok(Signal::Logs), super::retention::signal_named)?;
+        let search = Search::compile(signal, &self.query)?;
+        if search.stats().is_some() || search.limit().is_some() || search.has_relations() {
+            return Err(Failure::invalid(
+                "a purge takes no stats, limit, in_trace: or under:",
+            ));
+        }
+        match search.possible_lists()[0].first() {
+            Some(list) => Err(list.mistake.clone().into()),
+            None => Ok(search),
+        }
+    }
+
+    fn times(&self, search: &Search, now: Now) -> Result<TimeRange, Failure> {
+        let end = self.to.as_ref().and_then(|to| parse_time(to, now.time));
+        let from = search
+            .trace_id()
+            .map_or(end.unwrap_or(now.time) - HOUR, |_| 0);
+        read_range(&self.from, &self.to, TimeRange::since(from.max(0)), now)
+    }
+}
+
+async fn begin(
+    State(node): State<AppState>,
+    principal: Principal,
+    uri: Uri,
+    body: Body,
+) -> Result<Json<Begun>, Failure> {
+    refuse_parameters(&uri)?;
+    let request: Request = read_json(body).await?;
+    node.check_ready()?;
+    node.catalog()?.check_removals_are_allowed()?;
+    let timeout = node.timeout(request.timeout_ms.or(Some(u64::MAX)))?;
+    let may_read = principal.may(Scope::Read);
+    let work = async move |queries: crate::Queries| {
+        let (engine, tenant, search) = (&queries.engine, &queries.tenant, request.search()?);
+        let now = Now::of(engine, tenant).await?;
+        let times = request.times(&search, now)?;
+        let scan = search.request(times, Output::Rows(Vec::new()));
+        let add = (!request.dry_run).then_some(stratum_ingest::add_tombstones as _);
+        let matches = engine
+            .find_to_purge(tenant, scan, timeout, add)
+            .await?
+            .value;
+        let mut begun = Begun::dry(&matches, times, now.time);
+        begun.sample.retain(|_| request.dry_run && may_read);
+        if !request.dry_run {
+            begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
+            tracing::warn!(%tenant, id = begun.purge.id, rows = begun.purge.rows, "began a purge");
+        }
+        Ok(Json(begun))
+    };
+    node.query_within(&principal, timeout, || false, work).await
+}
+
+impl Begun {
+    fn dry(matches: &Matches, times: TimeRange, now: Nanos) -> Self {
+        let sample = matches.sample.iter().map(|it| Sampled {
+            time: format_time(it.time),
+            service: it.service.clone(),
+            text: it.text.clone(),
+        });
+        Self {
+            purge: Purge {
+                id: None,
+                rows: matches.rows,
+                state: Progress::DryRun,
+                requested_at: format_time(now),
+            },
+            from: format_time(times.min),
+            to: times.max.checked_add(1).map(format_time),
+            files: matches.files,
+            bytes: matches.bytes,
+            sample: sample.collect(),
+            rows_max: matches.rows_max,
+        }
+    }
+}
+
+async fn list(State(node): State<AppState>, principal: Principal) -> Result<Json<List>, Failure> {
+    let catalog = node.catalog()?.clone();
+    node.query(&principal, async move |queries| {
+        let snapshot = catalog.fresh_snapshot().await.map_err(QueryError::from)?;
+        let all = snapshot
+            .purges(&queries.tenant)
+            .sorted_by_key(|it| &it.object);
+        Ok(Json(List {
+            purges: all.rev().map(|it| Purge::from(&**it)).collect(),
+        }))
+    })
+    .await
+}
+
+async fn get(
+    node: State<AppState>,
+    principal: Principal,
+    Path(id): Path<String>,
+) -> Result<Json<Purge>, Failure> {
+    if u64::from_str_radix(&id, 16).is_err() {
+        return Err(Failure::invalid("a purge's id is 16 hex digits"));
+    }
+    let mut all = list(node, principal).await?.0.purges.into_iter();
+    let found = all.find(|it| it.id.as_ref() == Some(&id));
+    found
+        .map(Json)
+        .ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "this tenant has no such purge"))
+}

@@ -1,0 +1,116 @@
+//! Tells when a purge is *erased*: when nothing that had its rows is left in the bucket or in a cache.
+//!
+//! All such objects were named before the version at which the purge became
+//! [unlisted](PurgeState::Unlisted). Once the commit floor has passed that:
+//!
+//! 1. The collector deletes those that were replaced, as it always does. Unknown objects of the tenant
+//!    that are as old may have the rows too, so they get no grace.
+//! 2. A small file may also lie in its commit. So the keys of the metadata DB's logged files are deleted,
+//!    and older copies of commits must be gone, as must the [`Leftovers`].
+//! 3. No query can read them any more, so each node empties its caches and says so in its heartbeats.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::Mutex;
+use stratum_model::{Kind, ObjectName, PurgeState, Tenant, Version};
+
+use super::{carried_files::CarriedFiles, commit_copy::CopyName, context::Context};
+use crate::{error::Result, state::State};
+
+/// What this leader has learnt. The next one learns it again.
+#[derive(Default)]
+pub struct Erasure {
+    pub carried_files: OnceLock<Arc<CarriedFiles>>,
+    /// The purges of which the bucket has nothing, each with the version at which it was unlisted.
+    swept: Mutex<Vec<(ObjectName, Version)>>,
+    /// The least that any live node reports.
+    caches_erased_through: Mutex<Version>,
+}
+
+impl Erasure {
+    pub fn note_caches(&self, erased_through: Version) {
+        *self.caches_erased_through.lock() = erased_through;
+    }
+
+    /// After a sweep that has deleted all that was `due`. Returns whether old copies of commits hold a purge up.
+    pub async fn finish_sweep(
+        &self,
+        context: &Context,
+        due: Due,
+        leftovers: &Leftovers,
+    ) -> Result<bool> {
+        let Some(carried_files) = self.carried_files.get().filter(|_| !due.waiting.is_empty())
+        else {
+            return Ok(false);
+        };
+        context
+            .bucket
+            .remove_unfinished(context.settings.commit_window())
+            .await?;
+        carried_files.delete_keys().await?;
+        let copies = CopyName::list(&*context.bucket).await?;
+        let is_swept = |(purge, unlisted): &(ObjectName, Version)| {
+            let kept = leftovers.files.iter().find(|it| it.0 == purge.tenant);
+            if let Some((_, path)) = kept {
+                tracing::warn!(%purge, path, "a purge cannot be erased while this file is unaccounted for: see docs/retention.md");
+            }
+            kept.is_none() && copies.iter().all(|it| it.version >= *unlisted)
+        };
+        let last = due.through();
+        *self.swept.lock() = due.waiting.into_iter().filter(is_swept).collect();
+        Ok(copies.iter().any(|it| it.version < last))
+    }
+
+    pub fn erased(&self) -> BTreeSet<ObjectName> {
+        let (swept, through) = (self.swept.lock(), *self.caches_erased_through.lock());
+        let erased = swept.iter().filter(|it| it.1 <= through);
+        erased.map(|it| it.0.clone()).collect()
+    }
+}
+
+/// The purges that the commit floor has passed.
+pub struct Due {
+    /// For each tenant, the last version at which one was unlisted. Erased ones count too, since a
+    /// writer that was paused may upload its file at any time.
+    unlisted: BTreeMap<Tenant, Version>,
+    /// Those that have yet to be erased.
+    waiting: Vec<(ObjectName, Version)>,
+}
+
+impl Due {
+    pub fn of(state: &State) -> Self {
+        let (mut unlisted, mut waiting) = (BTreeMap::new(), Vec::new());
+        for purge in state.snapshot().all_purges() {
+            let at = purge.purge_state().and_then(PurgeState::unlisted_at);
+            let Some(at) = at.filter(|it| *it <= state.head().timeline.commit_floor) else {
+                continue;
+            };
+            let last = unlisted.entry(purge.object.tenant.clone()).or_insert(at);
+            *last = at.max(*last);
+            if purge.purge_state() == Some(PurgeState::Unlisted(at)) {
+                waiting.push((purge.object.clone(), at));
+            }
+        }
+        Self { unlisted, waiting }
+    }
+
+    /// The last version at which any was unlisted.
+    pub fn through(&self) -> Version {
+        self.unlisted.values().copied().max().unwrap_or_default()
+    }
+
+    /// Whether an object that no entry lists may have purged rows.
+    pub fn may_be_in(&self, object: &ObjectName) -> bool {
+        object.kind != Kind::Tombstones && self.unlisted.get(&object.tenant) > Some(&object.began)
+    }
+}
+
+/// What a sweep has left that may have purged rows.
+#[derive(Default)]
+pub struct Leftovers {
+    /// The paths of files that may have the last copy of other records, or for whose loss such are kept.
+    pub files: Vec<(Tenant, String)>,
+}

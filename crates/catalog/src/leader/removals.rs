@@ -1,0 +1,71 @@
+//! What each tick does for retention rules and purges. Pure functions of a snapshot.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use itertools::{Itertools, iproduct};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, PurgeState, Signal, Tenant, Version};
+
+use super::rederive::Marks;
+use crate::state::Snapshot;
+
+/// The objects that have only rows below the floors of the rules in force.
+pub fn expired_by_rules(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
+    let mut gone = Vec::new();
+    for (tenant, signal) in iproduct!(snapshot.tenants(), Signal::ALL) {
+        let dropped = snapshot.dropped_by_rules(tenant, signal);
+        if dropped.is_empty() {
+            continue;
+        }
+        let floors = snapshot.classes(tenant, signal).into_iter().map(|class| {
+            let own = dropped.iter().filter(|it| it.selector == class.selector);
+            (class.id, own.map(|it| it.before).fold(Nanos::MIN, Ord::max))
+        });
+        let floors = floors.collect_vec();
+        // An object from before the last change of the rules may have rows of any class.
+        let lowest = floors.iter().map(|it| it.1).fold(Nanos::MAX, Ord::min);
+        for day in snapshot.days_of_classes(tenant, signal) {
+            let floor = floors
+                .iter()
+                .find(|it| it.0 == day.0)
+                .map_or(lowest, |it| it.1);
+            gone.extend(snapshot.wholly_before((tenant, signal), day, floor));
+        }
+    }
+    gone
+}
+
+/// Takes each purge a step further, if it can be in this `version`. Those that are `erased` have left
+/// nothing in the bucket or in a cache.
+pub fn advance_purges(
+    snapshot: &Snapshot,
+    version: Version,
+    erased: &BTreeSet<ObjectName>,
+) -> Marks {
+    let mut marks = Marks::default();
+    for tenant in snapshot.tenants() {
+        // None overtakes an earlier one. Whoever repeats a purge finds no rows, and yet waits for them.
+        for purge in snapshot.purges(tenant).sorted_by_key(|it| &it.object) {
+            let next = match purge.purge_state() {
+                Some(PurgeState::Running) => break,
+                Some(PurgeState::Removed) if is_still_derived(snapshot, tenant, purge) => break,
+                Some(PurgeState::Removed) => PurgeState::Unlisted(version),
+                Some(PurgeState::Unlisted(at)) if erased.contains(&purge.object) => {
+                    PurgeState::Erased(at)
+                }
+                _ => continue,
+            };
+            marks.remove.push(purge.clone());
+            marks.add.push(purge.with_purge_state(next).into());
+        }
+    }
+    marks
+}
+
+/// Whether a live derived object may have rows of the `purge`.
+fn is_still_derived(snapshot: &Snapshot, tenant: &Tenant, purge: &Entry) -> bool {
+    let kinds = [Kind::Index, Kind::Rollup, Kind::Summary].into_iter();
+    let stale = kinds.flat_map(|kind| snapshot.stale_regions(tenant, purge.signal, kind));
+    stale
+        .flat_map(|it| it.times.ranges())
+        .any(|&it| purge.times.overlaps(it))
+}

@@ -1,0 +1,138 @@
+//! Keeps purged rows out of a recovered catalog.
+//!
+//! A recovery prefers the inputs of a merge to its outputs, and may be given files from a backup. Either
+//! would undo a purge. So the tombstones of every purge in the bucket are applied to the files that it
+//! keeps, whether or not a checkpoint lists them. They are uploaded only once someone has asked for the purge.
+
+use std::{collections::HashSet, sync::Arc};
+
+use stratum_model::{Entry, Kind, PurgeState, Version};
+
+use super::{DataFiles, Recovery, keeping::new_name, surviving::SurvivingObjects};
+use crate::{
+    error::Result,
+    leader::{
+        Context, Marks,
+        rewrite::{self, Draft},
+    },
+    state::{Position, Record, Snapshot, State},
+};
+
+impl Recovery {
+    /// Once it has all its files.
+    pub(super) async fn apply_purges(
+        &mut self,
+        surviving: &SurvivingObjects,
+        context: &Context,
+        files: &dyn DataFiles,
+    ) -> Result<()> {
+        self.live.retain(|it| it.object.kind != Kind::Tombstones);
+        let saved = surviving
+            .checkpoint_of_files()
+            .map_or(&[][..], |it| &it.live);
+        let saved_purges =
+            Vec::from_iter(saved.iter().filter(|it| it.object.kind == Kind::Tombstones));
+        let lost = saved_purges
+            .iter()
+            .filter(|it| !surviving.tombstones.contains(&it.object));
+        self.damaged.extend(lost.map(|it| it.object.to_string()));
+        if surviving.tombstones.is_empty() {
+            return Ok(());
+        }
+        let saved: HashSet<_> = saved.iter().map(|it| &it.object).collect();
+        let flushes = surviving
+            .inventory
+            .uploads
+            .iter()
+            .filter(|it| it.is_flushed());
+        let flushes: HashSet<_> = flushes.map(|it| &it.entry.object).collect();
+
+        let mut draft = Entries::default();
+        draft.add(std::mem::take(&mut self.live));
+        for object in &surviving.tombstones {
+            let Some(tombstones) = files.tombstones(object).await? else {
+                self.damaged.push(object.to_string());
+                continue;
+            };
+            let (purge, known) = (
+                tombstones.entry(),
+                saved_purges.iter().find(|it| it.object == *object),
+            );
+            let known = known
+                .and_then(|it| it.purge_state())
+                .unwrap_or(PurgeState::Running);
+            // A record that equals a purged one may have been sent since, and is not to be lost.
+            let is_clean = |file: &Entry| {
+                known != PurgeState::Running && saved.contains(&file.object)
+                    || flushes.contains(&file.object) && file.object.began >= tombstones.as_of()
+            };
+            let mut state = match known {
+                PurgeState::Erased(_) => known,
+                _ => PurgeState::Removed,
+            };
+            let snapshot = draft.snapshot();
+            let inputs =
+                snapshot.entries(&object.tenant, purge.signal, Kind::Data, purge.times.hull());
+            for input in Vec::from_iter(inputs.filter(|it| !is_clean(it))) {
+                let output = new_name(&object.tenant, surviving, context);
+                if let Some(rewrite) = tombstones.apply(&input, output).await? {
+                    rewrite::apply(&mut draft, &rewrite);
+                    self.replaced_by_purges.push(input.object.clone());
+                    self.purged += input.rows - rewrite.output.map_or(0, |it| it.rows);
+                    state = PurgeState::Removed;
+                }
+            }
+            draft.add(vec![purge.with_purge_state(state).into()]);
+        }
+        let records = draft.state.records_from(Position::FIRST);
+        (self.live).extend(
+            records
+                .filter(|it| it.removed.is_none())
+                .map(|it| it.entry.clone()),
+        );
+        Ok(())
+    }
+}
+
+/// A state of only one version.
+#[derive(Default)]
+struct Entries {
+    state: State,
+    next_id: u64,
+}
+
+impl Entries {
+    fn add(&mut self, entries: Vec<Arc<Entry>>) {
+        for entry in entries {
+            self.write(self.next_id, entry, None);
+            self.next_id += 1;
+        }
+    }
+
+    fn write(&mut self, id: u64, entry: Arc<Entry>, removed: Option<Version>) {
+        self.state.apply(Record {
+            id,
+            added: Version(0),
+            removed,
+            entry,
+        });
+    }
+}
+
+impl Draft for Entries {
+    fn snapshot(&self) -> Snapshot {
+        self.state.snapshot()
+    }
+
+    fn apply(&mut self, Marks { remove, add }: Marks) {
+        for entry in remove {
+            let added = self.state.file_index().find(&entry);
+            self.write(
+                added.expect("it was taken from this state").id,
+                entry,
+                Some(Version(0)),
+            );
+        }
+        self.add(add);
+    }
+}

@@ -1,0 +1,137 @@
+//! What a snapshot says of purges and retention rules.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use stratum_model::{
+    Class, ClassId, Entry, Expiry, Kind, Nanos, Region, RetentionPolicy, Signal, Tenant, TimeRange,
+    Version,
+};
+
+use super::{history::Head, rules::RuleHistory, snapshot::Snapshot};
+
+/// A snapshot's part of the head.
+#[derive(Clone, Default)]
+pub struct Removals {
+    rules: RuleHistory,
+    /// By which the rules hide rows.
+    time: Nanos,
+    retention: std::time::Duration,
+    last: Version,
+}
+
+impl Removals {
+    pub(super) fn at(head: &Head, version: Version) -> Self {
+        Self {
+            rules: head.rules.at(version),
+            time: head.timeline.time_of_rules(version),
+            ..Self::hiding_nothing(head, version)
+        }
+    }
+
+    pub(super) fn hiding_nothing(head: &Head, version: Version) -> Self {
+        Self {
+            retention: head.retention,
+            last: head.last_removal.min(version),
+            ..Self::default()
+        }
+    }
+}
+
+impl Snapshot {
+    /// Two snapshots that agree on this differ only by arrivals, and by what they hide. Between any others
+    /// a purge or a retention rule may have removed rows.
+    pub fn last_removal(&self) -> Version {
+        self.removals.last
+    }
+
+    /// The same files, with the expired rows that they still hold.
+    #[must_use]
+    pub fn with_hidden_rows(mut self) -> Self {
+        (self.expired_before, self.removals.rules) = (Nanos::MIN, RuleHistory::default());
+        self
+    }
+
+    /// Whether it has this very entry.
+    pub fn lists(&self, entry: &Entry) -> bool {
+        self.file_index.find(entry).is_some()
+    }
+
+    /// The tombstones of a tenant's purges.
+    pub fn purges<'a>(&'a self, tenant: &Tenant) -> impl Iterator<Item = &'a Arc<Entry>> + use<'a> {
+        let sets = Signal::ALL.map(|signal| self.file_index.get(tenant, signal, Kind::Tombstones));
+        sets.into_iter()
+            .flatten()
+            .flat_map(|it| it.uncovered.values())
+    }
+
+    /// Those of every tenant.
+    pub fn all_purges(&self) -> impl Iterator<Item = &Arc<Entry>> {
+        self.tenants().flat_map(|tenant| self.purges(tenant))
+    }
+
+    /// Where derived objects of this `kind` still have rows that were purged.
+    pub fn stale_regions<'a>(
+        &'a self,
+        tenant: &Tenant,
+        signal: Signal,
+        kind: Kind,
+    ) -> impl Iterator<Item = &'a Region> + use<'a> {
+        let entry_set = self.file_index.get(tenant, signal, kind);
+        (entry_set.into_iter()).flat_map(|it| it.stale.iter().map(|(region, _)| region))
+    }
+
+    /// That of the newest version, if this is an earlier one without rules.
+    pub fn retention_policy(&self) -> RetentionPolicy {
+        self.removals.rules.policy(self.removals.retention)
+    }
+
+    /// Those into which a first merge is to sort rows.
+    pub fn classes(&self, tenant: &Tenant, signal: Signal) -> Vec<Class> {
+        self.retention_policy().classes(tenant, signal)
+    }
+
+    /// The rows that count as gone, beside those before [`Self::expired_before`]. Files and derived
+    /// objects may each have any of them, or not.
+    pub fn hidden_by_rules(&self, tenant: &Tenant, signal: Signal) -> Vec<Expiry> {
+        (self.removals.rules).hidden(tenant, signal, Some(self.removals.time))
+    }
+
+    /// Those that no later snapshot brings back.
+    pub fn dropped_by_rules(&self, tenant: &Tenant, signal: Signal) -> Vec<Expiry> {
+        self.removals.rules.dropped(tenant, signal)
+    }
+
+    /// Each class and UTC day of which there are covered files or derived objects.
+    pub fn days_of_classes(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+    ) -> Vec<(Option<ClassId>, TimeRange)> {
+        let sets = self.file_index.of_signal(tenant, signal);
+        let days = sets.flat_map(|it| it.classes.keys().copied());
+        days.sorted().dedup().collect()
+    }
+
+    /// As many objects of one class and day as lie wholly before `time`, and share no row with the rest.
+    /// So the derived ones among them have the rows of exactly those data files.
+    pub fn wholly_before(
+        &self,
+        (tenant, signal): (&Tenant, Signal),
+        (class, day): (Option<ClassId>, TimeRange),
+        mut time: Nanos,
+    ) -> Vec<Arc<Entry>> {
+        if time <= day.min {
+            return Vec::new();
+        }
+        let of_class = self
+            .of_day(tenant, signal, day)
+            .filter(|it| it.class == class);
+        let mut entries = of_class.collect_vec();
+        entries.sort_by_key(|it| it.times.hull().max);
+        while let Some(across) = entries.pop_if(|it| it.times.hull().max >= time) {
+            time = time.min(across.times.hull().min);
+        }
+        entries
+    }
+}

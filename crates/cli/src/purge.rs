@@ -1,0 +1,271 @@
+//! `stratum purge`: shows what a search finds, asks, removes it, and waits.
+
+use std::{
+    io::{IsTerminal, Write},
+    time::Duration,
+};
+
+use chrono::{DateTime, SecondsFormat, TimeDelta, Utc};
+use console::Alignment::{Left, Right};
+use itertools::Itertools;
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{
+    client::{Client, Connection},
+    failure::{Failure, Result},
+    output::{self, counted, inert},
+    scope::{moment, query},
+};
+
+const ROUTE: &str = "/api/v1/purges";
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// A search, or - to read it from standard input, which keeps it out of the shell's history.
+    /// Without one, the earlier purges are listed
+    #[arg(allow_hyphen_values = true, value_parser = query)]
+    query: Option<String>,
+    /// An age such as 15m or 7d, a date, or a time
+    #[arg(short, long, value_name = "WHEN", value_parser = moment, default_value = "1970-01-01")]
+    since: String,
+    /// The end, in the same forms
+    #[arg(short, long, value_name = "WHEN", value_parser = moment)]
+    until: Option<String>,
+    /// Purges spans, not logs
+    #[arg(long)]
+    spans: bool,
+    /// Only shows what would be removed
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+    /// Goes on without asking. A script needs this
+    #[arg(short, long)]
+    yes: bool,
+    /// Returns once the purge has come this far
+    #[arg(long, value_enum, default_value_t = State::Removed)]
+    wait: State,
+    /// For each search
+    #[arg(long, default_value = "5m", value_name = "DURATION")]
+    timeout: humantime::Duration,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+enum State {
+    #[value(skip)]
+    DryRun,
+    Running,
+    Removed,
+    Erased,
+}
+
+#[derive(Deserialize)]
+struct Purge {
+    id: Option<String>,
+    rows: u64,
+    state: State,
+    requested_at: String,
+}
+
+#[derive(Deserialize)]
+struct Found {
+    #[serde(flatten)]
+    purge: Purge,
+    from: String,
+    to: Option<String>,
+    files: u64,
+    bytes: u64,
+    sample: Vec<Sampled>,
+    rows_max: u64,
+}
+
+#[derive(Deserialize)]
+struct Sampled {
+    time: String,
+    service: String,
+    text: String,
+}
+
+pub async fn run(mut args: Args) -> Result<()> {
+    let client = args.connection.open()?;
+    match args.query.as_deref() {
+        None => return list(&client).await,
+        Some("-") => {
+            args.query = Some(
+                std::io::stdin()
+                    .lines()
+                    .next()
+                    .transpose()?
+                    .unwrap_or_default(),
+            )
+        }
+        Some(_) => {}
+    }
+    let found = ask(&client, &args, (&args.since, args.until.as_deref()), true).await?;
+    if found.purge.rows == 0 {
+        return Err(Failure::NothingFound(
+            "no record matches, so nothing was purged".into(),
+        ));
+    }
+    show(&found, !args.yes)?;
+    if args.dry_run {
+        return Ok(());
+    } else if !args.yes && !std::io::stdin().is_terminal() {
+        return Err(Failure::Mistake(
+            "nobody can be asked, so nothing was purged: add --yes".into(),
+        ));
+    } else if !args.yes && !output::agrees("This cannot be undone. Purge them? [y/N] ")? {
+        return Err(Failure::Other("nothing was purged".into()));
+    }
+    for id in begin(&client, &args, found).await? {
+        wait(&client, &id, args.wait).await?;
+    }
+    let mut out = output::stdout();
+    writeln!(
+        out,
+        "{}",
+        match args.wait {
+            State::DryRun | State::Running => "They are being removed.",
+            State::Removed =>
+                "They are removed. `stratum purge` shows when they have been erased from the bucket too.",
+            State::Erased => "They are erased.",
+        }
+    )?;
+    Ok(out.flush()?)
+}
+
+async fn ask(
+    client: &Client,
+    args: &Args,
+    (from, to): (&str, Option<&str>),
+    dry_run: bool,
+) -> Result<Found> {
+    let request = json!({
+        "query": args.query,
+        "signal": if args.spans { "spans" } else { "logs" },
+        "from": from,
+        "to": to,
+        "dry_run": dry_run,
+        "timeout_ms": args.timeout.as_millis() as u64,
+    });
+    client.post(ROUTE, &request, *args.timeout).await
+}
+
+/// A script's output may itself be logged, so it gets no sample unless it asks for a dry run.
+fn show(found: &Found, with_sample: bool) -> Result<()> {
+    let mut out = output::stdout();
+    for Sampled {
+        time,
+        service,
+        text,
+    } in found.sample.iter().filter(|_| with_sample)
+    {
+        writeln!(out, "{} {} {}", inert(time), inert(service), inert(text))?;
+    }
+    let (rows, files) = (
+        counted(found.purge.rows, "record"),
+        counted(found.files, "file"),
+    );
+    writeln!(
+        out,
+        "Found {rows} in {files}. To purge them rewrites {}.",
+        output::size(found.bytes)
+    )?;
+    Ok(out.flush()?)
+}
+
+/// Halves the range until each part has few enough records for one purge. Returns the purges' ids.
+async fn begin(client: &Client, args: &Args, all: Found) -> Result<Vec<String>> {
+    let (mut ids, mut parts) = (Vec::new(), vec![all]);
+    while let Some(part) = parts.pop() {
+        let (from, to) = (&*part.from, part.to.as_deref());
+        if let Some(middle) = middle(&part).filter(|_| part.purge.rows > part.rows_max / 10 * 9) {
+            for half in [(&*middle, to), (from, Some(&*middle))] {
+                parts.push(ask(client, args, half, true).await?);
+            }
+        } else if part.purge.rows > 0 {
+            let Purge { id, rows, .. } = ask(client, args, (from, to), false).await?.purge;
+            let id = id.ok_or_else(|| client.not_stratum("its purge has no id"))?;
+            say!(
+                "Purge {} has begun, with {}.",
+                inert(&id),
+                counted(rows, "record")
+            );
+            ids.push(id);
+        }
+    }
+    Ok(ids)
+}
+
+/// A time that divides the range. That of a sampled record saves halving the empty years before any.
+fn middle(part: &Found) -> Option<String> {
+    let time = |text: &String| text.parse::<DateTime<Utc>>().ok();
+    let (from, now) = (time(&part.from)?, time(&part.purge.requested_at)?);
+    let to = part
+        .to
+        .as_ref()
+        .and_then(time)
+        .unwrap_or(now + TimeDelta::days(1));
+    let sampled = part.sample.last().and_then(|it| time(&it.time));
+    let is_within = |it: &DateTime<Utc>| from < *it && *it < to;
+    let sampled = sampled
+        .filter(|_| to - from > TimeDelta::days(800))
+        .map(|it| it - TimeDelta::days(1));
+    let middle = sampled
+        .filter(is_within)
+        .or(Some(from + (to - from) / 2).filter(is_within))?;
+    Some(middle.to_rfc3339_opts(SecondsFormat::Nanos, true))
+}
+
+/// It outlasts a change of leader, or a restart of the node.
+async fn wait(client: &Client, id: &str, wanted: State) -> Result<()> {
+    let mut has_warned = false;
+    loop {
+        match client.get::<Purge>(&format!("{ROUTE}/{id}")).await {
+            Ok(purge) if purge.state >= wanted => return Ok(()),
+            Err(Failure::Unavailable(why)) if !std::mem::replace(&mut has_warned, true) => {
+                output::warn(format!(
+                    "{why}. The purge goes on, even if this command is stopped"
+                ));
+            }
+            Ok(_) | Err(Failure::Unavailable(_)) => {}
+            Err(failure) => return Err(failure),
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+}
+
+async fn list(client: &Client) -> Result<()> {
+    #[derive(Deserialize)]
+    struct List {
+        purges: Vec<Purge>,
+    }
+    let purges = client.get::<List>(ROUTE).await?.purges.into_iter();
+    let rows = purges.map(|it| {
+        let state = format!("{:?}", it.state).to_lowercase();
+        [
+            it.id.unwrap_or_default(),
+            it.requested_at,
+            it.rows.to_string(),
+            state,
+        ]
+        .map(|it| inert(&it))
+        .into()
+    });
+    let mut out = output::stdout();
+    output::table(
+        &mut out,
+        &[
+            ("id", Left),
+            ("asked for", Left),
+            ("records", Right),
+            ("state", Left),
+        ],
+        &rows.collect_vec(),
+    )?;
+    Ok(out.flush()?)
+}

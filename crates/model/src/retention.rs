@@ -1,0 +1,280 @@
+//! Retention rules, and the *classes* into which they divide a tenant's logs or spans.
+//!
+//! All the rows that are kept equally long form one class. A first merge gives each class objects of
+//! its own, so that expiry stays a matter of dropping whole ones.
+
+use std::time::Duration;
+
+use stratum_wire::{message, newtype, oneof};
+
+use crate::{DAY, MINUTE, Nanos, Signal, Tenant, TimeRange, nanos};
+
+/// How long records are kept.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RetentionPolicy {
+    /// For the records that no rule matches.
+    pub default: Duration,
+    /// The first that matches decides.
+    pub rules: Vec<RetentionRule>,
+}
+message!(RetentionPolicy { 1 default, 2 rules });
+
+/// Keeps some records for a shorter or a longer time than the others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RetentionRule {
+    /// `None` for all.
+    pub tenant: Option<Tenant>,
+    /// `None` for both, or for logs alone if the rule names a level.
+    pub signal: Option<Signal>,
+    /// As it was typed. It is never parsed again, so no later release can read it differently.
+    pub query: String,
+    pub selector: Selector,
+    pub retention: Duration,
+}
+message!(RetentionRule { 1 tenant, 2 signal, 3 query, 4 selector, 5 retention });
+
+/// Picks rows by their service and level. Every rollup and summary counts by those two.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Selector {
+    /// Every row, if it is empty.
+    And(Vec<Selector>),
+    /// No row, if it is empty.
+    Or(Vec<Selector>),
+    Not(Box<Selector>),
+    /// The name is these texts in their order, with anything between them.
+    Service(Vec<String>),
+    /// By its name, as it is stored.
+    Level(String),
+}
+oneof!(Selector { 1 And(parts), 2 Or(parts), 3 Not(part), 4 Service(pieces), 5 Level(name) });
+
+/// The rows of one tenant and signal that are kept equally long.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Class {
+    /// `None` if it is the only class.
+    pub id: Option<ClassId>,
+    pub selector: Selector,
+    pub retention: Duration,
+}
+
+/// A hash of a class's selector. So objects stay in their class when only its retention changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClassId(pub u64);
+newtype!(ClassId(u64));
+
+/// The rows that a selector picks, before a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    pub selector: Selector,
+    pub before: Nanos,
+}
+
+impl RetentionPolicy {
+    /// Each once, shortest first.
+    pub fn retentions(&self) -> Vec<Duration> {
+        distinct(
+            self.rules
+                .iter()
+                .map(|it| it.retention)
+                .chain([self.default]),
+        )
+    }
+
+    /// No record is kept for longer.
+    pub fn longest(&self) -> Duration {
+        (self.rules.iter().map(|it| it.retention)).fold(self.default, Ord::max)
+    }
+
+    /// Each row is in exactly one of them. The shortest retention comes first.
+    pub fn classes(&self, tenant: &Tenant, signal: Signal) -> Vec<Class> {
+        let (mut rules, mut rest) = (Vec::new(), self.default);
+        for rule in self.rules.iter().filter(|it| it.concerns(tenant, signal)) {
+            if rule.selector == Selector::ALL {
+                rest = rule.retention;
+                break;
+            }
+            rules.push(rule);
+        }
+        let retentions = distinct(rules.iter().map(|it| it.retention).chain([rest]));
+        let class = |&retention: &Duration| {
+            let last = if rest == retention {
+                Selector::ALL
+            } else {
+                Selector::NONE
+            };
+            let selector = rules.iter().rfold(last, |later, rule| {
+                match (rule.retention == retention, rule.selector.clone()) {
+                    (true, own) => own.or(later),
+                    (false, other) => Selector::Not(other.into()).and(later),
+                }
+            });
+            Class {
+                id: (retentions.len() > 1).then(|| selector.id()),
+                selector,
+                retention,
+            }
+        };
+        retentions.iter().map(class).collect()
+    }
+}
+
+fn distinct(retentions: impl Iterator<Item = Duration>) -> Vec<Duration> {
+    Vec::from_iter(std::collections::BTreeSet::from_iter(retentions))
+}
+
+impl RetentionRule {
+    fn concerns(&self, tenant: &Tenant, signal: Signal) -> bool {
+        self.tenant.as_ref().is_none_or(|it| it == tenant)
+            && self.signal.is_none_or(|it| it == signal)
+            && (signal == Signal::Logs || !self.selector.names_a_level())
+    }
+}
+
+impl Selector {
+    pub const ALL: Self = Self::And(Vec::new());
+    pub const NONE: Self = Self::Or(Vec::new());
+
+    pub fn matches(&self, service: &str, level: Option<&str>) -> bool {
+        match self {
+            Self::And(parts) => parts.iter().all(|it| it.matches(service, level)),
+            Self::Or(parts) => parts.iter().any(|it| it.matches(service, level)),
+            Self::Not(part) => !part.matches(service, level),
+            Self::Service(pieces) => is_made_of(service, pieces),
+            Self::Level(name) => level == Some(name),
+        }
+    }
+
+    pub fn names_a_level(&self) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::names_a_level),
+            Self::Not(part) => part.names_a_level(),
+            Self::Service(_) => false,
+            Self::Level(_) => true,
+        }
+    }
+
+    pub fn id(&self) -> ClassId {
+        ClassId(xxhash_rust::xxh3::xxh3_64(&stratum_wire::encode(self)))
+    }
+
+    fn and(self, other: Self) -> Self {
+        match other {
+            Self::And(parts) => Self::And([vec![self], parts].concat()),
+            _ if other == Self::NONE => other,
+            _ => Self::And(vec![self, other]),
+        }
+    }
+
+    fn or(self, other: Self) -> Self {
+        match other {
+            Self::Or(parts) => Self::Or([vec![self], parts].concat()),
+            _ if other == Self::ALL => other,
+            _ => Self::Or(vec![self, other]),
+        }
+    }
+}
+
+fn is_made_of(name: &str, pieces: &[String]) -> bool {
+    let [first, middle @ .., last] = pieces else {
+        return pieces.first().is_some_and(|only| only == name);
+    };
+    let between = (name.strip_prefix(first)).and_then(|it| it.strip_suffix(last));
+    let find_all = |text: &str| {
+        let mut pieces = middle.iter();
+        (pieces.try_fold(text, |rest, piece| Some(rest.split_once(piece)?.1))).is_some()
+    };
+    between.is_some_and(find_all)
+}
+
+impl Expiry {
+    /// The time before which rows with this `retention` have expired at `now`. Queries are cut in two
+    /// there, and summaries count whole periods, so a long one ends with a minute.
+    pub fn cutoff(now: Nanos, retention: Duration) -> Nanos {
+        let exact = now.saturating_sub(nanos(retention)).max(0);
+        match nanos(retention) >= DAY {
+            true => TimeRange::window(exact, MINUTE).min,
+            false => exact,
+        }
+    }
+
+    pub fn covers(&self, service: &str, level: Option<&str>, time: Nanos) -> bool {
+        time < self.before && self.selector.matches(service, level)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn service(pattern: &str) -> Selector {
+        Selector::Service(pattern.split('*').map(Into::into).collect())
+    }
+
+    fn policy(rules: &[(Option<&str>, &Selector, u64)]) -> RetentionPolicy {
+        let rule = |&(tenant, selector, hours): &(Option<&str>, &Selector, u64)| RetentionRule {
+            tenant: tenant.map(|it| it.parse().unwrap()),
+            signal: None,
+            query: String::new(),
+            selector: selector.clone(),
+            retention: Duration::from_hours(hours),
+        };
+        RetentionPolicy {
+            default: Duration::from_hours(2),
+            rules: rules.iter().map(rule).collect(),
+        }
+    }
+
+    #[test]
+    fn a_star_stands_for_any_text() {
+        let matches = |pattern, name| service(pattern).matches(name, None);
+        assert!(matches("audit", "audit") && !matches("audit", "audit-eu"));
+        assert!(matches("audit*", "audit") && matches("*-eu", "audit-eu"));
+        assert!(matches("a*b*c", "a-b-b-c") && !matches("a*b*c", "a-c"));
+        assert!(!matches("ab*ba", "aba"));
+    }
+
+    #[test]
+    fn each_row_is_in_the_one_class_of_the_first_rule_that_matches() {
+        let debug = Selector::Level("DEBUG".into());
+        let selectors = [debug, service("a"), service("a*"), Selector::ALL];
+        let tenant = Tenant::default();
+        for mut code in 0..24_usize.pow(3) {
+            let rules = [(); 3].map(|()| {
+                let digit = code % 24;
+                code /= 24;
+                let tenant = (digit % 2 == 1).then_some("other");
+                (tenant, &selectors[digit / 2 % 4], 1 + digit as u64 / 8)
+            });
+            let classes = policy(&rules).classes(&tenant, Signal::Logs);
+            for (name, level) in [
+                ("a", Some("DEBUG")),
+                ("ab", None),
+                ("b", Some("DEBUG")),
+                ("b", None),
+            ] {
+                let first = rules
+                    .iter()
+                    .find(|it| it.0.is_none() && it.1.matches(name, level));
+                let found = classes.iter().filter(|it| it.selector.matches(name, level));
+                let expected = Duration::from_hours(first.map_or(2, |it| it.2));
+                assert_eq!(Vec::from_iter(found.map(|it| it.retention)), [expected]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_class_keeps_its_id_through_new_retentions_and_the_rules_of_others() {
+        let debug = &Selector::Level("DEBUG".into());
+        let ids = |rules: &[_], signal| {
+            let classes = policy(rules).classes(&Tenant::default(), signal);
+            std::collections::BTreeSet::from_iter(classes.iter().map(|it| it.id))
+        };
+        let first = ids(&[(None, debug, 1)], Signal::Logs);
+        assert_eq!(first.len(), 2);
+        assert_eq!(
+            first,
+            ids(&[(Some("other"), debug, 7), (None, debug, 9)], Signal::Logs)
+        );
+        assert_eq!(ids(&[(None, debug, 1)], Signal::Spans), [None].into());
+    }
+}

@@ -1,0 +1,97 @@
+//! No recovery, backup or restore undoes a purge, or forgets the retention rules.
+
+use serde_json::json;
+
+use super::{copy_of, lose_all, node_with_grace, put_all, stop};
+use crate::bed::{Bed, eventually, node};
+use crate::records::{DAY, HOUR, now};
+use crate::removal::{call, leaky, places_with_the_secret, purge_the_secret, until_purge_is};
+
+async fn recover(bed: &mut Bed, lost: &[&str], flags: &[&str]) -> String {
+    for folder in lost {
+        lose_all(bed, folder).await;
+    }
+    let output = bed.cluster.nodes[0]
+        .command("recover")
+        .args(flags)
+        .output()
+        .unwrap();
+    let report = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(report.contains("can be served"), "{output:?}");
+    bed.cluster.start_stopped().await.unwrap();
+    report
+}
+
+async fn check_only_others_are_left(bed: &Bed, count: u64) {
+    let counts = bed
+        .rows("SELECT count(body), count(attributes['card']) FROM logs")
+        .await;
+    assert_eq!(
+        (counts, bed.count("logs").await),
+        (json!([[count, 0]]), count)
+    );
+}
+
+#[tokio::test]
+async fn a_recovery_from_the_flushed_files_keeps_a_purge_and_the_rules() {
+    let mut bed = Bed::start([node("all")]).await;
+    let export = leaky("pay", now() - HOUR, 100);
+    bed.store(&export).await;
+    bed.store(&leaky("noisy", now() - 5 * DAY, 100)).await;
+    let rules = json!({ "retention": "20days", "rules": [{ "query": "service:noisy", "retention": "3days" }] });
+    call(bed.client(0).put("/api/v1/retention").json(&rules)).await;
+    let purge = purge_the_secret(&bed).await;
+    assert_eq!(purge["rows"], 20, "hidden rows are purged too");
+    until_purge_is(&bed, &purge, "removed").await;
+    bed.cluster.kill_all();
+
+    let report = recover(&mut bed, &["catalog/"], &[]).await;
+    assert!(report.contains("20 records had been purged"), "{report}");
+    bed.store(&export).await;
+    check_only_others_are_left(&bed, 90).await;
+    assert_eq!(call(bed.client(0).get("/api/v1/retention")).await.1, rules);
+    call(
+        bed.client(0)
+            .put("/api/v1/retention")
+            .json(&json!({ "retention": "20d", "rules": [] })),
+    )
+    .await;
+    check_only_others_are_left(&bed, 180).await;
+}
+
+#[tokio::test]
+async fn files_that_are_put_back_from_before_a_purge_are_purged_and_erased_again() {
+    let mut bed = Bed::start([node_with_grace("all", "24h")]).await;
+    let export = leaky("pay", now() - HOUR, 100);
+    bed.store(&export).await;
+    let is_saved = |it: &super::Objects| !it.is_empty();
+    eventually(
+        "a checkpoint lists the merged file",
+        async || copy_of(&bed, "spare/").await,
+        is_saved,
+    )
+    .await;
+    let mut before = super::Objects::new();
+    for folder in ["checkpoints/", "data/", "index/", "rollup/"] {
+        before.extend(copy_of(&bed, folder).await);
+    }
+    let purge = purge_the_secret(&bed).await;
+    until_purge_is(&bed, &purge, "erased").await;
+    stop(&mut bed).await;
+    for folder in ["checkpoints/", "spare/"] {
+        lose_all(&bed, folder).await;
+    }
+    put_all(&bed, &before).await;
+
+    recover(
+        &mut bed,
+        &["catalog/", "ids/", "id-copies/"],
+        &["--keep-all"],
+    )
+    .await;
+    check_only_others_are_left(&bed, 90).await;
+    bed.cluster.fleet("ingest").send(&export).await.unwrap();
+    until_purge_is(&bed, &purge, "erased").await;
+    check_only_others_are_left(&bed, 90).await;
+    assert_eq!(places_with_the_secret(&bed).await, Default::default());
+}

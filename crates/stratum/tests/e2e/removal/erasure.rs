@@ -1,0 +1,136 @@
+//! Once a purge is erased, no byte of the bucket, of a node's files or of its log has the secret.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+use stratum_lab::{cluster::Store, s3::Family};
+
+use super::{SECRETS, leaky, purge_the_secret, until_purge_is};
+use crate::bed::{Bed, eventually, forgetful_node, metric};
+use crate::records::{DAY, log, logs_of, now};
+
+/// As they are, or in any zstd frame among them, at any depth.
+fn has_the_secret(bytes: &[u8]) -> bool {
+    (0..bytes.len()).any(|at| match &bytes[at..] {
+        rest @ [0x28, 0xb5, 0x2f, 0xfd, ..] => {
+            let frame =
+                zstd::zstd_safe::find_frame_compressed_size(rest).map(|length| &rest[..length]);
+            frame
+                .ok()
+                .and_then(|it| zstd::decode_all(it).ok())
+                .is_some_and(|it| has_the_secret(&it))
+        }
+        rest => SECRETS.iter().any(|it| rest.starts_with(it.as_bytes())),
+    })
+}
+
+/// The bucket's folders in which an object has it. `disk` stands for a file that a node has open, as its
+/// log and its caches are. Those have no name.
+pub async fn places_with_the_secret(bed: &Bed) -> BTreeSet<String> {
+    let mut places = BTreeSet::new();
+    for object in bed.bucket.objects(Store::S3_PREFIX).await.unwrap() {
+        if bed
+            .bucket
+            .read(&object.path)
+            .await
+            .is_ok_and(|it| has_the_secret(&it))
+        {
+            places.extend(
+                object.path[Store::S3_PREFIX.len()..]
+                    .split('/')
+                    .next()
+                    .map(str::to_owned),
+            );
+        }
+    }
+    for node in &bed.cluster.nodes {
+        let open = std::fs::read_dir(format!("/proc/{}/fd", node.pid().unwrap())).unwrap();
+        let is_own = |it: &std::path::PathBuf| {
+            it.is_file()
+                && it
+                    .read_link()
+                    .is_ok_and(|it| !it.starts_with("/proc") && !it.starts_with("/sys"))
+        };
+        let mut files = open.flatten().map(|it| it.path()).filter(is_own);
+        if files.any(|path| std::fs::read(path).is_ok_and(|it| has_the_secret(&it))) {
+            places.insert("disk".to_owned());
+        }
+    }
+    places
+}
+
+#[tokio::test]
+async fn nothing_is_left_of_an_erased_secret() {
+    let node = |roles| {
+        forgetful_node(roles)
+            .env("STRATUM_GRACE", "24h")
+            .env("STRATUM_CACHE_SIZE", "700MiB")
+            .flag("slow-query", "0s")
+    };
+    let bed = Bed::start([node("query,ingest"), node("query,compact,catalog")]).await;
+    let old = now() / DAY * DAY - 2 * DAY + now() % 1_000_000;
+    for (part, service) in (0..).zip(["pay", "shop", "pay"]) {
+        bed.store(&leaky(service, old + part * 1_000_000, 40_000))
+            .await;
+    }
+    // An SDK's full batches travel inside their commits.
+    let mut batches = 0;
+    let send_batch = async || {
+        batches += 1;
+        bed.store(&leaky("sdk", now(), 512)).await;
+        metric(&bed, "stratum_catalog_logged_files_total").await
+    };
+    eventually("a file is logged", send_batch, |it| *it > 0).await;
+    let expected = ["data", "disk", "summary"].map(str::to_owned).into();
+    eventually(
+        "it has spread",
+        async || places_with_the_secret(&bed).await,
+        |it| it.is_superset(&expected),
+    )
+    .await;
+    // An upload whose ingester died would wait out the grace.
+    let flushed = bed.objects(&[Family::Data]).await.remove(0).path;
+    // The last eight digits tell its history and its folder.
+    let (start, end) = flushed.split_at(flushed.len() - "012345678.parquet".len());
+    let orphan = format!("{start}{}{}", u8::from(end.starts_with('0')), &end[1..]);
+    bed.put(&orphan[Store::S3_PREFIX.len()..], SECRETS[0].into())
+        .await;
+
+    let purge = purge_the_secret(&bed).await;
+    assert_eq!(purge["rows"], 12_000 + 51 * batches);
+    until_purge_is(&bed, &purge, "erased").await;
+    assert_eq!(places_with_the_secret(&bed).await, BTreeSet::new());
+    let counts =
+        "SELECT count(*), count(body), count(*) FILTER (WHERE body = 'charged nobody') FROM logs";
+    let kept = 108_000 + 461 * batches;
+    assert_eq!(
+        bed.rows(counts).await,
+        json!([[kept, kept, 12_000 + 51 * batches]])
+    );
+    assert_eq!(bed.count("logs").await, kept);
+}
+
+#[tokio::test]
+async fn a_purge_is_not_erased_while_a_file_of_another_history_is_kept() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    let foreign = "data/00/default/1-0123456789abcd00.parquet";
+    bed.put(foreign, SECRETS[0].into()).await;
+    let purge = purge_the_secret(&bed).await;
+    eventually(
+        "it says why",
+        async || bed.log(0).contains("a purge cannot be erased"),
+        |it| *it,
+    )
+    .await;
+    bed.store(&logs_of("pay", [log(now(), "later")])).await;
+    assert_eq!(
+        super::call(bed.client(0).get("/api/v1/purges")).await.1["purges"][0]["state"],
+        "removed"
+    );
+    bed.bucket
+        .lose(&format!("{}{foreign}", Store::S3_PREFIX))
+        .await
+        .unwrap();
+    until_purge_is(&bed, &purge, "erased").await;
+}

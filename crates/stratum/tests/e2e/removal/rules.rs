@@ -1,0 +1,194 @@
+//! Retention rules keep some records for a shorter or a longer time than the others.
+
+use serde_json::{Value, json};
+
+use super::{call, run};
+use crate::access::KeyFile;
+use crate::bed::{Bed, eventually, forgetful_node};
+use crate::records::{DAY, logs_of, now, span, spans_of};
+use crate::search::line;
+
+const PATH: &str = "/api/v1/retention";
+
+async fn set(bed: &Bed, body: &Value) {
+    assert_eq!(
+        call(bed.client(0).put(PATH).json(body)).await,
+        (200, body.clone())
+    );
+}
+
+/// Sends one log, whose body tells its level and its age in days. Returns whether it was taken.
+async fn send(bed: &Bed, service: &str, level: &str, days: u64) -> bool {
+    let export = logs_of(
+        service,
+        [line(
+            now() - days * DAY,
+            level,
+            &format!("{level} {days}"),
+            &[],
+        )],
+    );
+    bed.cluster
+        .fleet("ingest")
+        .send(&export)
+        .await
+        .unwrap()
+        .rejected
+        == 0
+}
+
+async fn bodies(bed: &Bed) -> Value {
+    bed.rows("SELECT string_agg(body, ', ' ORDER BY body) FROM logs")
+        .await[0][0]
+        .clone()
+}
+
+#[tokio::test]
+async fn the_first_rule_that_matches_decides_and_a_change_can_be_undone() {
+    let bed = Bed::single().await;
+    for (service, level, days) in [
+        ("shop", "DEBUG", 1),
+        ("shop", "DEBUG", 5),
+        ("audit", "DEBUG", 6),
+        ("shop", "INFO", 5),
+        ("shop", "INFO", 20),
+        ("audit", "INFO", 21),
+    ] {
+        assert!(send(&bed, service, level, days).await);
+    }
+    bed.store(&spans_of(
+        "shop",
+        [
+            span(1, 1, "kept", now() - 5 * DAY),
+            span(1, 2, "expired", now() - 20 * DAY),
+        ],
+    ))
+    .await;
+    let rules = json!([{ "query": "level:debug", "retention": "3days" }, { "query": "service:aud*", "retention": "100days" }]);
+    let change = json!({ "retention": "10days", "rules": rules });
+    let preview = call(
+        bed.client(0)
+            .post("/api/v1/retention/preview")
+            .json(&change),
+    )
+    .await
+    .1;
+    assert_eq!(
+        (&preview["records"], &preview["services"][0]),
+        (
+            &json!(4),
+            &json!({ "tenant": "default", "service": "shop", "records": 3 })
+        )
+    );
+    assert_eq!(bed.count("logs").await, 6);
+
+    set(&bed, &change).await;
+    assert_eq!(bodies(&bed).await, "DEBUG 1, INFO 21, INFO 5");
+    assert_eq!(
+        (
+            bed.count("logs").await,
+            bed.rows("SELECT name FROM spans").await
+        ),
+        (3, json!([["kept"]]))
+    );
+    assert!(send(&bed, "audit", "INFO", 90).await);
+    assert!(!send(&bed, "shop", "INFO", 11).await && !send(&bed, "audit", "DEBUG", 4).await);
+
+    // A program that knows nothing of rules must not remove them.
+    set(&bed, &json!({ "retention": "25days" })).await;
+    let shown = call(bed.client(0).get(PATH)).await.1;
+    assert_eq!(
+        (&shown["retention"], &shown["rules"][0]),
+        (&json!("25days"), &rules[0])
+    );
+    assert_eq!(
+        bodies(&bed).await,
+        "DEBUG 1, INFO 20, INFO 21, INFO 5, INFO 90"
+    );
+    assert_eq!(run(&bed, &["retention", "30d", "--no-rules"]).0, 0);
+    assert_eq!(
+        bodies(&bed).await,
+        "DEBUG 1, DEBUG 5, DEBUG 6, INFO 20, INFO 21, INFO 5"
+    );
+    assert_eq!(
+        call(bed.client(0).get(PATH)).await.1,
+        json!({ "retention": "30days" })
+    );
+}
+
+#[tokio::test]
+async fn after_the_grace_they_are_gone_for_good() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let time = now() - 5 * DAY;
+    let export = logs_of(
+        "shop",
+        [
+            line(time, "DEBUG", "noise", &[]),
+            line(time + 1, "INFO", "news", &[]),
+        ],
+    );
+    bed.store(&export).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("it is merged", status, |it| it["compaction_backlog"] == 0).await;
+    let change = [
+        "retention",
+        "30d",
+        "--rule",
+        "default/logs/level<=debug=3d",
+        "--dry-run",
+    ];
+    assert!(run(&bed, &change).1.contains("expire 1 record at once"));
+    assert_eq!(run(&bed, &change[..4]).0, 0);
+    eventually("it is dropped", status, |it| it["rows"] == 1).await;
+
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    let ack = bed.cluster.fleet("ingest").send(&export).await.unwrap();
+    assert!(ack.reason.contains("1 older than the retention"), "{ack:?}");
+    assert!(send(&bed, "shop", "INFO", 6).await && send(&bed, "shop", "DEBUG", 2).await);
+    assert_eq!(bodies(&bed).await, "DEBUG 2, INFO 6, news");
+}
+
+#[tokio::test]
+async fn a_tenant_has_rules_of_its_own_and_mistakes_change_nothing() {
+    let keys = KeyFile::new();
+    let all = [("a", "read,write,admin"), ("b", "read,write")].map(|it| keys.add(it.0, it.1));
+    let bed = Bed::start([keys.node("all")]).await;
+    let [a, b] = all.map(|key| bed.client(0).clone().with_key(key));
+    let export = spans_of("shop", [span(1, 1, "old", now() - 5 * DAY)]);
+    for client in [&a, &b] {
+        eventually(
+            "it is stored",
+            async || client.send(&export).await,
+            Result::is_ok,
+        )
+        .await
+        .unwrap();
+    }
+    let with = |rule| json!({ "retention": "30d", "rules": [rule] });
+    for mistake in [
+        json!({ "query": "timeout", "retention": "1d" }),
+        json!({ "query": "service:shop host:web-1", "retention": "1d" }),
+        json!({ "query": "level:debgu", "retention": "1d" }),
+        json!({ "query": "service:shop | limit 1", "retention": "1d" }),
+        json!({ "query": "service:shop", "retention": "0s" }),
+        json!({ "query": "service:shop", "retention": "1d", "tenants": ["a"] }),
+        json!({ "query": "level:debug", "signal": "spans", "retention": "1d" }),
+        json!({ "retention": "1d" }),
+    ] {
+        assert_eq!(
+            call(a.put(PATH).json(&with(mistake.clone()))).await.0,
+            400,
+            "{mistake}"
+        );
+    }
+    let change = with(json!({ "tenant": "a", "retention": "1d" }));
+    assert_eq!(call(b.put(PATH).json(&change)).await.0, 403);
+    assert_eq!(call(a.put(PATH).json(&change)).await.0, 200);
+    assert_eq!(call(b.get(PATH)).await.1, json!({ "retention": "30days" }));
+    for (client, left) in [(&a, 0), (&b, 1)] {
+        assert_eq!(
+            call(client.get("/api/v1/usage?from=now-9d")).await.1["records"],
+            left
+        );
+    }
+}
