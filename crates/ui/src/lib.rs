@@ -16,7 +16,7 @@ type Files = &'static [(&'static str, &'static [u8])];
 const BUILT: Files = include!(concat!(env!("OUT_DIR"), "/files.rs"));
 const INDEX: &str = "index.html";
 /// The paths that `web/src/url/route.ts` tells apart.
-const VIEWS: [&str; 9] = [
+const VIEWS: [&str; 10] = [
     "/",
     "/logs",
     "/spans",
@@ -24,6 +24,7 @@ const VIEWS: [&str; 9] = [
     "/sql",
     "/dashboards",
     "/alerts",
+    "/storage",
     "/trace",
     "/trace/{id}",
 ];

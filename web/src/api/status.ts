@@ -6,6 +6,8 @@ export interface Status {
   /** Both are absent for someone who is limited to some services. */
   rows?: number;
   bytes?: number;
+  /** Only an admin is told. */
+  bucket_bytes?: number | null;
   nodes: unknown[];
 }
 

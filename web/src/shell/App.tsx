@@ -4,6 +4,7 @@ import { Alerts } from "../alerts/Alerts";
 import { Dashboards } from "../dashboards/Dashboards";
 import { Explore } from "../explore/Explore";
 import { Services } from "../services/Services";
+import { Storage } from "../storage/Storage";
 import { TraceView } from "../trace/TraceView";
 import { Loading, Notice } from "../ui/Notice";
 import { useRoute } from "../url/navigation";
@@ -28,6 +29,7 @@ export function App() {
           {view === "services" && <Services />}
           {view === "dashboards" && <Dashboards />}
           {view === "alerts" && <Alerts />}
+          {view === "storage" && <Storage />}
           {view === "trace" && <TraceView traceId={traceId} />}
           <Suspense fallback={<Loading>Loading the editor</Loading>}>{view === "sql" && <SqlView />}</Suspense>
         </CrashGuard>

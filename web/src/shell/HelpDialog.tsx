@@ -2,7 +2,7 @@ import { Fragment } from "react";
 import { Dialog } from "../ui/Dialog";
 
 const KEYS = [
-  ["1 2 3 4 5 6 7", "Go to a view"],
+  ["1 2 3 4 5 6 7 8", "Go to a view"],
   ["/", "Search or filter"],
   ["j k", "Next or previous row"],
   ["Enter", "Open the row's trace"],

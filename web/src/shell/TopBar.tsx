@@ -21,6 +21,7 @@ export const VIEW_NAMES: Record<View, string> = {
   sql: "SQL",
   dashboards: "Dashboards",
   alerts: "Alerts",
+  storage: "Storage",
 };
 
 export function TopBar() {
@@ -80,7 +81,7 @@ export function TopBar() {
 
 /** The time range comes along, and to logs and spans the search does too, sent or not. */
 function switchTo(view: View, route: Route, unsent?: string): Route {
-  if (view === "dashboards" || view === "alerts") return { view, params: {} };
+  if (view === "dashboards" || view === "alerts" || view === "storage") return { view, params: {} };
   if (view === route.view) return changed({});
   const { from, to, snapshot, range, q, filters } = route.params;
   const search = view === "logs" || view === "spans" ? { q: unsent?.trim() ?? q, filters } : {};

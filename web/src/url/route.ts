@@ -3,7 +3,7 @@
 import { createStore } from "../store";
 
 /** `crates/ui` serves the web UI at each of these paths. */
-export const VIEWS = ["logs", "spans", "services", "trace", "sql", "dashboards", "alerts"] as const;
+export const VIEWS = ["logs", "spans", "services", "trace", "sql", "dashboards", "alerts", "storage"] as const;
 export type View = (typeof VIEWS)[number];
 
 /** An empty or undefined value removes the parameter. */

@@ -1,0 +1,79 @@
+// Usage, the rules of retention and purges, by clicking.
+
+import type { Page } from "playwright-core";
+import { beforeAll, expect, test } from "vitest";
+import { address, expectTotal, setUp } from "./browser";
+import { logs } from "./otlp";
+
+const { cluster, open } = setUp();
+const CARD = "4111111111111111";
+
+const send = (service: string, count: number, hoursAgo: number, body: string, level = "INFO") => {
+  const ms = Date.now() - hoursAgo * 3_600_000;
+  const lines = Array.from({ length: count }, (_, index) => ({ ms: ms + index, body: `${body} ${index}`, level }));
+  return cluster.send("/v1/logs", logs({ "service.name": service }, lines));
+};
+
+beforeAll(async () => {
+  await send("pay", 300, 1, "charged order");
+  await send("pay", 7, 2, `declined card ${CARD} on try`);
+  await send("cart", 40, 5, "looked up item", "DEBUG");
+  await send("cart", 20, 6, "added item");
+});
+
+const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+const expectLogs = async (q: string, total: string) =>
+  expectTotal(await open(address("/logs", { q, from: "now-24h" })), total);
+
+/** Each row's name and its number of records. */
+const counts = (page: Page, table: string) =>
+  page
+    .getByRole("table", { name: table })
+    .locator("tbody tr")
+    .evaluateAll((rows) => rows.map((row) => [...row.children].slice(0, 2).map((cell) => cell.textContent)));
+
+test("usage is shown by service, and for one service by pattern", async () => {
+  const page = await open("/storage");
+  await expect.poll(async () => Object.fromEntries(await counts(page, "Services"))).toEqual({ pay: "307", cart: "60" });
+  await page.getByRole("link", { name: "cart" }).click();
+  await expect.poll(async () => (await counts(page, "Patterns")).map(([, records]) => records)).toEqual(["40", "20"]);
+});
+
+test("a rule is previewed, takes effect, and is undone", async () => {
+  const page = await open("/storage?tab=retention");
+  await press(page, "Add a rule");
+  await page.getByLabel("Search", { exact: true }).fill("declined");
+  await press(page, "Preview the change");
+  await page.getByRole("alert").getByText("names only services and levels").waitFor();
+  await page.getByLabel("Search", { exact: true }).fill("level:debug");
+  await page.getByLabel("Kept for", { exact: true }).fill("3h");
+  await press(page, "Preview the change");
+  await page.getByRole("dialog").getByText("40 records").waitFor();
+  await expectLogs("service:cart", "60 logs");
+
+  const confirm = async () => {
+    await press(page, "Change it");
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+  };
+  await confirm();
+  await expectLogs("service:cart", "20 logs");
+  await press(page, "Remove the rule");
+  await press(page, "Preview the change");
+  await confirm();
+  await expectLogs("service:cart", "60 logs");
+});
+
+test("a purge begins only when its dry run is confirmed, and its search stays out of the address", async () => {
+  const page = await open("/storage?tab=purges");
+  await page.getByLabel("What to purge").fill(CARD);
+  await press(page, "Dry run");
+  await page.getByRole("list", { name: "Sample" }).getByText(CARD).first().waitFor();
+  await press(page, "Cancel");
+  await expectLogs("service:pay", "307 logs");
+
+  await press(page, "Dry run");
+  await press(page, "Purge 7 logs");
+  await page.getByRole("list", { name: "Purges" }).getByText("removed", { exact: true }).waitFor();
+  await expectLogs("service:pay", "300 logs");
+  expect(page.url()).not.toContain(CARD);
+});
