@@ -33,6 +33,9 @@ pub struct Args {
     /// Never let faults overlap.
     #[arg(long)]
     alone: bool,
+    /// Add a tenant who purges records and has others expire by a rule. For the scenarios that have tenants.
+    #[arg(long, conflicts_with_all = ["nodes", "upgrade_from"])]
+    pub(super) removals: bool,
     /// Records a second, in each run.
     #[arg(long, default_value_t = 12_000.0)]
     pub(super) rate: f64,

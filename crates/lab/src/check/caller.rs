@@ -26,6 +26,8 @@ pub enum Caller {
     Newcomer,
     /// A tenant who saves things, and trips an alert rule.
     Watcher,
+    /// A tenant who purges records, and has a rule of retention.
+    Remover,
     /// With a key that is not in the file.
     Forger,
     Nobody,

@@ -17,6 +17,7 @@ use super::caller::Caller;
 use super::plan::{FaultKind, Scenario};
 use super::question::Question;
 use super::route::Route;
+use super::trial::Removal;
 
 /// Seconds since the run began, by the checker's monotonic clock.
 pub type Moment = f64;
@@ -34,6 +35,7 @@ pub enum Event {
     Knocked(Knock),
     /// What the second tenant made, wrote or asked.
     Neighbour(Box<Event>),
+    Removal(Removal),
     Fault(Fault),
     /// Recorded before the retention is changed.
     Retention {

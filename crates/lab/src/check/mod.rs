@@ -21,6 +21,7 @@ mod route;
 mod run;
 mod sql;
 mod term;
+mod trial;
 mod wide_join;
 
 use std::fs;

@@ -37,6 +37,9 @@ pub async fn run(args: &Args, seed: u64, dir: &Path) -> anyhow::Result<()> {
         if let Some(webhook) = &rig.webhook {
             load.end_watching(webhook).await;
         }
+        if args.removals {
+            load.audit_removals().await;
+        }
         take_stock(args, &rig, &load, dir).await?;
         last_audit(&load).await;
         Ok(())
@@ -76,6 +79,13 @@ async fn start_load(
         "the store holds {rows} rows, which would be taken for invented ones: use an empty store"
     );
     load.start(args.rate);
+    if args.removals {
+        ensure!(
+            args.has_tenants(),
+            "this scenario has no tenant for --removals"
+        );
+        load.start_removals();
+    }
     if args.id_window.is_some() && args.scenario == Scenario::Accidents {
         load.start_late_repeats(2.0);
     }
@@ -113,6 +123,9 @@ async fn strike_all(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<
             if !recover(rig, load).await {
                 break;
             }
+        }
+        if args.removals && turn == 1 {
+            load.set_rule().await;
         }
         if turn % 10 == 0 {
             rig.remember_caches();

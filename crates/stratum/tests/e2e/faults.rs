@@ -38,3 +38,8 @@ async fn every_promise_holds_through_each_accident() {
     let kinds = "--kinds=bucket-clock,ignored-conditions,cluster-folder-deleted,older-catalog,mistaken-retention";
     check(3, &["--scenario=accidents", kinds]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purges_and_rules_hold_under_the_faults_of_seed_4() {
+    check(4, &["--removals", "--id-window=0s"]).await;
+}

@@ -16,7 +16,7 @@ use crate::check::question::Question;
 use crate::client::equal_records_in;
 
 /// The cluster's idea of the time may be this far ahead of the checker's.
-const CLOCK_SLACK_S: f64 = 60.0;
+pub const CLOCK_SLACK_S: f64 = 60.0;
 
 pub struct Facts<'a> {
     pub settings: &'a Settings,

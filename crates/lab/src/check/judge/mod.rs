@@ -12,6 +12,7 @@ mod facts;
 mod findings;
 mod operations;
 mod protocol;
+mod removals;
 mod repeats;
 mod sickness;
 #[cfg(test)]
@@ -48,6 +49,7 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
     }));
     accidents::check(events, &facts, &mut findings);
     alerts::check(events, &facts, &mut findings);
+    let saw_no_removal = removals::check(events, facts.settings.epoch_ns, &mut findings);
     let mut measures = operations::check(events, &facts, &mut findings);
     measures.sicknesses = sickness::check(events, &facts, &mut findings);
     let has_retries = facts.settings.scenario == Scenario::Retries;
@@ -126,6 +128,10 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         ),
         (totals.acked_records == 0, "nothing was acked"),
         (totals.answers == 0, "nothing was answered"),
+        (
+            saw_no_removal,
+            "nothing was seen purged, erased or expired by a rule",
+        ),
         (
             facts.settings.scenario == Scenario::Overload && fell_short,
             "the overload was not fivefold",

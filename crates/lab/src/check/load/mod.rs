@@ -10,6 +10,7 @@ mod followers;
 mod lines;
 mod outsiders;
 mod readers;
+mod removers;
 mod retriers;
 mod state;
 mod target;

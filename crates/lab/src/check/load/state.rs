@@ -14,6 +14,7 @@ use crate::check::batch::Batch;
 use crate::check::caller::Caller;
 use crate::check::history::{Event, Moment, Recorder, Settings, Status};
 use crate::check::plan::Scenario;
+use crate::check::trial::Trial;
 use crate::client::{self, Holdings};
 
 pub struct Load {
@@ -32,6 +33,8 @@ pub(super) struct Ledger {
     /// By id, each with the moment after which its fate is no longer expected to change.
     pub(super) batches: Vec<(Batch, Moment)>,
     pub(super) acked_records: u64,
+    /// Those that were acked.
+    pub(super) trials: Vec<Trial>,
     pub(super) retention_s: f64,
     /// For each node, when the last write that it acked began, and the last query that it answered
     /// afresh.
@@ -52,6 +55,7 @@ impl Load {
             let ledger = Mutex::new(Ledger {
                 batches: Vec::new(),
                 acked_records: 0,
+                trials: Vec::new(),
                 retention_s,
                 last_served,
                 pulses: Vec::new(),

@@ -262,7 +262,9 @@ impl Rig {
         let before = load.status_of_all_tenants().await;
         let (data, derived) = (
             self.bucket.list(&["data"]).await?,
-            self.bucket.list(&["index", "rollup", "summary"]).await?,
+            self.bucket
+                .list(&["index", "rollup", "summary", "tombstones"])
+                .await?,
         );
         let Some((before, status)) = before.zip(load.status_of_all_tenants().await) else {
             return Ok(None);
