@@ -3,6 +3,7 @@
 //! sends it odd records.
 
 mod defaults;
+mod masking;
 mod outages;
 mod program;
 mod values;

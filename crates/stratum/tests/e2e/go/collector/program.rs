@@ -133,6 +133,12 @@ impl Collector {
         self.arguments.push(format!("--config={}", path.display()));
     }
 
+    /// A file of the repository, whose settings override the earlier ones.
+    pub fn add(&mut self, file: &str) {
+        self.arguments
+            .push(format!("--config={}", repository().join(file).display()));
+    }
+
     /// With the queue and the positions in files that the last run left.
     pub fn start(&mut self, url: &str, env: &[(&str, &str)]) {
         let mut command = tool("collector");
