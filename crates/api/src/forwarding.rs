@@ -9,6 +9,8 @@
 //! that is better off, or runs here after all. A reply that has begun can only break off.
 //! Wherever it starts again, the time that it has spent is taken off its timeout.
 
+mod affinity;
+
 use std::{io, time::Duration};
 
 use axum::{
@@ -33,6 +35,7 @@ use stratum_wire::message;
 use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
 
+pub use self::affinity::pass_to_home_if_busy;
 use crate::{
     AppState,
     access::{
@@ -48,9 +51,10 @@ const PATH: &str = "/peer/forward/v1";
 const FILTERED_PATH: &str = "/peer/forward/v2";
 /// On every reply from there, so that a peer without it is not taken to have answered 404.
 const FILTERED: &str = "stratum-filtered";
+/// As [`PATH`], for `affinity`. Release 0.1 finds fewer rows for some searches, and has no such path.
+const HOME_PATH: &str = "/peer/forward/home";
 /// No route serves it. Any reply, which is a 404, shows that the peer is running.
 const PING_PATH: &str = "/peer/ping";
-const PING_PERIOD: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A query that so many peers could not answer stays here.
 const PEERS_TRIED_MAX: usize = 3;
@@ -160,8 +164,8 @@ pub async fn pass_on_if_outdone(
         let there = async {
             tokio::select! {
                 biased;
-                response = forward(catalog, &peer, &head, body, spent) => response,
-                () = until_silent(&peers, &peer) => None,
+                response = forward(catalog, &peer, PATH, &head, body, spent) => response,
+                () = until_silent(&peers, &peer, SILENCE_MAX) => None,
             }
         };
         if let Ok(Some(response)) = timeout(time.saturating_sub(spent) + PEER_GRACE, there).await {
@@ -189,11 +193,11 @@ async fn better_peer(catalog: &Catalog, is_timed: bool, tried: &[String]) -> Str
 
 /// A peer that is paused or cut off keeps its connections open, so only asking tells it from one that
 /// is still at work.
-async fn until_silent(peers: &Peers, peer: &str) {
+async fn until_silent(peers: &Peers, peer: &str, silence: Duration) {
     let mut heard = Instant::now();
-    while heard.elapsed() < SILENCE_MAX {
-        sleep(PING_PERIOD).await;
-        let ping = peers.post(peer, PING_PATH).timeout(SILENCE_MAX);
+    while heard.elapsed() < silence {
+        sleep(silence / 5).await;
+        let ping = peers.post(peer, PING_PATH).timeout(silence);
         if ping.send().await.is_ok() {
             heard = Instant::now();
         }
@@ -204,6 +208,7 @@ async fn until_silent(peers: &Peers, peer: &str) {
 async fn forward(
     catalog: &Catalog,
     peer: &str,
+    path: &str,
     head: &Parts,
     body: Bytes,
     spent: Duration,
@@ -229,7 +234,7 @@ async fn forward(
     let is_filtered = principal.services.is_limited();
     let post = catalog
         .peers()
-        .post(peer, if is_filtered { FILTERED_PATH } else { PATH })
+        .post(peer, if is_filtered { FILTERED_PATH } else { path })
         .body(stratum_wire::encode(&envelope));
     let post = post.timeout(2 * catalog.settings().query_timeout_max);
     let reply = post
@@ -249,7 +254,7 @@ async fn forward(
         let chunk = tokio::select! {
             biased;
             chunk = reply.chunk() => chunk.map_err(io::Error::other)?,
-            () = until_silent(&peers, &peer) => return Err(io::Error::other("the peer has fallen silent")),
+            () = until_silent(&peers, &peer, SILENCE_MAX) => return Err(io::Error::other("the peer has fallen silent")),
         };
         Ok(chunk.map(|chunk| (chunk, (reply, peers, peer))))
     });
@@ -267,8 +272,10 @@ pub fn peer_routes(routes: Router) -> Router {
     };
     let answer_filtered = answer.clone();
     let filtered = async move |body| ([(FILTERED, "1")], answer_filtered(body, true).await);
+    let unfiltered = post(async move |body| answer(body, false).await);
     Router::new()
-        .route(PATH, post(async move |body| answer(body, false).await))
+        .route(PATH, unfiltered.clone())
+        .route(HOME_PATH, unfiltered)
         .route(FILTERED_PATH, post(filtered))
 }
 

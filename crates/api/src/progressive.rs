@@ -59,20 +59,20 @@ pub fn start_again(watch: Option<Watch>) -> impl Fn() -> bool {
     move || watch.as_ref().is_none_or(Watch::start_again)
 }
 
+pub fn accepts_lines(headers: &http::HeaderMap) -> bool {
+    let mut accepted = headers
+        .get_all(ACCEPT)
+        .iter()
+        .filter_map(|types| types.to_str().ok());
+    accepted.any(|types| types.to_ascii_lowercase().contains(MEDIA_TYPE))
+}
+
 pub async fn answer_in_lines(
     Extension(policy): Extension<Policy>,
     request: Request,
     next: Next,
 ) -> Response {
-    let accepted = request
-        .headers()
-        .get_all(ACCEPT)
-        .iter()
-        .filter_map(|types| types.to_str().ok());
-    let is_asked = accepted
-        .into_iter()
-        .any(|types| types.to_ascii_lowercase().contains(MEDIA_TYPE));
-    if !(is_asked && policy.kind == Kind::Query(Delivery::Progressive)) {
+    if !(accepts_lines(request.headers()) && policy.kind == Kind::Query(Delivery::Progressive)) {
         return next.run(request).await;
     }
     let (head, body) = request.into_parts();

@@ -34,6 +34,8 @@ use crate::{
 /// queue grows with the node's threads, and those with its memory, up to an eighth of it. So this
 /// bound need not.
 const LARGE_STREAMS_MAX: usize = 3;
+/// A node that is running so many rounded searches passes further ones to their homes.
+const KEPT_SEARCHES_MAX: usize = 2;
 /// For the bodies of all queries together. The largest fits twice.
 const BODY_BYTES_MIN: usize = 8 << 20;
 /// For writing out an answer that was ready just in time.
@@ -75,6 +77,8 @@ pub struct Queries {
     pub(crate) large_streams: Arc<FairPool>,
     bodies: Arc<FairPool>,
     reruns: Arc<Reruns>,
+    /// See `forwarding::affinity`.
+    pub(crate) kept_searches: Arc<tokio::sync::Semaphore>,
     runtime: Handle,
 }
 
@@ -84,6 +88,7 @@ impl Queries {
     pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
         Self {
             reruns: Reruns::new(engine.clone()).into(),
+            kept_searches: tokio::sync::Semaphore::new(KEPT_SEARCHES_MAX).into(),
             engine,
             tenant: Tenant::default(),
             replies: ReplyBudget::new(reply_bytes),
@@ -161,6 +166,10 @@ impl AppState {
 
     pub(crate) fn has_queries(&self) -> bool {
         self.parts().is_ok_and(|parts| parts.queries.is_some())
+    }
+
+    pub(crate) fn own_queries(&self) -> Option<&Queries> {
+        self.parts().ok()?.queries.as_ref()
     }
 
     /// The memory for the bodies of queries.

@@ -106,6 +106,13 @@ impl QueryPeers {
         self.members.lock().homes.clone()
     }
 
+    /// The first home of `key`, unless that is this node or is resting.
+    pub fn home_of(&self, key: &[u8]) -> Option<Arc<str>> {
+        let homes = self.homes();
+        let home = homes.first(xxhash_rust::xxh3::xxh3_64(key));
+        Some(homes.address(home).clone()).filter(|it| home != HERE && !self.is_resting(it))
+    }
+
     /// `None` if no other node is worth asking now.
     pub(crate) fn helpers(&self) -> Option<Homes> {
         let homes = self.homes();

@@ -39,6 +39,7 @@ use crate::{
 
 mod answering;
 pub mod purge;
+mod sharing;
 mod sizes;
 
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
@@ -162,6 +163,7 @@ struct Inner {
     /// its traces by id each count as a tenant, so that none can keep out the others.
     admitted: Arc<FairPool>,
     running: Arc<FairSemaphore>,
+    groups: sharing::Groups<Table>,
     _prefetch: AbortOnDropHandle<()>,
     _window: AbortOnDropHandle<()>,
     _erasing: AbortOnDropHandle<()>,
@@ -300,6 +302,7 @@ impl Engine {
                 catalog,
                 slow_query: config.slow_query,
                 runtime_filter_bytes: config.memory_bytes / 32,
+                groups: Default::default(),
                 admitted: FairPool::new(QUERIES_MAX),
                 running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
             }),
@@ -391,6 +394,11 @@ impl Engine {
             row_filter: None,
         };
         Ok((query, Arc::new(session)))
+    }
+
+    /// The address of the other query node that is the home of `key`, unless that is this node or has just failed.
+    pub fn home_of(&self, key: &[u8]) -> Option<Arc<str>> {
+        self.0.peers.home_of(key)
     }
 
     /// The request's whole answer. Dropping the future stops the work.

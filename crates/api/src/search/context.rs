@@ -24,7 +24,7 @@ use stratum_catalog::Catalog;
 use stratum_memory::Meter;
 use stratum_model::{Nanos, SnapshotNumber, TimeRange};
 use stratum_plan::{Fixed, Output, Predicate, ScanRequest};
-use stratum_query::{Answer, Pick, QueryError, QueryOptions, Stats, Table, Watch};
+use stratum_query::{Answer, Engine, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, format_time};
 use tokio::time::Instant;
 
@@ -364,7 +364,13 @@ impl SearchContext {
         };
         let (engine, request) = (&self.queries.engine, request_of(&self.search));
         if self.search.unresolved().is_none() {
-            return engine.scan(&self.queries.tenant, request, options).await;
+            // Exact bounds that are reckoned from now never recur.
+            let scan = if self.is_rounded {
+                Engine::shared_scan
+            } else {
+                Engine::scan
+            };
+            return scan(engine, &self.queries.tenant, request, options).await;
         }
         let whole = Piece {
             search: self.search.clone(),

@@ -47,6 +47,7 @@ mod search_layers;
 mod search_ratios;
 mod search_reach;
 mod search_readings;
+mod shared_searches;
 mod shippers;
 mod sickness;
 mod sql;
