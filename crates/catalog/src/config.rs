@@ -40,12 +40,23 @@ pub struct Config {
     /// Whether to have the leader look for this node's uploads before it adds them. Only tests that
     /// commit invented entries go without.
     pub checks_uploads: bool,
-    /// What a leader may spend on ids. An hour of blocks takes about 9 bytes each. With less it
+    /// What its registrars may spend on ids. An hour of blocks takes about 9 bytes each. With less it
     /// forgets nothing, but late and retried blocks cost reads of the bucket.
     pub id_memory_bytes: usize,
+    /// A commit with more ids is logged without them, if its file has them. Only tests choose another.
+    pub logged_ids_max: usize,
     /// Counts the files that await compaction, for the status. The leader runs it for nodes that
     /// hold no files.
     pub backlog: Backlog,
+}
+
+impl Config {
+    pub(crate) fn logged_ids_max(&self, level: Level) -> usize {
+        match level >= Level::IDS_IN_FILES {
+            true => self.logged_ids_max,
+            false => usize::MAX,
+        }
+    }
 }
 
 impl Default for Config {
@@ -63,6 +74,8 @@ impl Default for Config {
             may_raise_format: true,
             checks_uploads: true,
             id_memory_bytes: 256 << 20,
+            // About as many bytes as the rest of a commit leaves in the metadata DB and its copy.
+            logged_ids_max: 128,
             backlog: Arc::new(|_, _, _| 0),
         }
     }

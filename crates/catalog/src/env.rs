@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
-use stratum_dedup::SegmentStore;
-use stratum_model::{Nanos, ObjectName, Version};
+use stratum_dedup::{Ids, SegmentStore, Unavailable};
+use stratum_model::{Entry, Nanos, ObjectName, Version};
 use tokio::time::Instant;
 
 use crate::{
@@ -75,6 +75,8 @@ pub trait Bucket: Send + Sync {
     async fn has(&self, object: &ObjectName) -> Result<bool>;
     /// The same, of a control object.
     async fn has_path(&self, path: &str) -> Result<bool>;
+    /// Those that the commit of a flushed `file` added. `None` if it is lost or damaged.
+    async fn ids_in(&self, file: &Entry) -> std::result::Result<Option<Ids>, Unavailable>;
     /// Every data file, index and rollup.
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>>;
     /// The same, each with its length where the bucket tells it.

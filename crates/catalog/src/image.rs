@@ -6,20 +6,22 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
-use stratum_dedup::{Manifest, Pack};
-use stratum_model::{Entry, Version};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use stratum_dedup::{Manifest, NextPack, Pack};
+use stratum_model::Entry;
 use stratum_wire::message;
 
 use crate::{
-    env::{Batch, MetadataDb},
-    error::Result,
-    leader::rows,
+    env::{Batch, Bucket, MetadataDb},
+    error::{CatalogError, Result},
+    leader::{read_id_log, rows},
     provenance::Provenance,
+    registrar::LogEntry,
     state::{Head, Position, Record, State},
 };
 
 const RECORDS_PER_WRITE: usize = 50_000;
+const VERSIONS_AT_ONCE_MAX: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct Image {
@@ -51,20 +53,22 @@ impl Image {
         }
     }
 
-    /// `state` and `history` must have been read from this same view of the `metadata_db`.
+    /// `state` and `history` must have been read from this same view of the `metadata_db`, of a store with so
+    /// many `id_shards`. The files that its id log names may be replaced ones, so it takes their ids.
     pub async fn read(
-        metadata_db: &dyn MetadataDb,
+        (bucket, metadata_db): (&dyn Bucket, &dyn MetadataDb),
         state: &State,
         history: Provenance,
+        id_shards: usize,
     ) -> Result<Self> {
-        let segments = metadata_db.get(&rows::ID_MANIFEST_KEY).await?;
-        let segments: Manifest = rows::decode(&segments.unwrap_or_default())?;
-        let first = Version(segments.archived_through.0.saturating_add(1));
-        let packs = metadata_db.scan(rows::id_pack_key(first)).await?;
-        let packs = packs.and_then(async |row| rows::decode::<Pack>(&row));
+        let (manifests, entries) = read_id_log(metadata_db, id_shards).await?;
+        let packs = Vec::from_iter(entries.iter().map(|it| pack_of(it, bucket).boxed()));
         Ok(Self {
-            segments,
-            packs: packs.try_collect().await?,
+            segments: Manifest::of_all(&manifests),
+            packs: stream::iter(packs)
+                .buffered(VERSIONS_AT_ONCE_MAX)
+                .try_collect()
+                .await?,
             ..Self::of(state, history)
         })
     }
@@ -100,4 +104,20 @@ impl Image {
         state.seal(self.head.clone());
         state
     }
+}
+
+async fn pack_of(entry: &LogEntry, bucket: &dyn Bucket) -> Result<Pack> {
+    let mut pack = NextPack::default();
+    pack.add(&entry.ids);
+    let reads = Vec::from_iter(entry.files.iter().map(|file| file.read(bucket)));
+    for (file, ids) in entry.files.iter().zip(join_all(reads).await) {
+        pack.add(&ids.ok_or_else(|| {
+            CatalogError::Unavailable(format!(
+                "{} is missing or damaged in the store, and no node has archived its ids yet",
+                file.entry.object
+            ))
+        })?);
+    }
+    let (version, ids) = (entry.version, pack.into_ids());
+    Ok(Pack { version, ids })
 }

@@ -32,6 +32,7 @@
 //! | `store_id` | tells one store from two in the same place |
 //! | `provenance` | tells the objects of this history from those of another |
 //! | `rebuild` | checkpoints, and which files are live if the metadata DB is lost |
+//! | `registrar` | keeps one shard of the ids, and lets only one commit store each |
 //! | `leader` | decides, writes, feeds and collects |
 //! | `election` | who may lead |
 //! | `image` | the catalog at one version, as a new metadata DB begins with it |
@@ -59,6 +60,7 @@ mod protocol;
 mod provenance;
 mod rebuild;
 mod recover;
+mod registrar;
 mod running_time;
 mod settings;
 #[cfg(test)]

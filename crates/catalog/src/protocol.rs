@@ -12,6 +12,7 @@ use stratum_model::{
 use stratum_wire::{message, oneof};
 
 use crate::{
+    registrar::{Assignment, Feed, Grant, Inquiry, Poll},
     state::{Cursor, Level, Page, Revision, RuleHistory, Totals},
     strain::{CompactionDebt, ServiceNote, StrainReport},
 };
@@ -89,6 +90,13 @@ pub enum Request {
     Stopwatch,
     /// Asks for the live data files on which stored ids of such rows may rest.
     FilesOverlapping(Arc<RowRange>),
+    /// Asks which node has each shard of the ids.
+    Registrars,
+    FollowIds(Arc<Poll>),
+    /// Asks whether a registrar is still in office, once the leader has read its lease again.
+    ConfirmGrant(Grant),
+    /// Asks a registrar.
+    Inquire(Arc<Inquiry>),
 }
 oneof!(Request {
     1 Apply(operation),
@@ -109,6 +117,10 @@ oneof!(Request {
     70 Date,
     110 Stopwatch,
     130 FilesOverlapping(rows),
+    160 Registrars,
+    161 FollowIds(poll),
+    162 ConfirmGrant(grant),
+    163 Inquire(inquiry),
 });
 
 /// What is known of some stored rows.
@@ -162,6 +174,8 @@ pub enum Reply {
     AnotherHistory,
     Date(Nanos),
     Files(Vec<Arc<Entry>>),
+    Registrars(Assignment),
+    IdFeed(Box<Feed>),
     /// The store's feature level is higher than the caller's.
     Outdated,
 }
@@ -183,6 +197,8 @@ oneof!(Reply {
     32 AnotherHistory,
     70 Date(date),
     130 Files(files),
+    160 Registrars(assignment),
+    161 IdFeed(feed),
     180 Outdated,
 });
 
@@ -200,10 +216,12 @@ pub struct NodeInfo {
     pub erased_through: Option<Version>,
     /// Always true. A leader at the base level takes a node without it for one of format 3.
     pub tags_files: bool,
+    /// Whether it can be given shards of the ids.
+    pub may_register: bool,
     /// As in a [`Call`].
     pub level_max: u32,
 }
-message!(NodeInfo { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_unhealthy, 71 erased_through, 130 tags_files, 180 level_max });
+message!(NodeInfo { 1 address, 2 roles, 3 merge_memory_bytes, 4 may_lead, 5 holds_files, 6 is_unhealthy, 71 erased_through, 130 tags_files, 160 may_register, 180 level_max });
 
 pub(crate) fn least_merge_memory(nodes: &[NodeInfo]) -> Option<u64> {
     nodes
@@ -244,6 +262,8 @@ pub struct Heartbeat {
     pub still_commits: bool,
     /// Changes with the answer to [`Request::Peers`].
     pub peers_digest: u64,
+    /// Likewise, for [`Request::Registrars`].
+    pub registrars_digest: u64,
     /// Of the leader that wrote `version`.
     pub epoch: u64,
     /// How far the bucket's clock is known to have jumped.
@@ -303,6 +323,7 @@ message!(Heartbeat {
     112 still_commits,
     130 names_holders,
     131 numbers_skipped,
+    160 registrars_digest,
     170 times_of_lost_ids,
     171 recovered_as,
     180 level,
@@ -331,6 +352,17 @@ pub struct Operation {
 message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max, 190 file });
 
 impl Operation {
+    /// Not as a first attempt, and with no file.
+    pub fn new(id: OperationId, change: Change) -> Self {
+        Self {
+            id,
+            change,
+            is_first_attempt: false,
+            level_max: Level::NEWEST.number(),
+            file: None,
+        }
+    }
+
     /// The file that the leader is to upload, with its name.
     pub fn carried_file(&self) -> Option<(&ObjectName, &CarriedFile)> {
         match &self.change {
@@ -351,7 +383,7 @@ pub struct CarriedFile {
 }
 message!(CarriedFile { 1 content, 2 may_be_logged, 3 is_hedged });
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OperationId {
     /// The outcome is kept until the commit floor passes this version.
     pub began: Version,
@@ -372,7 +404,12 @@ pub enum Change {
     Commit {
         /// `None` if every row under the ids is in earlier files.
         entry: Option<Arc<Entry>>,
+        /// Once they have been granted, they may be left to the file.
         ids: Arc<Ids>,
+        /// Whether the file's lineage tells exactly those.
+        has_ids_in_file: bool,
+        /// From each shard that has any of the ids. If there are none, the leader is to claim them.
+        grants: Vec<Grant>,
         /// Whether a new leader would commit the file again, were this commit rolled back.
         is_adoptable: bool,
     },
@@ -395,7 +432,7 @@ pub enum Change {
     RaiseLevel(Level),
 }
 oneof!(Change {
-    1 Commit { 1 entry, 3 ids, 4 is_adoptable },
+    1 Commit { 1 entry, 3 ids, 4 is_adoptable, 160 has_ids_in_file, 161 grants },
     2 Swap { 1 remove, 2 add },
     3 SetRetention(retention),
     4 Rederive(object),
@@ -419,6 +456,43 @@ pub struct Rewrite {
 message!(Rewrite { 1 input, 2 output, 3 removed, 4 is_purge });
 
 impl Change {
+    /// One whose `ids` are in no lineage, or need not be read from there.
+    pub fn commit(entry: Option<Entry>, ids: Arc<Ids>) -> Self {
+        Self::Commit {
+            is_adoptable: entry.is_some(),
+            entry: entry.map(Arc::new),
+            ids,
+            has_ids_in_file: false,
+            grants: Vec::new(),
+        }
+    }
+
+    /// Of a commit's file. Anything else counts as the default's.
+    pub fn tenant(&self) -> Tenant {
+        match self {
+            Self::Commit {
+                entry: Some(it), ..
+            } => it.object.tenant.clone(),
+            _ => Tenant::default(),
+        }
+    }
+
+    /// Notes that a commit's ids were `granted`, and leaves them to its file if they are over `ids_max`.
+    pub fn grant(&mut self, granted: Vec<Grant>, ids_max: usize) {
+        if let Self::Commit {
+            ids,
+            has_ids_in_file,
+            grants,
+            ..
+        } = self
+        {
+            *grants = granted;
+            if *has_ids_in_file && ids.len() > ids_max {
+                *ids = Arc::default();
+            }
+        }
+    }
+
     /// The new objects that it adds.
     pub fn uploads(&self) -> Vec<ObjectName> {
         let (added, removed) = match self {

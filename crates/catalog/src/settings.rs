@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stratum_dedup::Shard;
 use stratum_wire::message;
 
 /// Kept in the store, so that all nodes agree on them. Only the retention can change.
@@ -20,8 +21,11 @@ pub struct Settings {
     /// How long short-lived ids are kept, if not for [`Self::USUAL_ID_WINDOW`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id_window: Option<Duration>,
+    /// Into how many shards the ids are divided, if into more than one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id_shards: Option<u32>,
 }
-message!(Settings { 1 retention, 2 grace, 3 snapshot_lifetime, 4 query_timeout_max, 5 stale_limit, 67 id_window });
+message!(Settings { 1 retention, 2 grace, 3 snapshot_lifetime, 4 query_timeout_max, 5 stale_limit, 67 id_window, 68 id_shards });
 
 impl Default for Settings {
     fn default() -> Self {
@@ -32,6 +36,7 @@ impl Default for Settings {
             query_timeout_max: Duration::from_mins(5),
             stale_limit: Duration::from_secs(45),
             id_window: None,
+            id_shards: None,
         }
     }
 }
@@ -42,6 +47,10 @@ impl Settings {
 
     pub fn id_window(&self) -> Duration {
         self.id_window.unwrap_or(Self::USUAL_ID_WINDOW)
+    }
+
+    pub fn id_shards(&self) -> usize {
+        (self.id_shards.unwrap_or(1) as usize).clamp(1, Shard::COUNT_MAX)
     }
 
     /// The length of a generation of short-lived ids. None can expire sooner than the commit window.

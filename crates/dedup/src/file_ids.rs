@@ -52,8 +52,10 @@ pub struct FileIds {
     pub uploaded_as: Option<u64>,
     /// As in [`Ids::lasting`].
     lasting: Option<IdSet>,
+    /// What its commit adds, unless that is all the ids of its requests.
+    added: Option<Ids>,
 }
-message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as, 67 lasting });
+message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as, 67 lasting, 68 added });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RequestIds {
@@ -276,20 +278,32 @@ impl FileIds {
                 has_key: request.has_idempotency_key,
             }
         };
+        let count: usize = requests
+            .iter()
+            .map(|it| it.parts.len() + usize::from(it.request.is_some()))
+            .sum();
+        let revised = Ids::from_fn(|kind| {
+            let items = selection.ids[kind].iter();
+            let items = items.map_while(|(id, receipt)| Some((id, receipt?)));
+            let revised = items.filter(|(_, receipt)| receipt.notes.revision > 0);
+            revised.map(|(id, receipt)| (id, Some(receipt))).collect()
+        });
+        let adds_all = selection.ids.len() == count && revised.is_empty();
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
         Self {
+            added: (!adds_all).then(|| Ids::clone(&selection.ids)),
             asked_after,
             has_deliveries: true,
             uploaded_as: None,
             lasting: selection.ids.lasting.clone(),
             requests: requests.map(of_request).collect(),
-            revised: Ids::from_fn(|kind| {
-                let items = selection.ids[kind].iter();
-                let items = items.map_while(|(id, receipt)| Some((id, receipt?)));
-                let revised = items.filter(|(_, receipt)| receipt.notes.revision > 0);
-                revised.map(|(id, receipt)| (id, Some(receipt))).collect()
-            }),
+            revised,
         }
+    }
+
+    /// Exactly the ids of the file's commit. Only a file of a store with registrars is sure to tell.
+    pub fn into_added(mut self) -> Ids {
+        self.added.take().unwrap_or_else(|| self.to_ids())
     }
 
     /// All that the file's commit stored, or found to be stored.
@@ -356,6 +370,14 @@ impl FileIds {
     /// Becomes that of the file without its rows that lie under `stored` ids, as if its requests had come
     /// after those. It must have all their rows. Returns, for each, whether it is left out.
     pub fn leave_out(&mut self, stored: &Ids) -> Vec<bool> {
+        let all = self.to_ids();
+        let new = |kind| {
+            all[kind]
+                .iter()
+                .filter(|it| !stored[kind].contains(it.0))
+                .collect()
+        };
+        self.added = Some(Ids::from_fn(new));
         let mut held = HeldRows::of_ids_in(std::slice::from_ref(self), Nanos::MIN);
         for request in &self.requests {
             let mut twins = Twins::default();

@@ -6,13 +6,13 @@
 //! then goes through these steps:
 //!
 //! 1. As a request is decoded, an [`IdentityBuilder`] gives it its [`Identity`].
-//! 2. The ingester asks the catalog's leader about the batch's [`Ids`]. The leader looks them up in
+//! 2. The ingester asks about the batch's [`Ids`]. The registrar of each [`Shard`] looks them up in
 //!    its [`IdIndex`], and gives the ingester [`Holds`] on those that are new.
 //! 3. Most ids are kept only for some hours. For records that lie within the answer's [`IdHorizon`], the
 //!    ingester looks for [`EqualRows`] in the data files.
 //! 4. From what is [`Known`], a [`Selection`] leaves out the rows that are stored, as far as the
 //!    rule in `evidence` allows. A request that meets another batch's hold waits.
-//! 5. The commit carries the new ids. The leader looks them up again, and refuses the commit if any
+//! 5. The commit first claims the new ids. The registrars look them up again, and it is refused if any
 //!    is stored by now.
 //!
 //! Nothing here knows a wire format, a data file, or who leads.
@@ -30,6 +30,7 @@ mod receipt;
 mod record_ids;
 mod selection;
 mod set;
+mod shard;
 mod stored_rows;
 
 pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, Gap};
@@ -38,7 +39,7 @@ pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use horizon::{Cutoff, IdExpiry, IdHorizon};
 pub use id::{Id, IdKind};
 pub use index::{
-    Archiver, IdExport, IdIndex, IdObject, Lookup, Manifest, NextPack, Now, Pack, SegmentName,
+    Archiver, IdExport, IdIndex, IdObject, Manifest, NextPack, Now, Pack, SegmentName,
     SegmentStore, Unavailable, Update,
 };
 pub use matches::Match;
@@ -49,4 +50,5 @@ pub use record_ids::{
 };
 pub use selection::{Known, Selection};
 pub use set::{IdSet, Ids, Item};
+pub use shard::Shard;
 pub use stored_rows::StoredRowIds;

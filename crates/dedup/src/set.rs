@@ -158,6 +158,14 @@ impl IdSet {
         set
     }
 
+    /// Divides it into `count` sets, by the number that `part_of` gives each id.
+    pub(crate) fn partition(&self, count: usize, part_of: impl Fn(Id) -> usize) -> Vec<Self> {
+        let mut parts = vec![Self::default(); count];
+        self.iter()
+            .for_each(|item| parts[part_of(item.0)].push(item));
+        parts
+    }
+
     /// Each time, with its hashes.
     pub(crate) fn runs(&self) -> impl Iterator<Item = (i64, &[u128])> {
         let runs = self.times.iter().enumerate();
@@ -179,21 +187,24 @@ impl IdSet {
     /// `items` must be in order, without repeats, and either all have receipts or none.
     pub(crate) fn from_sorted(items: impl IntoIterator<Item = Item>) -> Self {
         let mut set = Self::default();
-        for (Id { time, hash }, receipt) in items {
-            if set.times.last() != Some(&time) {
-                set.times.push(time);
-                set.ends.push(0);
-            }
-            set.hashes.push(hash);
-            set.receipts.extend(receipt);
-            set.ends[set.times.len() - 1] = set.hashes.len() as u32;
-        }
+        items.into_iter().for_each(|item| set.push(item));
         // Sets are kept in the leader's cache, so their spare room would be too.
         set.times.shrink_to_fit();
         set.ends.shrink_to_fit();
         set.hashes.shrink_to_fit();
         set.receipts.shrink_to_fit();
         set
+    }
+
+    /// Its id must be above all the others.
+    fn push(&mut self, (Id { time, hash }, receipt): Item) {
+        if self.times.last() != Some(&time) {
+            self.times.push(time);
+            self.ends.push(0);
+        }
+        self.hashes.push(hash);
+        self.receipts.extend(receipt);
+        self.ends[self.times.len() - 1] = self.hashes.len() as u32;
     }
 
     fn span(&self, run: usize) -> Range<usize> {
@@ -448,6 +459,17 @@ impl Ids {
                 .merged(&std::mem::take(&mut self.legacy_blocks));
         }
         (self.records.hashes.iter()).any(|&hash| Id { time: 0, hash }.is_legacy())
+    }
+
+    pub fn len(&self) -> usize {
+        IdKind::ALL.map(|kind| self[kind].len()).iter().sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        IdKind::ALL
+            .map(|kind| self[kind].memory_bytes())
+            .iter()
+            .sum()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_dedup::{FileIds, IdKind, Ids};
+use stratum_dedup::{FileIds, Ids};
 use stratum_format::FormatError;
 use stratum_model::{Entry, Kind, Lineage, ObjectName, Version};
 use stratum_store::{Store, StoreError};
@@ -79,23 +79,19 @@ async fn adopt(catalog: &Catalog, store: &Store, file: &ObjectName) -> Result<bo
     // Before the question, as any flush is named.
     let name = catalog.new_object(&file.tenant, Kind::Data)?;
     let stored = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await?.stored;
-    let outcome = if stored.is_empty() {
+    let mut outcome = CommitOutcome::Withdrawn;
+    if stored.is_empty() {
         // Its ingester may be alive. The leader takes both their commits for one.
-        catalog.commit(flush.entry, ids).await?
-    } else if let Some(rest) = upload_rest(catalog, store, flush, &stored, name).await? {
-        let is_new = |kind: IdKind| {
-            ids[kind]
-                .iter()
-                .filter(|it| !stored[kind].contains(it.0))
-                .collect()
-        };
-        let ids = Arc::new(Ids::from_fn(is_new));
-        catalog
-            .commit_unless(rest, None, ids, false, || false)
-            .await?
-    } else {
-        return Ok(false);
-    };
+        outcome = catalog.commit(flush.entry.clone(), ids).await?;
+    }
+    // A registrar withdraws a commit that is slow, and this one may have been acknowledged.
+    if outcome == CommitOutcome::Withdrawn
+        && let Some((rest, ids)) = upload_rest(catalog, store, flush, &stored, name).await?
+    {
+        outcome = catalog
+            .commit_unless(rest, None, Arc::new(ids), false, || false)
+            .await?;
+    }
     match outcome {
         CommitOutcome::Committed(_) => Ok(true),
         CommitOutcome::AlreadyStored => Err("some of its records were stored meanwhile".into()),
@@ -116,7 +112,7 @@ async fn upload_rest(
     }: Flush,
     stored: &Ids,
     name: ObjectName,
-) -> Result<Option<Entry>, Error> {
+) -> Result<Option<(Entry, Ids)>, Error> {
     let repeats = ids.leave_out(stored);
     if !repeats.contains(&false) {
         return Ok(None);
@@ -131,7 +127,7 @@ async fn upload_rest(
     catalog.check_name(&name).await?;
     let rest = file.entry(name);
     store.put(&rest.object, file.bytes).await?;
-    Ok(Some(rest))
+    Ok(Some((rest, ids.into_added())))
 }
 
 /// The entry and the ids of an uploaded `file`, if it is one that would be adopted.

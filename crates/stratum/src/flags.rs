@@ -168,6 +168,9 @@ pub struct Flags {
     /// For a new store: how long most ids are kept. Older retries are found among the rows, which costs reads [default: 12h]
     #[arg(long, env = "STRATUM_ID_WINDOW", value_parser = parse_duration)]
     pub id_window: Option<Duration>,
+    /// For a new store: divides the ids among this many registrars, on the nodes with the catalog role. One runs on the leader [default: 1]
+    #[arg(long, env = "STRATUM_ID_SHARDS", value_parser = clap::value_parser!(u32).range(1..=64))]
+    pub id_shards: Option<u32>,
     /// The file that `stratum key new` writes. Read again whenever it changes
     #[arg(long, env = "STRATUM_KEYS", value_name = "FILE")]
     pub keys: Option<PathBuf>,

@@ -355,6 +355,7 @@ impl Server {
             holds_files: flags.roles.iter().any(|role| *role != NodeRole::Ingest),
             new_store: store_settings::for_new_store(flags),
             new_store_level: Level::NEWEST,
+            logged_ids_max: stratum_catalog::Config::default().logged_ids_max,
             id_memory_bytes: Shares::of(self.memory_bytes, &flags.roles).ids as usize,
             merge_memory_bytes: flags
                 .has(NodeRole::Compact)

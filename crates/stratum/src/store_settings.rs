@@ -20,6 +20,7 @@ pub fn for_new_store(flags: &Flags) -> Settings {
         snapshot_lifetime: flags.snapshot_lifetime.unwrap_or(default.snapshot_lifetime),
         query_timeout_max: flags.query_timeout_max.unwrap_or(default.query_timeout_max),
         stale_limit: flags.stale_limit.unwrap_or(default.stale_limit),
+        id_shards: flags.id_shards.filter(|it| *it > 1),
         id_window: flags.id_window,
     }
 }
@@ -44,6 +45,13 @@ pub async fn check(flags: &Flags, catalog: &Catalog) -> anyhow::Result<()> {
             format_duration(current),
             crate::commands::retention::spelled(given),
         );
+    }
+    if flags
+        .id_shards
+        .is_some_and(|it| it as usize != created.id_shards())
+    {
+        let stored = created.id_shards();
+        tracing::warn!("--id-shards applies only to a new store. This one's is {stored}");
     }
     for (flag, given, stored) in [
         (

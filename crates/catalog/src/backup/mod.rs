@@ -94,8 +94,14 @@ pub(crate) async fn back_up_in(
         for _ in 0..ROUNDS_MAX {
             let copied_before = copying.backup.copied_objects;
             let round = async {
-                let (image, only_logged) =
-                    source::read_image(store, files, &mut state, target.host.random()).await?;
+                let (image, only_logged) = source::read_image(
+                    store,
+                    files,
+                    &mut state,
+                    manifest.settings.id_shards(),
+                    target.host.random(),
+                )
+                .await?;
                 begin(&image, store, bucket, &folder).await?;
                 for (file, content) in only_logged {
                     bucket.put(&file, content.clone()).await?;

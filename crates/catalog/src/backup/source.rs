@@ -35,12 +35,13 @@ pub async fn read_image(
     bucket: &dyn Bucket,
     files: &dyn FileCopier,
     last: &mut Option<State>,
+    id_shards: usize,
     epoch: u64,
 ) -> Result<(Image, OnlyLogged)> {
     if let Some(image) = image_of_backup(bucket).await? {
         return Ok((image, OnlyLogged::new()));
     }
-    let (image, found) = read_metadata_db(bucket, last).await?;
+    let (image, found) = read_metadata_db(bucket, last, id_shards).await?;
     let standstill = async {
         // A leader may delete what this has listed, so an error waits too.
         let undecided = Undecided::find(bucket, &found).await;
@@ -57,7 +58,7 @@ pub async fn read_image(
         }
         passed = until_past(bucket, found.state.version()) => {
             passed?;
-            let (image, found) = read_metadata_db(bucket, last).await?;
+            let (image, found) = read_metadata_db(bucket, last, id_shards).await?;
             Ok((image, found.only_logged))
         }
     }
@@ -80,6 +81,7 @@ async fn until_past(bucket: &dyn Bucket, version: Version) -> Result<()> {
 async fn read_metadata_db(
     bucket: &dyn Bucket,
     last: &mut Option<State>,
+    id_shards: usize,
 ) -> Result<(Image, Inspection)> {
     let known = Known {
         is_recent: last.is_some(),
@@ -88,7 +90,13 @@ async fn read_metadata_db(
     };
     let found = leader::inspect(bucket, known).await?;
     let state = last.insert(found.state.clone());
-    let image = Image::read(&*found.metadata_db, state, found.history.clone()).await?;
+    let image = Image::read(
+        (bucket, &*found.metadata_db),
+        state,
+        found.history.clone(),
+        id_shards,
+    )
+    .await?;
     Ok((image, found))
 }
 

@@ -18,7 +18,7 @@ use crate::{
     leader::{CopyName, Inspection, Transaction, rows, undecided_uploads},
     protocol::{Change, Operation, OperationId, Outcome},
     provenance::Epoch,
-    state::{Level, State},
+    state::State,
 };
 
 pub struct Undecided {
@@ -75,7 +75,7 @@ impl Undecided {
             {
                 pack.add(ids);
                 let ids = (**ids).clone();
-                index.replay(Pack { version, ids });
+                index.add(Pack { version, ids });
             }
         };
         self.commits.iter().for_each(|it| apply(it));
@@ -86,25 +86,14 @@ impl Undecided {
             let stored = index.find(&ids, head.timeline.dropped_before()).await;
             let stored = stored.map_err(CatalogError::unavailable)?;
             if stored.is_empty() {
-                apply(&Operation {
-                    id: OperationId::of(file),
-                    change: Change::Commit {
-                        entry: Some(Arc::new(entry)),
-                        ids: Arc::new(ids),
-                        is_adoptable: true,
-                    },
-                    is_first_attempt: true,
-                    level_max: Level::NEWEST.number(),
-                    file: None,
-                });
+                let commit = Change::commit(Some(entry), Arc::new(ids));
+                apply(&Operation::new(OperationId::of(file), commit));
                 continue;
             }
             // One that repeats the image was never committed. Of two that repeat each other, either may have been.
             let earlier = index_of(&image, bucket);
             let earlier = earlier.find(&stored, head.timeline.dropped_before()).await;
-            if earlier.map_err(CatalogError::unavailable)?.is_empty()
-                && stored.iter().count() < ids.iter().count()
-            {
+            if earlier.map_err(CatalogError::unavailable)?.is_empty() && stored.len() < ids.len() {
                 return Err(CatalogError::Unusable(format!(
                     "its last leader left {file}, which has some of the records of another upload. \
                      The last finished backup is as it was. Start a node on the store, or run \
@@ -134,6 +123,6 @@ impl Undecided {
 fn index_of(image: &Image, bucket: &dyn Bucket) -> IdIndex {
     let index = IdIndex::new(bucket.id_segments(), 0);
     index.restore(image.segments.clone());
-    image.packs.iter().for_each(|it| index.replay(it.clone()));
+    image.packs.iter().for_each(|it| index.add(it.clone()));
     index
 }

@@ -80,6 +80,7 @@ impl Catalog {
             host,
             bucket,
             replica: Arc::default(),
+            registrars: Arc::default(),
             config: Arc::new(config),
             settings: *settings,
             is_new_store,
@@ -158,7 +159,9 @@ impl Catalog {
                 node::watch_for_full_bucket(&link),
                 node::watch_dates(&link),
             );
+            let all = futures::future::join(all, node::host_registrars(&link));
             stop.run_until_cancelled(all).await;
+            link.context.registrars.stop();
         }));
         let Self {
             link,

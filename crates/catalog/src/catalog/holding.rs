@@ -9,8 +9,9 @@ use super::handle::{ATTEMPT_TIMEOUT, Catalog};
 use crate::{
     env::within,
     error::Result,
-    node::Link,
+    node::{Contact, Link},
     protocol::{Heartbeat, Reply, Request, RowRange},
+    registrar::client::Asking,
     state::Revision,
 };
 
@@ -75,33 +76,45 @@ impl Catalog {
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It
     /// makes one attempt. A commit is checked too, but not against the ids within the answer's horizon. So name
     /// its file first.
-    pub async fn hold(
-        &self,
-        Holder(holder, tenant): Holder,
-        ids: Arc<Ids>,
-        timeout: Duration,
-    ) -> Result<Known> {
+    pub async fn hold(&self, holder: Holder, ids: Arc<Ids>, timeout: Duration) -> Result<Known> {
         if ids.is_empty() {
             return Ok(Known::default());
         }
         // The timeout is not the link's, which would take a slow look-up for a sign that the leader
         // is gone.
+        let answer = self.ask_to_hold(holder, ids, 2 * timeout);
+        let mut known = within(timeout, "looking up ids", answer).await?;
+        known.horizon.lost = known.horizon.lost.join(self.forgotten_ids()?);
+        Ok(known)
+    }
+
+    async fn ask_to_hold(
+        &self,
+        Holder(holder, tenant): Holder,
+        ids: Arc<Ids>,
+        timeout: Duration,
+    ) -> Result<Known> {
+        // No file of this node's has been named by a later one.
+        let newest = self.link.contact.read(Contact::newest_version);
+        if let Some(assignment) = &self.link.direct_registrars() {
+            let asking = Asking {
+                context: &self.link.context,
+                assignment,
+                tenant: &tenant.clone().unwrap_or_default(),
+                ids: &ids,
+            };
+            match asking.hold(holder, newest).await {
+                Ok(known) => return Ok(known),
+                Err(failure) => self.link.note_failure(assignment, failure)?,
+            }
+        }
         let request = Request::Hold {
             holder,
             tenant,
             ids,
         };
-        match within(
-            timeout,
-            "looking up ids",
-            self.link.call(&request, 2 * timeout),
-        )
-        .await?
-        {
-            Reply::Known(mut known) => {
-                known.horizon.lost = known.horizon.lost.join(self.forgotten_ids()?);
-                Ok(*known)
-            }
+        match self.link.call(&request, timeout).await? {
+            Reply::Known(known) => Ok(*known),
             _ => Err(Link::misunderstood()),
         }
     }

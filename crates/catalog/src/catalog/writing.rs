@@ -15,6 +15,7 @@ use crate::{
     node::{Contact, Link},
     protocol::{CarriedFile, Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::file_unique,
+    registrar::client::Asking,
     state::{Level, Revision},
 };
 
@@ -43,7 +44,7 @@ pub enum CommitOutcome {
     BelowFloor,
     /// Too many files await compaction.
     Backlogged,
-    /// See [`Catalog::commit_unless`].
+    /// See [`Catalog::commit_unless`]. A registrar also withdraws a commit that stalls while it claims ids.
     Withdrawn,
 }
 
@@ -106,11 +107,12 @@ impl Catalog {
     /// Adds an uploaded file and the ids of its rows, unless any of those is stored already. It must be
     /// one that a new leader would adopt: see [`Self::undecided_uploads`].
     pub async fn commit(&self, entry: Entry, ids: Arc<Ids>) -> Result<CommitOutcome> {
-        self.commit_unless(entry, None, ids, true, || false).await
+        let (id, change) = (commit_id(&entry)?, Change::commit(Some(entry), ids));
+        CommitOutcome::of(self.apply(id, change).await?)
     }
 
-    /// As [`Self::commit`], for any file. No attempt is repeated once the commit `is_unwanted`. The leader is
-    /// then asked to withdraw it, and tells whether an earlier attempt was applied.
+    /// As [`Self::commit`], for any flushed file whose lineage tells these `ids`. No attempt is repeated once the
+    /// commit `is_unwanted`. The leader is then asked to withdraw it, and tells whether an earlier attempt was applied.
     ///
     /// A `file` that has not been uploaded goes with the first attempt. If that fails, it is uploaded from here.
     pub async fn commit_unless(
@@ -121,11 +123,7 @@ impl Catalog {
         is_adoptable: bool,
         is_unwanted: impl Fn() -> bool,
     ) -> Result<CommitOutcome> {
-        require(!entry.times.ranges().is_empty(), "an entry has no times")?;
-        let id = OperationId {
-            began: entry.object.began,
-            unique: entry.object.unique,
-        };
+        let id = commit_id(&entry)?;
         let object = entry.object.clone();
         let withdrawal = || is_unwanted().then(|| Change::Withdraw(object.clone()));
         let entry = Some(Arc::new(entry));
@@ -133,6 +131,8 @@ impl Catalog {
             entry,
             ids,
             is_adoptable,
+            has_ids_in_file: true,
+            grants: Vec::new(),
         };
         let outcome = self.apply_or(id, commit, file, withdrawal);
         CommitOutcome::of(outcome.await?)
@@ -147,13 +147,10 @@ impl Catalog {
     /// The same, in place of a `file` that was named before those others were found stored, and is not needed. A
     /// catalog that has been recovered since may lack their rows, and refuses it as it would that file.
     pub async fn commit_ids_as(&self, file: &ObjectName, ids: Arc<Ids>) -> Result<CommitOutcome> {
-        let &ObjectName { began, unique, .. } = file;
-        let change = Change::Commit {
-            entry: None,
-            ids,
-            is_adoptable: false,
-        };
-        CommitOutcome::of(self.apply(OperationId { began, unique }, change).await?)
+        CommitOutcome::of(
+            self.apply(OperationId::of(file), Change::commit(None, ids))
+                .await?,
+        )
     }
 
     /// Notes in the data files among the `outputs` of a merge how old the rows of its `inputs` are. A late
@@ -266,6 +263,32 @@ impl Catalog {
         self.apply_or(id, change, None, || None).await
     }
 
+    /// The leader claims a commit's ids, unless this node can.
+    async fn attempt(&self, mut operation: Operation) -> Result<Reply> {
+        if let Change::Commit { ids, .. } = &operation.change
+            && operation.file.is_none()
+            && let Some(assignment) = &self.link.direct_registrars()
+        {
+            let (context, tenant) = (&self.link.context, &operation.change.tenant());
+            let asking = Asking {
+                context,
+                assignment,
+                tenant,
+                ids,
+            };
+            match asking.claim(operation.id).await {
+                Ok(Some(grants)) => operation
+                    .change
+                    .grant(grants, context.config.logged_ids_max(self.level())),
+                // An earlier attempt may have stored them, which only the leader can tell.
+                Ok(None) => {}
+                Err(failure) => self.link.note_failure(assignment, failure)?,
+            }
+        }
+        let request = Request::Apply(Arc::new(operation));
+        self.link.call(&request, ATTEMPT_TIMEOUT).await
+    }
+
     /// After each attempt that fails, `replacement` may give another change to send under the `id`.
     async fn apply_or(
         &self,
@@ -277,16 +300,13 @@ impl Catalog {
         let host = &self.link.context.host;
         let (mut is_first_attempt, began) = (true, host.now());
         loop {
-            let operation = Arc::new(Operation {
-                id,
-                change: change.clone(),
+            let operation = Operation {
                 is_first_attempt,
-                level_max: Level::NEWEST.number(),
                 file: file.take(),
-            });
-            let request = Request::Apply(operation.clone());
+                ..Operation::new(id, change.clone())
+            };
             let term = self.latest().map(|it| it.heartbeat.term);
-            match self.link.call(&request, ATTEMPT_TIMEOUT).await {
+            match self.attempt(operation.clone()).await {
                 Ok(Reply::Outcome(Outcome::Forgotten, _)) if is_first_attempt => {
                     return Ok(Outcome::BelowFloor);
                 }
@@ -320,6 +340,11 @@ impl Catalog {
             is_first_attempt = false;
         }
     }
+}
+
+fn commit_id(entry: &Entry) -> Result<OperationId> {
+    require(!entry.times.ranges().is_empty(), "an entry has no times")?;
+    Ok(OperationId::of(&entry.object))
 }
 
 fn require(condition: bool, otherwise: &str) -> Result<()> {

@@ -356,6 +356,7 @@ mod tests {
             host: Arc::new(Process::new(Peers::new(""))),
             bucket: Arc::new(StoreBucket::new(store)),
             replica: Arc::default(),
+            registrars: Arc::default(),
             config: Arc::new(Config {
                 advertise: address.into(),
                 ..Config::default()

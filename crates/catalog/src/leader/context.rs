@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crate::{
     config::Config,
     env::{Bucket, Host},
+    registrar::Registrars,
     settings::Settings,
     state::Replica,
 };
@@ -15,6 +16,7 @@ pub struct Context {
     pub host: Arc<dyn Host>,
     pub bucket: Arc<dyn Bucket>,
     pub replica: Arc<Replica>,
+    pub registrars: Arc<Registrars>,
     pub config: Arc<Config>,
     /// As the store was created. The current retention is in the head.
     pub settings: Settings,

@@ -1,4 +1,4 @@
-//! Readies an operation for the sequencer: looks for an earlier outcome and for its ids, alongside
+//! Readies an operation for the sequencer: looks for an earlier outcome and claims its ids, alongside
 //! all the others.
 //!
 //! A refusal is written to the metadata DB so that no delayed attempt can succeed after its sender has
@@ -9,14 +9,12 @@
 use std::{pin::pin, sync::Arc};
 
 use futures::future::{Either, maybe_done, select};
-use stratum_dedup::{Lookup, NextPack};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{
     carried_files::CarriedFiles,
     collector::Garbage,
-    id_room::Admitted,
-    ids::StoredIds,
+    ids::{Claimed, StoredIds},
     operation_locks::{OperationLock, OperationLocks},
     rows,
 };
@@ -24,6 +22,7 @@ use crate::{
     env::MetadataDb,
     error::Result,
     protocol::{Change, Operation, Outcome, Reply},
+    registrar::Admitted,
 };
 
 /// Four seconds of the busiest cluster that we design for. More are told to come back.
@@ -33,10 +32,10 @@ const OPERATIONS_IN_FLIGHT_MAX: usize = 4096;
 /// caller that gives up.
 pub struct Prepared {
     pub operation: Arc<Operation>,
-    /// `None` unless it is a commit whose ids must be checked.
-    lookup: Option<Lookup>,
-    pub outcome: oneshot::Sender<Outcome>,
-    _held: Option<(OperationLock, OwnedSemaphorePermit, Option<Admitted>)>,
+    pub has_stored_id: bool,
+    /// Gets `None` if it must be sent again.
+    pub outcome: oneshot::Sender<Option<Outcome>>,
+    held: Option<(OperationLock, OwnedSemaphorePermit, Option<Admitted>)>,
     /// For the file that the operation carries.
     log_room: Option<OwnedSemaphorePermit>,
 }
@@ -48,19 +47,15 @@ impl Prepared {
         Arc::make_mut(&mut operation).file = None;
         Self {
             operation,
-            lookup: None,
+            has_stored_id: false,
             outcome: oneshot::channel().0,
-            _held: None,
+            held: None,
             log_room: None,
         }
     }
 
-    /// Whether it has an id that is stored, or is to be with the `next` version.
-    pub fn has_stored_id(&self, next: &NextPack) -> bool {
-        match (&self.operation.change, &self.lookup) {
-            (Change::Commit { ids, .. }, Some(lookup)) => lookup.has_stored(ids, next),
-            _ => false,
-        }
+    pub fn is_applied_again(&self) -> bool {
+        self.held.is_none()
     }
 }
 
@@ -109,9 +104,9 @@ impl Intake {
             return Ok(Reply::Overloaded);
         };
         let mut admitted = None;
-        if let Change::Commit { entry, ids, .. } = &operation.change {
-            admitted = (self.ids).admit(entry.as_ref().map(|it| &it.object.tenant), ids);
-            if admitted.is_none() || !self.ids.wait_for_room().await {
+        if let Change::Commit { ids, .. } = &operation.change {
+            admitted = self.ids.admit(&operation.change.tenant(), ids);
+            if admitted.is_none() {
                 return Ok(Reply::Overloaded);
             }
         }
@@ -125,44 +120,43 @@ impl Intake {
         if let Some(earlier) = earlier? {
             return Ok(Reply::Outcome(rows::decode(&earlier)?, None));
         }
-        let lookup = match &operation.change {
-            Change::Commit { ids, .. } => match self.ids.look_up(ids).await {
-                None => return Ok(Reply::Overloaded),
-                Some(lookup) => Some(lookup.asked_after(operation.id.began)),
-            },
-            _ => None,
-        };
-
         let (outcome, decided) = oneshot::channel();
         let mut prepared = Prepared {
             operation,
-            lookup,
+            has_stored_id: false,
             outcome,
-            _held: Some((locked, permit, admitted)),
+            held: Some((locked, permit, admitted)),
             log_room: None,
         };
-        // A look-up never loses an id that it has found, so the sequencer is sure to refuse this.
-        let is_repeat = prepared.has_stored_id(&NextPack::default());
-        if let Change::Commit { entry, .. } = &prepared.operation.change
-            && is_repeat
-            && prepared.operation.is_first_attempt
-        {
-            let upload = entry.iter().map(|it| it.object.clone());
-            self.garbage.add_refused(upload.collect());
-            return Ok(Reply::Outcome(Outcome::AlreadyStored, None));
+        // Before the claim, which others would wait for while its sender uploads the file after all.
+        if self.take_file(&mut prepared).await.is_err() {
+            return Ok(Reply::Overloaded);
         }
-        if !is_repeat {
-            objection.as_mut().await;
-            if let Some(reply) = objection.take_output().flatten() {
-                return Ok(reply);
+        match self.ids.claim(&prepared.operation).await {
+            Claimed::Unanswered => return Ok(Reply::Overloaded),
+            Claimed::Stored {
+                is_partly_granted: false,
+            } if prepared.operation.is_first_attempt => {
+                self.garbage
+                    .add_refused(prepared.operation.change.uploads());
+                return Ok(Reply::Outcome(Outcome::AlreadyStored, None));
             }
-            if self.take_file(&mut prepared).await.is_err() {
-                return Ok(Reply::Overloaded);
+            Claimed::Stored { .. } => prepared.has_stored_id = true,
+            Claimed::Granted(granted) => {
+                prepared.operation = granted;
+                objection.as_mut().await;
+                if let Some(reply) = objection.take_output().flatten() {
+                    return Ok(reply);
+                }
             }
         }
         // If the sequencer has stopped, the sender is dropped unused, which says so.
         self.queue.send(prepared).await.ok();
-        Ok((decided.await).map_or(Reply::NotLeader, |it| Reply::Outcome(it, None)))
+        Ok(match decided.await {
+            Ok(Some(outcome)) => Reply::Outcome(outcome, None),
+            Ok(None) => Reply::Overloaded,
+            Err(_) => Reply::NotLeader,
+        })
     }
 
     /// Afterwards an operation carries a file only if that is to be logged.

@@ -6,7 +6,8 @@
 //! | `a` | the manifest of the ids that have been archived under `ids/` |
 //! | `ab` | what the recovery that began this metadata DB had seen |
 //! | `af` | the files that were uploaded beside the last version, if there are any |
-//! | `d`, version | the ids that this version added, packed |
+//! | `as`, shard | the manifest of one of several shards |
+//! | `d`, version | an entry of the id log: the ids that this version added, or the files that have them |
 //! | `e`, position | a record |
 //! | `h` | the head |
 //! | `h`, first version, id | an epoch |
@@ -16,6 +17,7 @@
 //! the obsolete ones as it compacts.
 
 use bytes::Bytes;
+use stratum_dedup::Shard;
 use stratum_model::Version;
 use stratum_wire::Message;
 
@@ -50,6 +52,14 @@ pub fn epoch_key(first: Version, id: u64) -> Bytes {
     [&HEAD_KEY[..], &first.0.to_be_bytes(), &id.to_be_bytes()]
         .concat()
         .into()
+}
+
+/// A shard that has no such row has its part of the manifest under [`ID_MANIFEST_KEY`].
+pub fn id_manifest_key(shard: Shard) -> Bytes {
+    match shard.count {
+        1 => ID_MANIFEST_KEY,
+        _ => vec![b'a', b's', shard.number as u8].into(),
+    }
 }
 
 pub fn id_pack_key(version: Version) -> Bytes {

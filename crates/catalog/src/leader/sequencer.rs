@@ -10,7 +10,6 @@ use futures::{
     FutureExt,
     future::{try_join, try_join5},
 };
-use stratum_dedup::NextPack;
 use stratum_model::Version;
 use tokio::{sync::mpsc, time::timeout};
 
@@ -75,7 +74,7 @@ impl Sequencer {
             tokio::select! {
                 biased;
                 _ = timeout(self.idle_time(), operations) => {}
-                () = self.ids.needs_write() => {}
+                () = self.ids.needs_step() => {}
             }
             delay.fill(&*context.host, &mut group, &mut queue).await;
             let (began, senders) = (context.host.now(), hedged_files(&group));
@@ -107,18 +106,21 @@ impl Sequencer {
         if let Some(skip) = self.skip {
             transaction.skip_numbers(skip);
         }
-        let (mut outcomes, mut pack) = (Vec::new(), NextPack::default());
-        let mut applied = Vec::new();
+        let mut ids = self.ids.begin(Version(self.state.version().0 + 1));
+        let (mut outcomes, mut applied) = (Vec::new(), Vec::new());
         for it in &group {
-            let outcome = transaction.decide(&it.operation, it.has_stored_id(&pack));
+            if !it.is_applied_again() && ids.is_outdated(&it.operation) {
+                outcomes.push(None);
+                continue;
+            }
+            let outcome = transaction.decide(&it.operation, it.has_stored_id);
             if matches!(outcome, Outcome::Applied(_)) {
                 applied.push(it.operation.clone());
-                self.ids.add(&mut pack, &it.operation.change);
             }
-            outcomes.push(outcome);
+            ids.add(&it.operation, &outcome);
+            outcomes.push(Some(outcome));
         }
-        let (id_update, id_rows) = self.ids.prepare(Version(self.state.version().0 + 1), pack);
-        transaction.include(id_rows);
+        transaction.include(ids.seal());
 
         let tick = Tick {
             bucket_time: self.clocks.time_for_expiry(),
@@ -179,9 +181,7 @@ impl Sequencer {
         }
         self.replica.advance(self.state.clone());
         // After the state, since whoever hears that an id is stored acknowledges its rows.
-        let horizon = self
-            .ids
-            .publish(id_update, self.state.head(), self.clocks.uptime());
+        let horizon = self.ids.publish(ids, self.state.head());
         self.metadata_db.forget(horizon);
         for (prepared, outcome) in group.into_iter().zip(outcomes) {
             prepared.outcome.send(outcome).ok();

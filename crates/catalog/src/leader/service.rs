@@ -117,6 +117,12 @@ impl Leader {
         Reply::NotLeader
     }
 
+    /// Appoints registrars, for as long as the term lasts.
+    pub(super) async fn keep_placing(&self) {
+        let members = || self.membership.lock().nodes(self.context.host.now());
+        self.ids.keep_placing(members).await;
+    }
+
     /// When any other node was last in touch.
     pub fn last_company(&self) -> Instant {
         self.membership.lock().last_company
@@ -178,8 +184,19 @@ impl Leader {
                 ids,
             } => {
                 self.ids
-                    .hold(holder, tenant.as_ref(), &ids, &self.clocks)
+                    .hold(holder, &tenant.unwrap_or_default(), &ids)
                     .await
+            }
+            Request::Registrars => Reply::Registrars(self.ids.assignment()),
+            Request::FollowIds(poll) => {
+                let feed = self
+                    .ids
+                    .feed(&poll, || self.clocks.uptime(), self.epochs.own_id);
+                (feed.await).map_or(Reply::Done(false), |it| Reply::IdFeed(Box::new(it)))
+            }
+            Request::ConfirmGrant(grant) => {
+                self.leadership.until_seen_afresh().await;
+                Reply::Done(self.ids.assignment().has(grant))
             }
             Request::FilesOverlapping(rows) => Reply::Files(self.files_overlapping(&rows)),
             Request::Heartbeat => Reply::Heartbeat(self.heartbeat(&self.state()), None),
@@ -246,6 +263,7 @@ impl Leader {
             Request::Peers => Reply::Peers(self.membership.lock().peers.clone()),
             Request::PingLeader
             | Request::Date
+            | Request::Inquire(_)
             | Request::Stopwatch
             | Request::TimeBucket { .. }
             | Request::ReadBack { .. } => Reply::NotLeader,
@@ -313,6 +331,7 @@ impl Leader {
             is_read_only: self.leadership.is_read_only(),
             is_merely_slow: self.leadership.is_merely_slow(),
             still_commits: self.leadership.still_commits(),
+            registrars_digest: self.ids.assignment().digest(),
             peers_digest: self.membership.lock().peers_digest,
             times_of_lost_ids: self.epochs.baseline.times_of_lost_ids,
             recovered_as: Some(self.epochs.baseline.version),
@@ -353,6 +372,7 @@ impl Heartbeat {
             is_merely_slow: false,
             still_commits: false,
             peers_digest: 0,
+            registrars_digest: 0,
             former_ids_before: head.former_ids_before,
             stamped_until: head.clock.stamped_until,
             names_holders: true,

@@ -45,12 +45,10 @@ pub async fn lead(
 ) -> Result<()> {
     let _end_on_exit = leadership.ended.clone().drop_guard();
     let ids = Arc::new(StoredIds::new(&context));
-    let (ended, to_warm) = (leadership.ended.clone(), ids.clone());
+    let (ended, to_warm) = (leadership.ended.clone(), context.clone());
     context.host.spawn(Box::pin(async move {
-        ended
-            .run_until_cancelled(to_warm.warm())
-            .await
-            .unwrap_or_default()
+        let warm = to_warm.registrars.warm(&to_warm);
+        ended.run_until_cancelled(warm).await.unwrap_or_default()
     }));
     let (state, version_min) = (context.replica.get(), leadership.version_min);
     let is_cold = state.is_none();
@@ -161,7 +159,7 @@ pub async fn lead(
             garbage.clone(),
             carried_files.clone(),
         );
-        announce(Arc::new(Leader::new(
+        let leader = Arc::new(Leader::new(
             context.clone(),
             leadership.clone(),
             clocks.clone(),
@@ -169,11 +167,12 @@ pub async fn lead(
             watermark.epochs.clone(),
             garbage.clone(),
             intake,
-        )));
+        ));
+        announce(leader.clone());
         let leading = leadership.clone();
         let chores = do_chores(
             context.clone(),
-            leading.clone(),
+            leader,
             ids,
             clocks,
             garbage,
@@ -290,7 +289,7 @@ async fn collect(
 /// Returns only if the term must end.
 async fn do_chores(
     context: Context,
-    leadership: Arc<Leadership>,
+    leader: Arc<Leader>,
     ids: Arc<StoredIds>,
     clocks: Arc<Clocks>,
     garbage: Arc<Garbage>,
@@ -299,14 +298,14 @@ async fn do_chores(
 ) {
     let collector = Collector::new(
         context.clone(),
-        leadership.clone(),
+        leader.leadership.clone(),
         clocks.clone(),
         garbage,
-        ids.clone(),
+        ids,
     );
     tokio::select! {
         biased;
-        () = ids.archive(&clocks, leadership, watermark.epochs.own_id) => {}
+        () = leader.keep_placing() => {}
         () = keep_time(&context, &clocks) => {}
         () = watermark.keep_writing() => {}
         () = copies.keep_tidying() => {}

@@ -22,6 +22,8 @@ impl Link {
             // may have an old token.
             Request::Date => return Reply::Date(dates::tell(self)),
             Request::Stopwatch => return dates::tell_stopwatch(self),
+            // Only the followers of its own leader know a registrar's epoch.
+            Request::Inquire(it) => return self.context.registrars.answer(&it, false).await,
             _ => {}
         }
         let (level_max, has_history) = (call.level_max, !call.known.is_empty());

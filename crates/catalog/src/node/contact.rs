@@ -1,5 +1,6 @@
 //! What a node last heard from the leader, and when.
 
+use stratum_model::Version;
 use tokio::time::Instant;
 
 use crate::{protocol::Heartbeat, state::Revision};
@@ -53,10 +54,20 @@ impl Contact {
         Some(applied.map_or(Revision { version, epoch }, |it| it.0))
     }
 
+    /// No lower than any that [`Self::revision`] has given under the present leader.
+    pub fn newest_version(&self) -> Version {
+        let Some(Heard { heartbeat, .. }) = self.newest() else {
+            return Version(0);
+        };
+        let applied = self.applied.filter(|it| it.1 == heartbeat.term);
+        applied.map_or(heartbeat.version, |it| it.0.version.max(heartbeat.version))
+    }
+
     /// `term` is that of the newest heartbeat before the operation was sent.
     pub fn note_applied(&mut self, applied: Revision, term: u64) {
         if self.newest().is_some_and(|it| it.heartbeat.term == term) {
-            let later = self.revision().filter(|it| it.version > applied.version);
+            let earlier = self.applied.filter(|it| it.1 == term).map(|it| it.0);
+            let later = earlier.filter(|it| it.version > applied.version);
             self.applied = Some((later.unwrap_or(applied), term));
         }
     }

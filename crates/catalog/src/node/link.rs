@@ -76,6 +76,8 @@ pub struct Link {
     /// See [`NodeInfo::erased_through`].
     pub erased_through: Watched<Option<stratum_model::Version>>,
     pub bucket_size: Watched<crate::catalog::bucket_size::BucketSize>,
+    /// When this node last failed to reach a registrar, with the digest of that assignment.
+    pub(super) detour: Watched<Option<(u64, Instant)>>,
     pub timer: Timer,
     pub names: Names,
     pub(super) leaderless: Leaderless,
@@ -102,6 +104,7 @@ impl Link {
             rules: Watched::default(),
             erased_through: Watched::default(),
             bucket_size: Watched::default(),
+            detour: Watched::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),
@@ -118,6 +121,7 @@ impl Link {
             holds_files: self.holds_files(),
             tags_files: true,
             erased_through: self.erased_through.read(|it| *it),
+            may_register: config.may_lead && !config.is_visitor,
             level_max: Level::NEWEST.number(),
             is_unhealthy: self.health.read(Health::is_unhealthy)
                 || self.store_instance.standing().is_observer,

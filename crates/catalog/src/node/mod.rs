@@ -13,6 +13,7 @@ mod instance_proof;
 mod leaderless;
 mod link;
 mod reading;
+mod registrars;
 mod store_instance;
 
 pub use candidate::stand_by;
@@ -26,3 +27,4 @@ pub use link::Link;
 pub use reading::{
     Wanted, confirm, heard_since_waking, is_in_history, snapshot, tentative_snapshot,
 };
+pub use registrars::host_registrars;

@@ -97,9 +97,10 @@ pub(crate) async fn recover_in(
         if surviving.last_commit.redo_logged_files(bucket).await? {
             surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
         }
+        surviving.known_settings = known_settings;
         surviving.open_files(files, in_doubt, progress).await?;
         let mut rebuilt = Rebuilt::from(&surviving, context, files, in_doubt).await?;
-        let settings = known_settings.or(surviving.settings());
+        let settings = surviving.settings();
         rebuilt.recovery.has_new_settings = settings.is_none();
         let settings = settings.unwrap_or_default();
 
@@ -137,15 +138,18 @@ pub(crate) async fn recover_in(
         if let files @ 1.. = sources.to_hash.len() {
             progress(Progress::Hashing { files });
         }
-        let (kept, dropped_before) = (sources.kept.clone(), surviving.dropped_before());
-        let ids = RecoveredIds::new(context, kept, (surviving.newest, epoch), dropped_before);
-        let (segments, ids) = ids.add_all(&sources, &rebuilt.flushed, files).await?;
-        let mut segments = Arc::unwrap_or_clone(segments);
+        let dropped_before = surviving.dropped_before();
+        let ids = RecoveredIds::new(
+            context,
+            (&sources.kept, settings.id_shards()),
+            (surviving.newest, epoch),
+            dropped_before,
+        );
+        let ids = ids.add_all(&sources, &rebuilt.flushed, files).await?;
+        let (mut segments, ids) = ids.finish(version, context.host.random()).await?;
         // A file that is listed by its own account does not say how old its rows are.
         let before = state.head().timeline.id_cutoff().before;
         segments.note_expired(Cutoff { version, before });
-        let folded = segments.fold(bucket.id_segments(), version, context.host.random());
-        folded.await.map_err(CatalogError::unavailable)?;
         leadership.until_valid().await?;
         // Retries are acknowledged on the strength of these files from now on.
         let (markers, live) = (&surviving.inventory.markers, &rebuilt.recovery.live);

@@ -6,7 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
-use stratum_dedup::{Archiver, IdIndex, IdKind, IdSet, Ids, Manifest, NextPack, Now, SegmentStore};
+use stratum_dedup::{
+    Archiver, IdIndex, IdKind, IdSet, Ids, Known, Manifest, NextPack, Now, SegmentStore, Shard,
+};
 use stratum_model::{Entry, Kind, MINUTE, Nanos, TimeRange, Version};
 use tokio::time::sleep;
 
@@ -125,11 +127,16 @@ impl Sources {
 
 pub struct RecoveredIds {
     store: Arc<dyn SegmentStore>,
-    index: Arc<IdIndex>,
-    archiver: Archiver,
+    shards: Vec<ShardIds>,
     /// As if the versions that a recovery skips had added them.
     version: Version,
     dropped_before: Nanos,
+}
+
+struct ShardIds {
+    shard: Shard,
+    index: Arc<IdIndex>,
+    archiver: Archiver,
     waiting_bytes: usize,
     waiting_bytes_max: usize,
 }
@@ -138,37 +145,43 @@ impl RecoveredIds {
     /// `newest` is the last version before the recovery, and `epoch` tags its segments.
     pub fn new(
         context: &Context,
-        segments: Manifest,
+        (segments, shards): (&Manifest, usize),
         (newest, epoch): (Version, u64),
         dropped_before: Nanos,
     ) -> Self {
-        let memory_bytes = context.config.id_memory_bytes.min(MEMORY_BYTES_MAX);
-        let index = Arc::new(IdIndex::new(context.bucket.id_segments(), memory_bytes));
-        index.restore(segments);
-        let unique = first_segment_unique(epoch, context.host.random());
-        let mut archiver = Archiver::new(index.clone(), unique);
-        // A second attempt cannot validate what this one writes, so it needs what that was merged from.
-        archiver.deletes_nothing = true;
+        let memory_bytes = (context.config.id_memory_bytes / shards).min(MEMORY_BYTES_MAX);
+        let store = context.bucket.id_segments();
+        let open = |shard: Shard| {
+            let index = Arc::new(IdIndex::new(shard.view_of(store.clone()), memory_bytes));
+            index.restore(segments.of_shard(shard).with_new_levels());
+            let unique = shard.mark(first_segment_unique(epoch, context.host.random()));
+            let mut archiver = Archiver::new(index.clone(), unique);
+            // A second attempt cannot validate what this one writes, so it needs what that was merged from.
+            archiver.deletes_nothing = true;
+            ShardIds {
+                shard,
+                index,
+                archiver,
+                waiting_bytes: 0,
+                waiting_bytes_max: memory_bytes / 8,
+            }
+        };
         Self {
-            store: context.bucket.id_segments(),
-            archiver,
-            index,
+            shards: Shard::all(shards).map(open).collect(),
+            store,
             version: newest,
             dropped_before,
-            waiting_bytes: 0,
-            waiting_bytes_max: memory_bytes / 8,
         }
     }
 
     /// A segment must hold only ids whose rows are stored, and no catalog but the new one may list
-    /// it. So nodes must already refuse the old catalog. Returns the segments, and the ids that are
-    /// in none.
+    /// it. So nodes must already refuse the old catalog.
     pub async fn add_all(
         mut self,
         sources: &Sources,
         flushed: &Flushed<'_>,
         files: &dyn DataFiles,
-    ) -> Result<(Arc<Manifest>, Vec<Ids>)> {
+    ) -> Result<Self> {
         for ids in &sources.saved {
             self.add(ids).await?;
         }
@@ -184,7 +197,19 @@ impl RecoveredIds {
                 self.add(&ids).await?;
             }
         }
-        Ok((self.index.manifest(), self.index.unarchived()))
+        Ok(self)
+    }
+
+    /// The segments of all shards, and the ids that are in none. `version` is the new catalog's first.
+    pub async fn finish(self, version: Version, random: u64) -> Result<(Manifest, Vec<Ids>)> {
+        let (mut manifests, mut unarchived) = (Vec::new(), Vec::new());
+        for ShardIds { shard, index, .. } in &self.shards {
+            let manifest = manifests.push_mut(Manifest::clone(&index.manifest()));
+            let folded = manifest.fold(self.store.clone(), version, shard.mark(random));
+            folded.await.map_err(CatalogError::unavailable)?;
+            unarchived.extend(index.unarchived());
+        }
+        Ok((Manifest::of_all(&manifests), unarchived))
     }
 
     async fn add_flushed(&mut self, flushed: &Flushed<'_>, lineages: &dyn Lineages) -> Result<()> {
@@ -210,26 +235,41 @@ impl RecoveredIds {
             let mut wanted = file.to_ids();
             wanted[IdKind::Record] = IdSet::default();
             // A damaged segment must not stop a recovery.
-            let stored = self.index.find(&wanted, self.dropped_before).await;
-            self.add(&file.to_ids_beside(&stored.unwrap_or_default()))
-                .await?;
+            let mut known = Known::default();
+            for shard in &self.shards {
+                known = known.join(
+                    shard
+                        .index
+                        .answer(&wanted, self.dropped_before)
+                        .await
+                        .unwrap_or_default(),
+                );
+            }
+            self.add(&file.to_ids_beside(&known.stored)).await?;
         }
         Ok(())
     }
 
     async fn add(&mut self, ids: &Ids) -> Result<()> {
+        self.version.0 += 1;
+        let parts = Shard::split(&Arc::new(ids.clone()), self.shards.len());
+        for (shard, ids) in self.shards.iter_mut().zip(parts) {
+            shard.add(&ids, self.version, self.dropped_before).await?;
+        }
+        Ok(())
+    }
+}
+
+impl ShardIds {
+    async fn add(&mut self, ids: &Ids, version: Version, dropped_before: Nanos) -> Result<()> {
         let (index, mut pack) = (&self.index, NextPack::default());
         pack.add(ids);
-        self.version.0 += 1;
         let publish = |pack| {
-            let update = index.prepare(self.version, pack);
-            index.publish(update, self.version, Duration::ZERO);
+            let update = index.prepare(version, pack);
+            index.publish(update, version, Duration::ZERO);
         };
         publish(pack);
-        self.waiting_bytes += IdKind::ALL
-            .map(|it| ids[it].memory_bytes())
-            .iter()
-            .sum::<usize>();
+        self.waiting_bytes += ids.memory_bytes();
         if self.waiting_bytes < self.waiting_bytes_max {
             return Ok(());
         }
@@ -244,7 +284,7 @@ impl RecoveredIds {
         };
         let now = Now {
             uptime: Duration::ZERO,
-            dropped_before: self.dropped_before,
+            dropped_before,
             expiry: None,
         };
         let archived = tokio::select! {
@@ -294,9 +334,9 @@ mod tests {
                 ..Flushed::default()
             };
             let (before, newest) = (store.list().await.unwrap(), Version(round << 32));
-            let mut ids = RecoveredIds::new(&context, segments, (newest, round), Nanos::MIN);
+            let mut ids = RecoveredIds::new(&context, (&segments, 1), (newest, round), Nanos::MIN);
             ids.add_flushed(&flushed, &InInventory).await.unwrap();
-            segments = Manifest::clone(&ids.index.manifest());
+            segments = Manifest::clone(&ids.shards[0].index.manifest());
             let after = store.list().await.unwrap();
             assert!(before.iter().all(|it| after.contains(it)));
         }
@@ -313,9 +353,17 @@ mod tests {
             ..Flushed::default()
         };
         let flushes = flushes.iter().collect_vec();
-        let mut ids = RecoveredIds::new(&context, Manifest::default(), (Version(0), 0), Nanos::MIN);
+        let mut ids = RecoveredIds::new(
+            &context,
+            (&Manifest::default(), 1),
+            (Version(0), 0),
+            Nanos::MIN,
+        );
         ids.add_flushed(&flushed, &InInventory).await.unwrap();
-        let (segments, rest) = (ids.index.manifest(), ids.index.unarchived());
+        let (segments, rest) = (
+            ids.shards[0].index.manifest(),
+            ids.shards[0].index.unarchived(),
+        );
         let in_memory = rest.iter().flat_map(Ids::iter).count();
         assert!(
             in_memory < 400,
@@ -326,7 +374,7 @@ mod tests {
         index.restore(Manifest::clone(&segments));
         for ids in rest {
             let version = Version(5000);
-            index.replay(stratum_dedup::Pack { version, ids });
+            index.add(stratum_dedup::Pack { version, ids });
         }
         let mut files = ids_of(&InInventory, &flushes);
         while let Some(file) = files.try_next().await.unwrap() {

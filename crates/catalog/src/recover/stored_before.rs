@@ -31,7 +31,7 @@ impl StoredBefore {
         let stored = Self::new(context, &surviving.segments, Version(u64::MAX));
         for (ids, version) in surviving.saved_ids().iter().zip(1..) {
             let (version, ids) = (Version(version), ids.clone());
-            stored.0.replay(Pack { version, ids });
+            stored.0.add(Pack { version, ids });
         }
         stored
     }

@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use stratum_dedup::{Cutoff, Ids, Manifest};
+use stratum_dedup::{Cutoff, Ids, Manifest, Shard};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Tenant, Version};
 
 use super::{
@@ -48,6 +48,8 @@ pub(super) struct SurvivingObjects {
     /// The files that a commit of another history names.
     claimed: HashSet<ObjectName>,
     pub segments: Manifest,
+    /// As the cluster manifest has them, unless that is lost.
+    pub known_settings: Option<Settings>,
     /// The paths of what could not be read, and is passed over.
     pub damaged: Vec<String>,
     /// The highest version of which there is any trace.
@@ -136,6 +138,7 @@ impl SurvivingObjects {
                 ..FileInventory::default()
             },
             segments,
+            known_settings: None,
             damaged,
             newest,
             last_commit,
@@ -303,8 +306,10 @@ impl SurvivingObjects {
     pub fn ids_lost_before(&self) -> Option<Version> {
         let checkpoint = self.checkpoints.first()?;
         if let Some(named) = &checkpoint.segments {
-            let lacks =
-                (self.segments).lacks_any_of(named, self.dropped_before(), self.id_cutoff());
+            let lacks = Shard::all(self.settings().unwrap_or_default().id_shards()).any(|shard| {
+                let [found, named] = [&self.segments, named].map(|it| it.of_shard(shard));
+                found.lacks_any_of(&named, self.dropped_before(), self.id_cutoff())
+            });
             return lacks.then_some(checkpoint.version);
         }
         let has_ids = self.segments.names().next().is_some() || !checkpoint.ids.is_empty();
@@ -339,7 +344,8 @@ impl SurvivingObjects {
     /// They never change.
     pub fn settings(&self) -> Option<Settings> {
         let copied = self.last_commit.copies.first().map(|it| it.settings);
-        copied.or(self.checkpoints.first().and_then(|it| it.settings))
+        let saved = self.checkpoints.first().and_then(|it| it.settings);
+        self.known_settings.or(copied).or(saved)
     }
 
     /// The store's feature level. If the manifest and the last commit are both lost it may be any,

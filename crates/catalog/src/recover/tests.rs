@@ -220,7 +220,7 @@ async fn lose_in_turn(losses: &[&[&str]]) -> (bool, Recovery) {
     index.restore(surviving.segments);
     for ids in surviving.checkpoints[0].ids.clone() {
         let version = recovery.version;
-        index.replay(Pack { version, ids });
+        index.add(Pack { version, ids });
     }
     let uploads = [&files.0[0]];
     let file = ids_of(&files, &uploads).try_next().await.unwrap();

@@ -233,18 +233,18 @@ fn check_ids(
     let log = source.stored.lock().log.clone();
     let rows = log.iter().flat_map(|(_, batch)| batch);
     let packs = rows.filter(|(key, _)| key[0] == rows::id_pack_key(version)[0]);
-    let packs = packs.map(|(_, row)| rows::decode::<Pack>(row.as_ref().unwrap()).unwrap());
+    let packs = packs.map(|(_, row)| source.oracle.lock().evidence.pack_of(row.as_ref().unwrap()));
     let own = own.into_iter().map(|it| Pack { version, ..it });
     let packs = Vec::from_iter(packs.chain(own));
     let all = Ids::from_fn(|kind| packs.iter().flat_map(|it| it.ids[kind].iter()).collect());
-    let (_, index) = load_ids(&restored.stored.lock()).unwrap();
+    let (_, index) = load_ids(&restored.stored.lock(), &source.oracle.lock().evidence).unwrap();
     // It has no segments, so it reads nothing.
     let truth = IdIndex::new(Arc::new(SimulatedBucket::new(Universe::new(0), 0)), 0);
     for pack in packs.iter().filter(|it| it.version <= version) {
-        truth.replay(pack.clone());
+        truth.add(pack.clone());
     }
-    let [answer, truth] =
-        [index, truth].map(|it| at_once(it.answer(&all, dropped_before)).unwrap());
+    let answer = index.answer(&all, dropped_before).unwrap();
+    let truth = at_once(truth.answer(&all, dropped_before)).unwrap();
     let is_true = |(kind, id): (IdKind, Id)| truth.stored[kind].contains(id);
     assert!(
         answer.stored.iter().all(is_true),

@@ -8,8 +8,8 @@ use futures::{
     StreamExt, TryFutureExt,
     stream::{self, BoxStream},
 };
-use stratum_dedup::{SegmentName, SegmentStore, Unavailable};
-use stratum_model::{Nanos, ObjectName, SECOND, Version};
+use stratum_dedup::{Ids, SegmentName, SegmentStore, Unavailable};
+use stratum_model::{Entry, Nanos, ObjectName, SECOND, Version};
 
 use super::{
     accidents,
@@ -191,6 +191,18 @@ impl Bucket for SimulatedBucket {
         let path = path.to_owned();
         self.request(move |universe| universe.stored.lock().control.contains_key(&path))
             .await
+    }
+
+    async fn ids_in(&self, file: &Entry) -> Result<Option<Ids>, Unavailable> {
+        let object = file.object.clone();
+        let read = self.request(move |universe| {
+            universe.note("read of a lineage");
+            let oracle = universe.oracle.lock();
+            let is_there =
+                oracle.objects.contains_key(&object) && oracle.damaged.get(&object) != Some(&false);
+            is_there.then(|| oracle.evidence.ids_in(&object))
+        });
+        read.await.map_err(Unavailable::unanswered)
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {

@@ -44,6 +44,7 @@ pub struct Cluster {
     pub universe: Arc<Universe>,
     pub settings: Settings,
     pub id_memory_bytes: usize,
+    pub logged_ids_max: usize,
     pub new_store_level: Level,
     members: Arc<Mutex<BTreeMap<usize, Member>>>,
     listeners: Listeners,
@@ -53,10 +54,13 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(universe: Arc<Universe>, settings: Settings) -> Self {
         universe.oracle.lock().grace = settings.grace;
+        universe.stored.lock().id_shards = settings.id_shards();
         Self {
             universe,
             settings,
             id_memory_bytes: Config::default().id_memory_bytes,
+            // About as many as a batch has.
+            logged_ids_max: 4,
             new_store_level: Level::NEWEST,
             members: Arc::default(),
             listeners: Arc::default(),
@@ -112,9 +116,11 @@ impl Cluster {
             host: process.clone(),
             bucket: Arc::new(SimulatedBucket::new(self.universe.clone(), node)),
             replica: Arc::default(),
+            registrars: Arc::default(),
             config: Arc::new(Config {
                 advertise: node.to_string(),
                 id_memory_bytes: self.id_memory_bytes,
+                logged_ids_max: self.logged_ids_max,
                 new_store_level: self.new_store_level,
                 ..Config::default()
             }),

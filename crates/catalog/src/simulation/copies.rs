@@ -31,6 +31,8 @@ pub fn copy_store(from: &Universe, to: &Universe) {
         universe.oracle.lock().has_copies = true;
     }
     to.oracle.lock().objects = from.oracle.lock().objects.clone();
+    let uploads = from.oracle.lock().evidence.uploads.clone();
+    to.oracle.lock().evidence.uploads.extend(uploads);
     let (from, mut to) = (from.stored.lock(), to.stored.lock());
     (to.control, to.id_segments) = (from.control.clone(), from.id_segments.clone());
     (to.metadata_db, to.metadata_db_epoch) = (from.metadata_db.clone(), from.metadata_db_epoch);

@@ -50,6 +50,7 @@ pub fn begin_with(
         grace,
         snapshot_lifetime: universe.millis(500..6000),
         query_timeout_max: universe.millis(500..4000),
+        id_shards: universe.pick(&[1, 1, 2, 3]),
         stale_limit: universe.millis(500..5000),
         id_window: universe.id_window.get().copied(),
     };

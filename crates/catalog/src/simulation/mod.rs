@@ -30,6 +30,7 @@ mod rebuilding;
 mod rebuilding_ids;
 mod recoveries;
 mod removals;
+mod registrars;
 mod row;
 mod salvage;
 mod scenarios;

@@ -244,7 +244,6 @@ impl Oracle {
             "versions must follow each other"
         );
         self.check_horizons(&head, now);
-        self.evidence.ids.became_durable(batch, &head);
         if self.misdated_through == Some(Version(version.0 - 1))
             && head.clock.time(head.uptime) < now - HOUR
         {
@@ -267,6 +266,10 @@ impl Oracle {
                     self.only_logged.insert(object.clone());
                 }
             }
+        }
+        if let Some(Some(row)) = batch.get(&rows::id_pack_key(version)) {
+            let pack = self.evidence.pack_of(row);
+            self.evidence.ids.became_durable(&pack.ids);
         }
         let kept = |objects: &BTreeMap<_, Vec<Row>>, object| -> Vec<Row> {
             let rows = objects

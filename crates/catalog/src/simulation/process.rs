@@ -21,7 +21,7 @@ use crate::{
     freezes::Freezes,
     leader::rows::{decode, encode},
     node::Link,
-    protocol::{Call, Reply, Request},
+    protocol::{Call, Change, Reply, Request},
 };
 
 /// Who listens at each address, which is a node's number.
@@ -182,6 +182,11 @@ impl Host for Process {
         let mut call = decode(&universe.garble(encode(call)))?;
         if self.life.lock().has_no_levels {
             call = without_levels(call);
+        }
+        if let Request::Apply(operation) = &call.request
+            && matches!(&operation.change, Change::Commit { grants, .. } if !grants.is_empty())
+        {
+            universe.note("commit claimed by its sender");
         }
         let serve = async move {
             let link = listeners.lock().get(&peer).and_then(Weak::upgrade);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use stratum_dedup::FileIds;
+use stratum_dedup::{FileIds, Ids, NextPack, Pack};
 use stratum_model::{Nanos, ObjectName, Version};
 
 use super::{
@@ -19,6 +19,7 @@ use crate::rebuild::{
     Checkpoint, FOLDERS, FileInventory, InInventory, Plan, Recovered, RecoveryWarning, Upload,
     files_to_open, files_to_search, ids_of, rebuild,
 };
+use crate::registrar::LogEntry;
 
 /// One step in so many is also checked with more lost than the catalog.
 const HARM_PERIOD: usize = 5;
@@ -60,6 +61,27 @@ pub fn saw_control_object(universe: &Universe, path: &str, bytes: Option<&Bytes>
 }
 
 impl Evidence {
+    /// As a registrar would read them from its lineage.
+    pub fn ids_in(&self, file: &ObjectName) -> Ids {
+        let ids = stratum_wire::decode::<FileIds>(&self.uploads[file].lineage.ids);
+        ids.unwrap().into_added()
+    }
+
+    /// All the ids that a `row` of the id log stands for.
+    pub fn pack_of(&self, row: &[u8]) -> Pack {
+        let LogEntry {
+            version,
+            ids,
+            files,
+            ..
+        } = stratum_wire::decode(row).unwrap();
+        let mut pack = NextPack::default();
+        pack.add(&ids);
+        (files.iter()).for_each(|it| pack.add(&self.ids_in(&it.entry.object)));
+        let ids = pack.into_ids();
+        Pack { version, ids }
+    }
+
     pub fn newest_version(&self) -> Option<Version> {
         self.newest().map(|it| it.version)
     }

@@ -12,16 +12,17 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use stratum_dedup::{
-    Id, IdIndex, IdKind, Identity, Ids, Item, Manifest, Pack, SegmentName, SegmentStore,
-    Unavailable,
+    Id, IdIndex, IdKind, Identity, Ids, Item, Known, Manifest, Pack, SegmentName, SegmentStore,
+    Shard, Unavailable,
 };
 use stratum_model::{Nanos, Version};
 
 use super::{
+    rebuilding::Evidence,
     row::Row,
     universe::{Stored, Universe},
 };
-use crate::{env::Batch, leader::rows, state::Head};
+use crate::{leader::rows, state::Head};
 
 type Key = (IdKind, Id);
 
@@ -66,11 +67,7 @@ impl IdEvidence {
         }
     }
 
-    pub fn became_durable(&mut self, batch: &Batch, head: &Head) {
-        let Some(Some(pack)) = batch.get(&rows::id_pack_key(head.version)) else {
-            return;
-        };
-        let Pack { ids, .. } = rows::decode(pack).unwrap();
+    pub fn became_durable(&mut self, ids: &Ids) {
         for kind in IdKind::ALL {
             for item @ (id, _) in ids[kind].iter() {
                 self.committed.insert((kind, id), newest_row(item));
@@ -151,17 +148,41 @@ pub fn saw_segments(universe: &Universe, segments: &BTreeMap<SegmentName, Bytes>
     }
 }
 
-/// The index that a new leader would have.
-fn index_of(stored: &Stored) -> IdIndex {
-    let index = IdIndex::new(Arc::new(Segments(stored.id_segments.clone())), usize::MAX);
-    let manifest = stored.metadata_db.get(&rows::ID_MANIFEST_KEY);
-    index.restore(rows::decode(&manifest.cloned().unwrap_or_default()).unwrap());
-    index
+/// The index of each shard, as new registrars would have them.
+pub struct Indexes(Vec<(Shard, IdIndex)>);
+
+impl Indexes {
+    /// Without the id log.
+    fn archived(stored: &Stored) -> Self {
+        let segments = Arc::new(Segments(stored.id_segments.clone()));
+        let manifest = |key| Some(rows::decode::<Manifest>(stored.metadata_db.get(&key)?).unwrap());
+        let first = manifest(rows::ID_MANIFEST_KEY).unwrap_or_default();
+        let open = |shard| {
+            let index = IdIndex::new(segments.clone(), usize::MAX);
+            index.restore(
+                manifest(rows::id_manifest_key(shard)).unwrap_or_else(|| first.of_shard(shard)),
+            );
+            (shard, index)
+        };
+        Self(Shard::all(stored.id_shards).map(open).collect())
+    }
+
+    pub fn answer(&self, ids: &Ids, dropped_before: Nanos) -> Result<Known, Unavailable> {
+        let parts = Shard::split(&Arc::new(ids.clone()), self.0.len());
+        let mut known = Known::default();
+        for ((_, index), ids) in self.0.iter().zip(parts) {
+            known = known.join(at_once(index.answer(&ids, dropped_before))?);
+        }
+        Ok(known)
+    }
 }
 
 /// The segments and lists beneath the metadata DB's manifest.
 pub fn listed_objects(stored: &Stored) -> Vec<SegmentName> {
-    at_once(index_of(stored).objects()).unwrap()
+    let indexes = Indexes::archived(stored).0.into_iter();
+    indexes
+        .flat_map(|it| at_once(it.1.objects()).unwrap())
+        .collect()
 }
 
 /// Those of them that are lists, and are not lost.
@@ -175,27 +196,32 @@ pub fn lists(stored: &Stored) -> Vec<SegmentName> {
 }
 
 /// The metadata DB's head, and the ids that a new leader would have.
-pub fn load_ids(stored: &Stored) -> Option<(Head, IdIndex)> {
+pub fn load_ids(stored: &Stored, evidence: &Evidence) -> Option<(Head, Indexes)> {
     let head: Head = rows::decode(stored.metadata_db.get(&rows::HEAD_KEY)?).unwrap();
-    let index = index_of(stored);
-    let first = Version(index.manifest().archived_through.0 + 1);
-    let packs = rows::id_pack_key(first)..=rows::id_pack_key(head.version.max(first));
-    for (_, pack) in stored.metadata_db.range(packs) {
-        index.replay(rows::decode(pack).unwrap());
+    let indexes = Indexes::archived(stored);
+    for (shard, index) in &indexes.0 {
+        let first = Version(index.manifest().archived_through.0 + 1);
+        let packs = rows::id_pack_key(first)..=rows::id_pack_key(head.version.max(first));
+        for (_, pack) in stored.metadata_db.range(packs) {
+            let Pack { version, ids } = evidence.pack_of(pack);
+            let ids = Arc::unwrap_or_clone(shard.part_of(&Arc::new(ids)));
+            index.add(Pack { version, ids });
+        }
     }
-    Some((head, index))
+    Some((head, indexes))
 }
 
 /// A new leader must find every id that was committed and has not expired. Returns false if it could
 /// not look them all up, since a list is lost.
 pub fn check_metadata_db(universe: &Universe) -> bool {
     let stored = &*universe.stored.lock();
-    let Some((head, index)) = load_ids(stored) else {
+    let Some((head, index)) = load_ids(stored, &universe.oracle.lock().evidence) else {
         return true;
     };
     let evidence = &universe.oracle.lock().evidence.ids;
     let dropped_before = head.timeline.dropped_before();
-    let Ok(found) = at_once(index.find(&evidence.all_committed(), dropped_before)) else {
+    let Ok(Known { stored: found, .. }) = index.answer(&evidence.all_committed(), dropped_before)
+    else {
         return false;
     };
     for (&(kind, id), &newest_row) in &evidence.committed {

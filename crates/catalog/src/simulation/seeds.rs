@@ -15,15 +15,17 @@ use super::{
     cluster::{Run, simulate},
     copies,
     faults::{self, story},
-    late_retries, lost_lists, odd_buckets, salvage, sickness,
+    late_retries, lost_lists, odd_buckets, registrars, salvage, sickness,
     universe::Universe,
 };
 
 /// Each must happen in some run, or the runs prove less than they seem to. No other may: a "rebuild
 /// with ids from a checkpoint" would forget those ids if the checkpoints were lost too.
-const EVENTS: [&str; 26] = [
+const EVENTS: [&str; 29] = [
+    "claim withdrawn",
     "commit",
     "commit below the floor",
+    "commit claimed by its sender",
     "commit withdrawn",
     "cut block",
     "deletion",
@@ -37,6 +39,7 @@ const EVENTS: [&str; 26] = [
     "lost race",
     "lost reply",
     "receipt revised",
+    "read of a lineage",
     "read of archived ids",
     "rebuild from a checkpoint",
     "rebuild that cuts a file",
@@ -226,6 +229,14 @@ fn retention_rules_and_purges_drop_no_row_early_whatever_the_faults() {
     check_few(super::removals::with_rules, &["floor of a rule", "rewrite"]);
 }
 
+#[test]
+fn each_record_is_stored_once_whatever_befalls_the_registrars() {
+    let play = |seed| (seed, simulate(seed, registrars::story));
+    let runs: Vec<_> = seeds().into_par_iter().map(play).collect();
+    assert_all_passed(&runs);
+    assert_all_seen(&runs, &registrars::EVENTS);
+}
+
 /// Of a long story. Each of the `events` must happen in some run.
 fn check_few<F: Future<Output = ()> + Send + 'static>(
     story: fn(Arc<Universe>) -> F,
@@ -234,6 +245,10 @@ fn check_few<F: Future<Output = ()> + Send + 'static>(
     let play = |seed| (seed, simulate(seed, story));
     let runs: Vec<_> = seeds_or(0..40).into_par_iter().map(play).collect();
     assert_all_passed(&runs);
+    assert_all_seen(&runs, events);
+}
+
+fn assert_all_seen(runs: &[(u64, Run)], events: &[&str]) {
     for &event in events {
         let count = runs.iter().filter(|it| it.1.seen.contains(&event)).count();
         println!("{count} runs of {} had a {event}", runs.len());

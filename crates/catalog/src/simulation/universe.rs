@@ -67,6 +67,7 @@ pub struct Stored {
     pub log: Vec<(OrdMap<Bytes, Bytes>, Batch)>,
     /// Otherwise a write that only an ignored condition lets through fails the run.
     pub allows_two_writers: bool,
+    pub id_shards: usize,
     pub id_segments: BTreeMap<SegmentName, Bytes>,
     /// The search for their segments may then take back one that is about to be deleted.
     pub has_lost_id_lists: bool,

@@ -264,6 +264,11 @@ impl Worker {
         if rows.is_empty() {
             return Ok((self.catalog.commit_ids(ids).await?, false));
         }
+        assert_eq!(
+            file_ids.clone().into_added(),
+            *ids,
+            "its lineage has other ids"
+        );
         let name = name.map_or_else(|| self.new_object(), Ok)?;
         let may_carry = self.universe.oracle.lock().carried.is_some();
         let file = may_carry.then(|| CarriedFile {
@@ -283,6 +288,9 @@ impl Worker {
             is_unwanted,
         );
         let outcome = outcome.await?;
+        if outcome == CommitOutcome::Withdrawn && !is_unwanted() {
+            self.universe.note("claim withdrawn");
+        }
         let is_added = matches!(outcome, CommitOutcome::Committed(_));
         self.universe.oracle.lock().told(&entry.object, is_added);
         refused.extend((!is_added).then_some(entry.object));

@@ -38,6 +38,8 @@ impl Level {
     pub const NODE_KEYS: Self = Self(1);
     /// The catalog may list tombstones and hold retention rules, which queries must heed.
     pub const REMOVALS: Self = Self(1);
+    /// The catalog may log a commit's ids by naming its file.
+    pub const IDS_IN_FILES: Self = Self(1);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
 

@@ -9,13 +9,13 @@ use futures::{
     stream::{self, BoxStream},
 };
 use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
-use stratum_dedup::{SegmentName, SegmentStore};
-use stratum_model::{Kind, Nanos, ObjectName, Version};
+use stratum_dedup::{Ids, SegmentName, SegmentStore, Unavailable};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
 
 use super::{
-    anchor::Anchors, damage::Damage, generation, hedge::Hedge, id_segments::IdSegments,
-    replay::Replay, slate::Slate, slate_reader::SlateReader,
+    anchor::Anchors, damage::Damage, flushed_ids, generation, hedge::Hedge,
+    id_segments::IdSegments, replay::Replay, slate::Slate, slate_reader::SlateReader,
 };
 use crate::{
     backup::folder as backup_folder,
@@ -149,6 +149,10 @@ impl Bucket for StoreBucket {
             }
         };
         self.hedge.send(CopyName::parse(path).is_some(), head).await
+    }
+
+    async fn ids_in(&self, file: &Entry) -> std::result::Result<Option<Ids>, Unavailable> {
+        flushed_ids::ids_in(&self.store, &*self.id_segments(), file).await
     }
 
     fn objects(&self) -> BoxStream<'_, Result<ObjectName>> {

@@ -57,6 +57,23 @@ async fn first_by_path<T>(
     Ok(first.into_values().collect())
 }
 
+/// As [`SegmentStore::get`], of any object.
+pub(super) async fn get_range(
+    store: &dyn ObjectStore,
+    path: &Path,
+    range: Range<u64>,
+) -> Result<Option<Bytes>, Unavailable> {
+    match store.get_range(path, range.clone()).await {
+        Ok(bytes) => Ok(Some(bytes)),
+        Err(Error::NotFound { .. }) => Ok(None),
+        // The client reports a range that starts past the end like any passing fault.
+        Err(error) => match store.head(path).await {
+            Ok(object) if object.size < range.end => Ok(Some(Bytes::new())),
+            _ => Err(unavailable(error)),
+        },
+    }
+}
+
 fn unavailable(error: Error) -> Unavailable {
     let cause = stratum_store::without_echo(&error.to_string());
     if stratum_store::is_unanswered(&error) {
@@ -81,15 +98,7 @@ impl SegmentStore for IdSegments {
         name: SegmentName,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unavailable> {
-        match self.store.get_range(&self.path(name), range.clone()).await {
-            Ok(bytes) => Ok(Some(bytes)),
-            Err(Error::NotFound { .. }) => Ok(None),
-            // The client reports a range that starts past the end like any passing fault.
-            Err(error) => match self.store.head(&self.path(name)).await {
-                Ok(object) if object.size < range.end => Ok(Some(Bytes::new())),
-                _ => Err(unavailable(error)),
-            },
-        }
+        get_range(&*self.store, &self.path(name), range).await
     }
 
     async fn check_no_stand_in(&self) -> Result<(), Unavailable> {

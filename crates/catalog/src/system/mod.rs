@@ -8,6 +8,7 @@ mod anchor;
 mod bucket;
 mod damage;
 mod epoch_guard;
+mod flushed_ids;
 mod gated_store;
 mod generation;
 mod hedge;
@@ -39,6 +40,7 @@ pub fn command_on(store: stratum_store::Store) -> Context {
     Context {
         host: std::sync::Arc::new(Process::new(stratum_net::Peers::new(""))),
         bucket: std::sync::Arc::new(StoreBucket::new(store)),
+        registrars: Default::default(),
         replica: Default::default(),
         config: Default::default(),
         settings: Default::default(),

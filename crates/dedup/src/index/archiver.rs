@@ -31,9 +31,7 @@ use crate::{
     set::{self, Item, is_legacy_part},
 };
 
-/// A new leader replays the memtable before it answers, so it is bounded in bytes and in rows of
-/// the metadata DB. This many bytes are half a second of the busiest cluster that we design for.
-const MEMTABLE_BYTES_MAX: usize = 16 << 20;
+/// A new leader reads a row of the metadata DB for each.
 const MEMTABLE_VERSIONS_MAX: usize = 2000;
 /// Ids expire only from segments.
 const MEMTABLE_AGE_MAX: Duration = Duration::from_mins(5);
@@ -58,6 +56,7 @@ pub struct Archiver {
     next_unique: u64,
     listing: Listing,
     do_merges_fail: bool,
+    reported: Reported,
     repairer: Repairer,
     /// What has joined the manifest since the merge under way began.
     archived_meanwhile: Vec<Segment>,
@@ -74,6 +73,7 @@ impl Archiver {
             next_unique: random,
             listing: Listing::resume(&index),
             do_merges_fail: false,
+            reported: Reported::default(),
             repairer: Repairer::new(&index),
             archived_meanwhile: Vec::new(),
             before_deleting: Box::new(|| Box::pin(async {})),
@@ -202,7 +202,7 @@ impl Archiver {
     fn freeze_if_due(&self, now: Now) -> Option<Memtable> {
         let mut tables = self.index.tables.lock();
         let active = &tables.active;
-        let is_due = active.memory_bytes() >= MEMTABLE_BYTES_MAX.min(self.index.memory_bytes / 8)
+        let is_due = active.memory_bytes() >= self.index.memtable_bytes()
             || active.versions >= MEMTABLE_VERSIONS_MAX
             || (tables.hurry_through).is_some_and(|through| active.has_any_through(through))
             || active
@@ -282,6 +282,7 @@ impl Archiver {
     }
 
     async fn make_durable(&self, mut manifest: Manifest) -> Result<()> {
+        manifest.note_lost(self.index.tables.lock().lost);
         manifest.swept_through = self.listing.after;
         let (durable, is_durable) = oneshot::channel();
         *self.index.proposal.lock() = Some(Proposal { manifest, durable });
@@ -319,7 +320,7 @@ impl Archiver {
         }
     }
 
-    fn report(&self) {
+    fn report(&mut self) {
         let (tables, reader) = (self.index.tables.lock().clone(), &self.index.reader);
         for kind in IdKind::ALL {
             let archived = tables
@@ -333,12 +334,32 @@ impl Archiver {
                 .sets(kind)
                 .chain(tables.frozen.sets(kind))
                 .map(|set| set.len() as u64);
-            metrics::gauge!("stratum_catalog_ids", "kind" => kind.name())
-                .set(archived.chain(recent).sum::<u64>() as f64);
+            self.reported
+                .set(kind as usize, archived.chain(recent).sum::<u64>() as f64);
         }
         let memtables = tables.active.memory_bytes() + tables.frozen.memory_bytes();
         let bytes = memtables + reader.footers.bytes() + reader.pages.bytes();
-        metrics::gauge!("stratum_catalog_id_memory_bytes").set(bytes as f64);
+        self.reported.set(IdKind::ALL.len(), bytes as f64);
+    }
+}
+
+/// One index's part of the gauges of its process: the ids of each kind, and then their memory.
+#[derive(Default)]
+struct Reported([f64; 4]);
+
+impl Reported {
+    fn set(&mut self, at: usize, value: f64) {
+        let gauge = match IdKind::ALL.get(at) {
+            Some(kind) => metrics::gauge!("stratum_catalog_ids", "kind" => kind.name()),
+            None => metrics::gauge!("stratum_catalog_id_memory_bytes"),
+        };
+        gauge.increment(value - std::mem::replace(&mut self.0[at], value));
+    }
+}
+
+impl Drop for Reported {
+    fn drop(&mut self) {
+        (0..self.0.len()).for_each(|at| self.set(at, 0.0));
     }
 }
 

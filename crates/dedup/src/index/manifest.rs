@@ -18,7 +18,7 @@ use super::{
     objects::SegmentName,
     segment::{Segment, Tree},
 };
-use crate::{Cutoff, Id, IdExpiry, IdHorizon, IdKind};
+use crate::{Cutoff, Id, IdExpiry, IdHorizon, IdKind, Shard};
 
 /// How long the legacy ids of blocks and records are kept, in the leaders' uptime.
 const LEGACY_PARTS_LIFETIME: Duration = Duration::from_hours(1);
@@ -46,7 +46,7 @@ pub struct Manifest {
 message!(Manifest { 1 archived_through, 2 segments, 3 swept_through, 4 lost_through, 67 lost_by, 68 cutoff });
 
 /// The times by which ids are archived, and expire.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     /// For how long leaders have run.
     pub uptime: Duration,
@@ -84,6 +84,36 @@ impl Manifest {
             let version = entry.name.began.max(self.archived_through);
             self.lost_by = self.lost_by.max(Some(version));
         }
+    }
+
+    /// Says that `ids` of either family are gone.
+    pub(super) fn note_lost(&mut self, ids: Cutoff) {
+        if ids != Cutoff::default() {
+            let all = self.horizon().lost.join(ids);
+            (self.lost_by, self.lost_through) = (Some(all.version), Some(all.before - 1));
+        }
+    }
+
+    /// One that lists the segments of all the `shards`, as a backup or a checkpoint has it. No index can use
+    /// it until it has been divided again.
+    pub fn of_all<'a>(shards: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut shards = shards.into_iter();
+        let mut all = shards.next().cloned().unwrap_or_default();
+        for shard in shards {
+            all.archived_through = all.archived_through.min(shard.archived_through);
+            all.segments.extend_from_slice(&shard.segments);
+            all.note_expired(shard.cutoff);
+            all.note_lost(shard.horizon().lost);
+        }
+        all
+    }
+
+    /// The inverse of [`Self::of_all`].
+    #[must_use]
+    pub fn of_shard(&self, shard: Shard) -> Self {
+        let mut own = self.clone();
+        own.segments.retain(|it| shard.has_segment(it.name));
+        own
     }
 
     /// Says that short-lived ids within the `cutoff` may be gone.

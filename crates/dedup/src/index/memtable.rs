@@ -1,4 +1,4 @@
-//! The ids that are in the metadata DB and not yet in a segment.
+//! The ids that are in the id log and not yet in a segment.
 
 use std::{sync::Arc, time::Duration};
 
@@ -73,6 +73,20 @@ impl Memtable {
     pub fn memory_bytes(&self) -> usize {
         let sets = IdKind::ALL.into_iter().flat_map(|kind| self.sets(kind));
         sets.map(IdSet::memory_bytes).sum()
+    }
+}
+
+/// The ids of the commits of one version.
+#[derive(Default)]
+pub struct NextPack(Memtable);
+
+impl NextPack {
+    pub fn add(&mut self, ids: &Ids) {
+        self.0.insert(ids.clone());
+    }
+
+    pub fn into_ids(self) -> Ids {
+        self.0.into_ids()
     }
 }
 

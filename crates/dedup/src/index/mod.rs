@@ -1,8 +1,8 @@
-//! Every stored id, as the catalog's leader keeps them: a small log-structured merge tree, whose
-//! log is the metadata DB.
+//! The stored ids of one shard, as its registrar keeps them: a small log-structured merge tree, whose
+//! log is the catalog's.
 //!
-//! 1. The ids of all the commits of one version are packed into one row of the metadata DB, and written
-//!    with that version.
+//! 1. The ids of all the commits of one version make a pack. The catalog logs those, or the files that have
+//!    them, with that version.
 //! 2. Once it is durable they join the memtable, and look-ups find them.
 //! 3. When the memtable is large or old, the [`Archiver`] writes it to segments: sorted objects
 //!    under `ids/`. A new [`Manifest`] lists those, and goes into the metadata DB with the next version.
@@ -12,8 +12,8 @@
 //!    Pages are cached as they are written, so a look-up of fresh ids reads little or nothing from
 //!    the bucket.
 //!
-//! So a new leader reads the manifest and a few seconds of packs, however many ids there are, and
-//! fetches pages as they are wanted. A leader that is short of memory forgets nothing, and reads
+//! So a new registrar reads the manifest and a few seconds of packs, however many ids there are, and
+//! fetches pages as they are wanted. One that is short of memory forgets nothing, and reads
 //! more.
 //!
 //! Invariant: every id that is durable and has not expired is in the memtables or in a segment
@@ -39,7 +39,6 @@ mod segment;
 #[cfg(test)]
 mod tests;
 mod troubles;
-mod validation;
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -54,20 +53,20 @@ pub use self::{
     archiver::Archiver,
     export::{IdExport, IdObject},
     manifest::{Manifest, Now},
+    memtable::NextPack,
     objects::{SegmentName, SegmentStore, Unavailable},
-    validation::{Lookup, NextPack},
 };
-use self::{
-    memtable::Memtable, objects::Result, reader::Reader, search::Search, validation::PackList,
-};
+use self::{memtable::Memtable, objects::Result, reader::Reader, search::Search};
 use crate::{
-    IdKind, Ids, Item, Known,
+    Cutoff, IdKind, Ids, Item, Known,
     set::{is_legacy_part, newest_row},
 };
 
 /// Of ids that wait to be written to segments. Within this range, it is a quarter of the index's memory.
 /// The most is seven seconds of the busiest cluster that we design for.
 const UNARCHIVED_BYTES: RangeInclusive<usize> = 8 << 20..=256 << 20;
+/// A new registrar replays the memtable before it answers. This many bytes are half a second of that cluster.
+const MEMTABLE_BYTES_MAX: usize = 16 << 20;
 /// With the most, a month of that cluster's segments lie under three tiers of lists. Only tests and
 /// the simulation have so little memory that they get fewer.
 const LIST_ENTRIES: RangeInclusive<usize> = 4..=128;
@@ -85,6 +84,7 @@ message!(Pack { 1 version, 2 ids });
 
 /// What the index needs written with a version. Hand it to [`IdIndex::publish`] once that is
 /// durable.
+#[derive(Default)]
 pub struct Update {
     pub pack: Option<Pack>,
     proposal: Option<Proposal>,
@@ -102,12 +102,14 @@ struct Proposal {
     durable: oneshot::Sender<()>,
 }
 
-/// The stored ids. It lasts for one leader's term.
+/// The stored ids. It lasts for one registrar's epoch.
 pub struct IdIndex {
     memory_bytes: usize,
     tables: Mutex<Tables>,
     proposal: Mutex<Option<Proposal>>,
     urgent_proposal: Notify,
+    /// For the archiver, when the memtable is due.
+    due: Notify,
     reader: Reader,
 }
 
@@ -121,8 +123,8 @@ struct Tables {
     /// The ids of the versions up to this one are to be archived without delay.
     hurry_through: Option<Version>,
     manifest: Arc<Manifest>,
-    /// The packs that are yet to be published.
-    later: Arc<PackList>,
+    /// Covers the ids of the log that could not be read. The next manifest says so too.
+    lost: Cutoff,
 }
 
 impl IdIndex {
@@ -135,12 +137,12 @@ impl IdIndex {
             tables: Mutex::default(),
             proposal: Mutex::default(),
             urgent_proposal: Notify::new(),
+            due: Notify::new(),
             reader: Reader::new(store, cache_bytes),
         }
     }
 
-    /// Reads ahead what nearly every look-up will want of the newest segments. Any manifest will
-    /// do, however old, so this can run while the metadata DB is being opened.
+    /// Reads ahead what nearly every look-up will want of the newest segments.
     pub async fn warm(&self, manifest: &Manifest) {
         let entries = manifest.segments.iter();
         let newest = entries.k_largest_by_key(WARMED_SEGMENTS_MAX, |it| it.name);
@@ -153,9 +155,31 @@ impl IdIndex {
         self.tables.lock().manifest = Arc::new(manifest);
     }
 
-    /// Adds a pack that was read from the metadata DB. They must come in order.
-    pub fn replay(&self, pack: Pack) {
-        self.tables.lock().active.add(pack.version, pack.ids);
+    /// Adds a pack that is durable. They must come in order.
+    pub fn add(&self, pack: Pack) {
+        let mut tables = self.tables.lock();
+        tables.version = tables.version.max(pack.version);
+        tables.active.add(pack.version, pack.ids);
+        if tables.active.memory_bytes() >= self.memtable_bytes() {
+            self.due.notify_one();
+        }
+    }
+
+    /// In place of ids that a pack lacks, before it is added. The next manifest is made at once, since a commit
+    /// that is named by that pack's version is refused, and so needs a later one.
+    pub fn note_lost(&self, ids: Cutoff) {
+        let mut tables = self.tables.lock();
+        tables.lost = tables.lost.join(ids);
+        tables.hurry_through = tables.hurry_through.max(Some(ids.version));
+    }
+
+    /// Ends when the archiver should take a step without delay.
+    pub async fn until_due(&self) {
+        self.due.notified().await;
+    }
+
+    fn memtable_bytes(&self) -> usize {
+        MEMTABLE_BYTES_MAX.min(self.memory_bytes / 8)
     }
 
     /// Ends when a manifest must be written without waiting for a commit, since commits are refused
@@ -166,10 +190,18 @@ impl IdIndex {
 
     /// What to write with `version`.
     pub fn prepare(&self, version: Version, next: NextPack) -> Update {
-        let ids = next.0.into_ids();
+        let ids = next.into_ids();
         let pack = (!ids.is_empty()).then_some(Pack { version, ids });
         Update {
             pack,
+            ..self.take_proposal()
+        }
+    }
+
+    /// The manifest that waits to be made durable, if any does.
+    pub fn take_proposal(&self) -> Update {
+        Update {
+            pack: None,
             proposal: self.proposal.lock().take(),
         }
     }
@@ -177,9 +209,8 @@ impl IdIndex {
     /// `version` is the newest, and is durable with the update's pack and manifest, if it has any.
     pub fn publish(&self, update: Update, version: Version, uptime: Duration) {
         let mut tables = self.tables.lock();
-        tables.version = version;
+        tables.version = tables.version.max(version);
         if let Some(pack) = update.pack {
-            PackList::append(&mut tables.later, pack.ids.clone());
             tables.active.add(pack.version, pack.ids);
         }
         if tables.active.versions > 0 {
@@ -198,12 +229,15 @@ impl IdIndex {
 
     /// Follows each proposal, and each version, which may have left before the proposal was made.
     fn ask_for_write_if_urgent(&self) {
-        let is_awaited =
-            || self.is_backlogged() || self.is_hurrying() || self.reader.troubles.is_any_failing();
         let has_proposal = self.proposal.lock().is_some();
-        if has_proposal && is_awaited() {
+        if has_proposal && self.is_awaited() {
             self.urgent_proposal.notify_one();
         }
+    }
+
+    /// Whether anything waits for the next manifest.
+    pub fn is_awaited(&self) -> bool {
+        self.is_backlogged() || self.is_hurrying() || self.reader.troubles.is_any_failing()
     }
 
     /// The newest that is durable.
@@ -226,7 +260,12 @@ impl IdIndex {
 
     /// Has the ids of the versions up to `through` archived now, however few they are.
     pub fn hurry(&self, through: Version) {
-        self.tables.lock().hurry_through = Some(through);
+        let mut tables = self.tables.lock();
+        tables.hurry_through = tables.hurry_through.max(Some(through));
+        if tables.active.has_any_through(through) {
+            self.due.notify_one();
+        }
+        drop(tables);
         self.ask_for_write_if_urgent();
     }
 
@@ -276,9 +315,15 @@ impl IdIndex {
         }
     }
 
-    /// The first step of checking a commit of `ids`.
-    pub async fn look_up(&self, ids: &Ids, dropped_before: Nanos) -> Result<Lookup> {
-        let later = self.tables.lock().later.clone();
+    /// Whether any of a commit's `ids` is stored, other than with the receipt that it revises. Its sender
+    /// `asked_after` that version, and then searched stored rows. Ids that were stored and lost since count as
+    /// found, so that it does both again.
+    pub async fn conflicts_with(
+        &self,
+        ids: &Ids,
+        asked_after: Version,
+        dropped_before: Nanos,
+    ) -> Result<bool> {
         let answer = self.answer(ids, dropped_before).await?;
         let (found, lost) = (answer.stored, answer.horizon.lost);
         let is_revised = |kind, (id, stored): Item| {
@@ -289,11 +334,7 @@ impl IdIndex {
         let found_any = IdKind::ALL
             .into_iter()
             .any(|kind| found[kind].iter().any(|item| !is_revised(kind, item)));
-        Ok(Lookup {
-            found_any,
-            later,
-            lost,
-        })
+        Ok(found_any || lost.may_be_since(asked_after))
     }
 
     async fn find_once(&self, wanted: &Ids, dropped_before: Nanos) -> Result<Known> {
@@ -302,7 +343,7 @@ impl IdIndex {
         let search = Search::new(&self.reader, wanted, &is_listed);
         let archived = search.run(&tables.manifest).await?;
         let mut horizon = tables.manifest.horizon();
-        horizon.lost = horizon.lost.join(search.lost());
+        horizon.lost = horizon.lost.join(search.lost()).join(tables.lost);
         horizon.dropped_before = dropped_before.max(0);
         let stored = Ids::from_fn(|kind: IdKind| {
             let sets = tables.active.sets(kind).chain(tables.frozen.sets(kind));

@@ -23,7 +23,7 @@ impl Unavailable {
         Self(format!("{}{cause}", Self::UNANSWERED))
     }
 
-    pub(super) fn is_unanswered(&self) -> bool {
+    pub fn is_unanswered(&self) -> bool {
         self.0.starts_with(Self::UNANSWERED)
     }
 }

@@ -56,15 +56,21 @@ impl Manifest {
         let damaged = damaged.map(|((name, _), _)| *name).collect();
         let mut segments: Vec<_> = described.into_iter().flatten().collect();
         segments.retain(|it| it.list.is_none());
-        for tree in BTreeSet::from_iter(segments.iter().map(Segment::tree)) {
-            assign_levels(&mut segments, tree);
-        }
         let manifest = Self {
             archived_through,
             segments,
             ..Self::default()
         };
-        Ok((manifest, damaged))
+        Ok((manifest.with_new_levels(), damaged))
+    }
+
+    /// Of one that was rebuilt, or a shard of that.
+    #[must_use]
+    pub fn with_new_levels(mut self) -> Self {
+        for tree in BTreeSet::from_iter(self.segments.iter().map(Segment::tree)) {
+            assign_levels(&mut self.segments, tree);
+        }
+        self
     }
 
     /// Of one that was rebuilt: only the segments whose ids were all stored by `version`.

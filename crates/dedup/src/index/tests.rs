@@ -188,7 +188,7 @@ impl Leader {
         ledger
             .packs
             .values()
-            .for_each(|pack| index.replay(decode(pack).unwrap()));
+            .for_each(|pack| index.add(decode(pack).unwrap()));
         ledger.write(&index, &[], now);
         Self {
             bucket,
@@ -377,11 +377,11 @@ async fn a_commit_may_revise_only_the_receipt_that_it_has_seen() {
     for stored in 0..3 {
         leader.commit(&revision(stored), 300).await;
         for (new, is_refused) in [(stored, true), (stored + 1, false)] {
-            let lookup = leader.index.look_up(&revision(new), 0).await.unwrap();
-            assert_eq!(
-                lookup.has_stored(&revision(new), &NextPack::default()),
-                is_refused
-            );
+            let conflicts = leader
+                .index
+                .conflicts_with(&revision(new), Version(0), 0)
+                .await;
+            assert_eq!(conflicts, Ok(is_refused));
         }
     }
 }
@@ -414,23 +414,6 @@ async fn a_look_up_misses_nothing_when_its_segments_are_merged_under_it() {
     }
     leader.commit(&ids(300..400), 300).await;
     assert_eq!(look_up.await, Ok(wanted.clone()));
-}
-
-#[tokio::test]
-async fn a_commit_meets_the_ids_of_every_commit_that_was_decided_after_its_look_up() {
-    let mut leader = Leader::new(1 << 20);
-    let mut lookups = Vec::new();
-    for first in [0, 10, 20, 30] {
-        let wanted = ids(first..first + 10);
-        lookups.push((leader.index.look_up(&wanted, 0).await.unwrap(), wanted));
-    }
-    // The first is archived before the others are decided.
-    leader.commit(&ids(9..10), 600).await;
-    leader.commit(&ids(15..16), 0).await;
-    let mut next = NextPack::default();
-    next.add(&ids(20..21));
-    let stored = lookups.iter().map(|(it, ids)| it.has_stored(ids, &next));
-    assert_eq!(Vec::from_iter(stored), [true, true, true, false]);
 }
 
 #[tokio::test]

@@ -65,6 +65,11 @@ pub fn describe(object: &ObjectName, whole: &Bytes) -> Result<Described, FormatE
     })
 }
 
+/// As [`Described::lineage_at`], from the verified bytes of the file's `footer`.
+pub fn lineage_at(entry: &Entry, footer: &[u8]) -> Result<Extent, FormatError> {
+    sealed::open(entry, footer).map(|it: Contents| it.lineage)
+}
+
 /// `bytes` are those at [`Described::lineage_at`], and have been verified.
 pub fn lineage_in(entry: &Entry, bytes: &[u8]) -> Result<Lineage, FormatError> {
     let opened = open(bytes, entry.rows);

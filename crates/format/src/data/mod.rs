@@ -52,7 +52,7 @@ mod writer;
 pub use cover::index_and_roll_up;
 pub use flush::{encode_file, encode_flush};
 pub use footer::{Footer, Group, Segment};
-pub use lineage::{Described, describe, lineage_in};
+pub use lineage::{Described, describe, lineage_at, lineage_in};
 pub use merge::{
     MergeOptions, merge_files, rows_by_service, sample_times, visit_by_service, visit_file,
 };

@@ -144,7 +144,7 @@ fn a_pack_keeps_the_family_of_each_id() {
     all_lasting.lasting = None;
     pack.add(&commit_at(STEP));
     pack.add(&all_lasting);
-    let mut ids = pack.0.into_ids();
+    let mut ids = pack.into_ids();
     let counts = IdKind::ALL.map(|kind| ids.take_families(kind).map(|it| it.len()));
     assert_eq!(counts, [[100, 0], [51, 49], [51, 49]]);
 }

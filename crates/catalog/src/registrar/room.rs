@@ -1,4 +1,4 @@
-//! The room for the ids in calls that the leader is answering. Without a bound, a leader that fell behind
+//! The room for the ids in calls that a leader or a registrar is answering. Without a bound, a leader that fell behind
 //! would hold the ids of all that every ingester has in its memory, and then several copies of them, as
 //! they all went into one version.
 //!
@@ -10,14 +10,17 @@
 //! must then leave its room free too. The others share what it does not need, however many they are. So
 //! it is let in once the calls that were under way when it was made have ended.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use stratum_dedup::Ids;
 use stratum_model::Tenant;
 use tokio::time::Instant;
 
 /// Each refusal renews a claim, and a caller comes again several times a second.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(2);
+/// Within this range, it is a quarter of the indexes' memory. The least is two million ids.
+const BYTES: RangeInclusive<usize> = 32 << 20..=512 << 20;
 
 pub struct IdRoom {
     bytes_max: usize,
@@ -52,14 +55,24 @@ pub struct Admitted {
 }
 
 impl IdRoom {
-    pub fn new(bytes_max: usize) -> Self {
+    /// For a node whose indexes may have so many bytes.
+    pub fn beside(id_memory_bytes: usize) -> Self {
+        Self::new((id_memory_bytes / 4).clamp(*BYTES.start(), *BYTES.end()))
+    }
+
+    fn new(bytes_max: usize) -> Self {
         Self {
             bytes_max,
             used: Arc::default(),
         }
     }
 
-    pub fn admit(&self, tenant: Tenant, bytes: usize, now: Instant) -> Option<Admitted> {
+    /// Lets a call with `ids` wait here, unless too many do.
+    pub fn admit_ids(&self, tenant: &Tenant, ids: &Ids, now: Instant) -> Option<Admitted> {
+        self.admit(tenant.clone(), ids.memory_bytes(), now)
+    }
+
+    fn admit(&self, tenant: Tenant, bytes: usize, now: Instant) -> Option<Admitted> {
         let bytes = bytes.min(self.bytes_max / 3 + 1);
         let Used {
             by_tenant,
@@ -125,7 +138,27 @@ impl Drop for Admitted {
 
 #[cfg(test)]
 mod tests {
+    use stratum_dedup::{Id, IdKind};
+
     use super::*;
+
+    /// Only the sender's memory bounds a call. To refuse it would be to refuse it for good.
+    #[test]
+    #[should_panic(expected = "one call is larger than the leader's memory for ids")]
+    #[expect(clippy::disallowed_methods, reason = "any instant will do")]
+    fn known_issue_a_small_leader_admits_a_call_of_any_size() {
+        // What a node of 256 MiB has, if it has another role too.
+        let id_memory_bytes = 32 << 20;
+        let (mut ids, id) = (Ids::default(), |hash| (Id { time: 0, hash }, None));
+        ids[IdKind::Record] = (0..2_700_000).map(id).collect();
+        let bytes = ids[IdKind::Record].memory_bytes();
+        let admitted =
+            IdRoom::beside(id_memory_bytes).admit_ids(&Tenant::default(), &ids, Instant::now());
+        assert!(
+            admitted.is_none() || bytes <= id_memory_bytes,
+            "one call is larger than the leader's memory for ids: {bytes} bytes"
+        );
+    }
 
     #[test]
     #[expect(clippy::disallowed_methods, reason = "any instant will do")]

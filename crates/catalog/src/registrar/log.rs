@@ -1,0 +1,101 @@
+//! The id log, which says what each version added to the shards' indexes.
+
+use std::{sync::Arc, time::Duration};
+
+use stratum_dedup::{Cutoff, Ids, Manifest};
+use stratum_model::{Entry, Version};
+use stratum_wire::{convert, message};
+use tokio::time::sleep;
+
+use super::messages::Grant;
+use crate::{env::Bucket, protocol::OperationId};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// In a row, of the bucket's own. That takes 20 s, for which an unreadable segment is waited for too.
+const READ_ERRORS_MAX: u32 = 80;
+
+/// One version. As a row of the metadata DB it extends a [`Pack`](stratum_dedup::Pack), which is what
+/// a release without registrars, a recovery or a restore writes there.
+#[derive(Clone, Debug, Default)]
+pub struct LogEntry {
+    pub version: Version,
+    /// Of the commits that carried theirs.
+    pub ids: Arc<Ids>,
+    /// Of the others.
+    pub files: Vec<LoggedFile>,
+    /// Those that have no part in either.
+    pub untouched: ShardSet,
+    /// Every commit that was applied or refused. It is not stored, since claims do not outlast a leader.
+    pub decided: Vec<OperationId>,
+}
+message!(LogEntry { 1 version, 2 ids, 3 files, 4 untouched, 5 decided });
+
+impl LogEntry {
+    /// Whether its ids are all beneath the `manifests` of their shards.
+    pub fn is_archived_in<'a>(&self, manifests: impl IntoIterator<Item = &'a Manifest>) -> bool {
+        let mut shards = manifests.into_iter().enumerate();
+        shards.all(|(shard, it)| {
+            self.untouched.contains(shard) || it.archived_through >= self.version
+        })
+    }
+}
+
+/// A flushed file, whose lineage has the ids that its commit added.
+#[derive(Clone, Debug)]
+pub struct LoggedFile {
+    pub entry: Arc<Entry>,
+    /// Those that have any of them.
+    pub shards: ShardSet,
+}
+message!(LoggedFile { 1 entry, 2 shards });
+
+impl LoggedFile {
+    /// Tries for as long as the bucket is silent. `None` if the file is lost, damaged or gives only errors.
+    pub async fn read(&self, bucket: &dyn Bucket) -> Option<Ids> {
+        let (object, mut errors) = (&self.entry.object, 0);
+        while errors < READ_ERRORS_MAX {
+            match bucket.ids_in(&self.entry).await {
+                Ok(Some(ids)) => return Some(ids),
+                Ok(None) => break,
+                Err(error) => {
+                    tracing::warn!(%object, %error, "could not read the ids of a flushed file");
+                    let others = bucket.id_segments();
+                    let is_own = !error.is_unanswered() && others.check_no_stand_in().await.is_ok();
+                    errors = if is_own { errors + 1 } else { 0 };
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        tracing::error!(%object, "stored ids are lost or damaged, so some retries may be stored twice");
+        metrics::counter!("stratum_catalog_damaged_id_reads_total").increment(1);
+        None
+    }
+
+    /// Covers its ids, which this `version` added. Rows answer for them if they are lost.
+    pub fn cutoff(&self, version: Version) -> Cutoff {
+        Cutoff::through(Some(version), Some(self.entry.times.hull().max))
+    }
+}
+
+/// Shards, by their numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShardSet(u64);
+convert!(ShardSet as u64, |set| set.0, |bits| Ok(ShardSet(bits)));
+
+impl ShardSet {
+    pub const ALL: Self = Self(u64::MAX);
+
+    pub fn of(grants: &[Grant]) -> Self {
+        let bits = grants.iter().map(|it| 1u64.unbounded_shl(it.shard as u32));
+        Self(bits.fold(0, |all, it| all | it))
+    }
+
+    pub fn contains(self, shard: usize) -> bool {
+        self.0 >> shard & 1 == 1
+    }
+
+    #[must_use]
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
