@@ -25,6 +25,7 @@ use super::{
     pace::Pace,
     repairer::Repairer,
     segment::{Segment, SegmentWriter, Tree},
+    uploads::Uploads,
 };
 use crate::{
     IdKind, IdSet,
@@ -35,8 +36,10 @@ use crate::{
 const MEMTABLE_VERSIONS_MAX: usize = 2000;
 /// Ids expire only from segments.
 const MEMTABLE_AGE_MAX: Duration = Duration::from_mins(5);
-/// In memory, 17 MB for records and 50 MB for blocks. A merge holds up to ten segments.
+/// In memory, 17 MB for records and 50 MB for blocks. A merge holds up to fifteen segments.
 const SEGMENT_IDS_MAX: usize = 1 << 20;
+/// Of those that a merge rewrites.
+const OLDER_SEGMENTS_AT_ONCE: usize = 4;
 const MEMORY_BYTES_PER_SEGMENT_ID: usize = 512;
 /// In a full segment. A page is then 64 KiB of records' ids, which take no longer to fetch than one
 /// byte.
@@ -118,7 +121,7 @@ impl Archiver {
 
     /// Makes segments of level 0.
     async fn write(&mut self, memtable: &Memtable, now: Now) -> Result<Vec<Segment>> {
-        let mut segments = Vec::new();
+        let mut uploads = Uploads::default();
         for kind in IdKind::ALL {
             let mut dated_ahead = Vec::new();
             let mut lasting = Vec::from_iter(memtable.lasting.of(kind));
@@ -129,25 +132,25 @@ impl Archiver {
                     dated_ahead.extend((!is_timely).then_some(*item));
                     is_timely
                 }));
-                let output = Output::new(self, (kind, Some(generation)), 0, now);
-                segments.extend(output.write_all(items).await?);
+                let output = Output::new(self, &mut uploads, (kind, Some(generation)), 0, now);
+                output.write_all(items).await?;
             } else {
                 lasting.extend(memtable.short_lived.of(kind));
             }
             let dated_ahead = IdSet::from_sorted(dated_ahead);
             lasting.push(&dated_ahead);
             let items: Items = Box::new(IdSet::union(lasting).filter(|it| !is_legacy_part(it)));
-            let output = Output::new(self, (kind, None), 0, now);
-            segments.extend(output.write_all(items).await?);
+            let output = Output::new(self, &mut uploads, (kind, None), 0, now);
+            output.write_all(items).await?;
         }
         if memtable.has_legacy_parts {
             let items: Items =
                 Box::new(IdSet::union(memtable.sets(IdKind::Record)).filter(is_legacy_part));
-            let mut output = Output::new(self, (IdKind::Record, None), 0, now);
+            let mut output = Output::new(self, &mut uploads, (IdKind::Record, None), 0, now);
             output.keeps_all = true;
-            segments.extend(output.write_all(items).await?);
+            output.write_all(items).await?;
         }
-        Ok(segments)
+        uploads.finish().await
     }
 
     /// On a busy leader a merge takes longer than the memtable has room for, and commits would be
@@ -226,24 +229,30 @@ impl Archiver {
             next.note_found(segment, pages.iter().map(|it| it.len() as u64).sum());
             pages
         };
+        let reads = Vec::from_iter(merge.newer.iter().map(|it| index.reader.all_pages(it)));
         let mut inputs = Vec::new();
-        for segment in &merge.newer {
-            inputs.push(counted(segment, index.reader.all_pages(segment).await?));
+        for (segment, pages) in merge.newer.iter().zip(try_join_all(reads).await?) {
+            inputs.push(counted(segment, pages));
         }
+        let mut uploads = Uploads::default();
         let newer: Items = Box::new(set::merge(inputs.iter().map(|pages| items(pages))));
         let mut newer = newer.peekable();
-        let mut output = Output::new(self, merge.newer[0].tree(), merge.into, now);
-        for segment in &merge.older {
-            let pages = counted(segment, index.reader.all_pages(segment).await?);
-            let union: Items = {
-                let overlapping = newer.peeking_take_while(|item| item.0 <= segment.last);
-                Box::new(set::without_repeats(
-                    items(&pages).merge_by(overlapping, |a, b| a.0 <= b.0),
-                ))
-            };
-            output.extend(union).await?;
+        let mut output = Output::new(self, &mut uploads, merge.newer[0].tree(), merge.into, now);
+        for older in merge.older.chunks(OLDER_SEGMENTS_AT_ONCE) {
+            let reads = Vec::from_iter(older.iter().map(|it| index.reader.all_pages(it)));
+            for (segment, pages) in older.iter().zip(try_join_all(reads).await?) {
+                let pages = counted(segment, pages);
+                let union: Items = {
+                    let overlapping = newer.peeking_take_while(|item| item.0 <= segment.last);
+                    Box::new(set::without_repeats(
+                        items(&pages).merge_by(overlapping, |a, b| a.0 <= b.0),
+                    ))
+                };
+                output.extend(union).await?;
+            }
         }
-        output.write_all(Box::new(newer)).await
+        output.write_all(Box::new(newer)).await?;
+        uploads.finish().await
     }
 
     /// Makes the next manifest durable, and then deletes what it no longer lists. Returns whether it
@@ -373,6 +382,7 @@ fn items(pages: &[IdSet]) -> impl Iterator<Item = Item> {
 /// Cuts sorted items into pages and segments, and uploads each segment when it is full.
 struct Output<'a> {
     archiver: &'a mut Archiver,
+    uploads: &'a mut Uploads,
     tree: Tree,
     level: u8,
     now: Now,
@@ -380,11 +390,16 @@ struct Output<'a> {
     keeps_all: bool,
     page: Vec<Item>,
     writer: Option<SegmentWriter>,
-    segments: Vec<Segment>,
 }
 
 impl<'a> Output<'a> {
-    fn new(archiver: &'a mut Archiver, tree: Tree, level: u8, now: Now) -> Self {
+    fn new(
+        archiver: &'a mut Archiver,
+        uploads: &'a mut Uploads,
+        tree: Tree,
+        level: u8,
+        now: Now,
+    ) -> Self {
         Self {
             archiver,
             tree,
@@ -393,7 +408,7 @@ impl<'a> Output<'a> {
             keeps_all: false,
             page: Vec::new(),
             writer: None,
-            segments: Vec::new(),
+            uploads,
         }
     }
 
@@ -406,33 +421,35 @@ impl<'a> Output<'a> {
             } else {
                 1
             };
+        let page_ids = (segment_ids / PAGES).max(segment_ids.isqrt());
         let mut pace = Pace::default();
         for item in items {
             if set::newest_row(&item) < self.now.dropped_before && !self.keeps_all {
                 continue;
             }
             self.page.push(item);
-            if self.page.len() >= (segment_ids / PAGES).max(segment_ids.isqrt())
-                && self.end_page() >= ids_max as u64
-            {
+            if self.page.len() < page_ids {
+                continue;
+            }
+            pace.count(page_ids).await;
+            self.uploads.advance().await?;
+            if self.end_page() >= ids_max as u64 {
                 self.end_segment().await?;
                 if self.level > 0 {
                     self.archiver.archive_during_merge(self.now).await?;
                 }
             }
-            pace.count(1).await;
         }
         Ok(())
     }
 
     /// These are the last `items`.
-    async fn write_all(mut self, items: Items<'_>) -> Result<Vec<Segment>> {
+    async fn write_all(mut self, items: Items<'_>) -> Result<()> {
         self.extend(items).await?;
         if !self.page.is_empty() {
             self.end_page();
         }
-        self.end_segment().await?;
-        Ok(self.segments)
+        self.end_segment().await
     }
 
     /// Returns how many ids the segment now has.
@@ -459,19 +476,13 @@ impl<'a> Output<'a> {
     }
 
     async fn end_segment(&mut self) -> Result<()> {
-        let Some((written, filter)) = self.writer.take().map(SegmentWriter::finish) else {
-            return Ok(());
-        };
-        let reader = &self.archiver.index.reader;
-        let mut segment = reader.upload(written).await?;
-        // Ids without a time do not grow old: the next look-up may want any of them.
-        if let Some(extent) = segment.filter.filter(|_| segment.first.is_timeless()) {
-            reader.pages.insert((segment.name, extent.offset), filter);
+        match self.writer.take() {
+            Some(writer) => {
+                self.uploads
+                    .start(&self.archiver.index, writer, self.now)
+                    .await
+            }
+            None => Ok(()),
         }
-        if segment.is_legacy() {
-            segment.written_at = self.now.uptime;
-        }
-        self.segments.push(segment);
-        Ok(())
     }
 }

@@ -39,6 +39,7 @@ mod segment;
 #[cfg(test)]
 mod tests;
 mod troubles;
+mod uploads;
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -182,8 +183,8 @@ impl IdIndex {
         MEMTABLE_BYTES_MAX.min(self.memory_bytes / 8)
     }
 
-    /// Ends when a manifest must be written without waiting for a commit, since commits are refused
-    /// until more ids have been archived or a lost list has been replaced, or after [`Self::hurry`].
+    /// Ends when a manifest must be written without waiting for a commit, since the next memtable
+    /// is full or a lost list must be replaced, or after [`Self::hurry`].
     pub async fn needs_write(&self) {
         self.urgent_proposal.notified().await;
     }
@@ -237,7 +238,8 @@ impl IdIndex {
 
     /// Whether anything waits for the next manifest.
     pub fn is_awaited(&self) -> bool {
-        self.is_backlogged() || self.is_hurrying() || self.reader.troubles.is_any_failing()
+        let is_due = self.tables.lock().active.memory_bytes() >= self.memtable_bytes();
+        is_due || self.is_hurrying() || self.reader.troubles.is_any_failing()
     }
 
     /// The newest that is durable.
