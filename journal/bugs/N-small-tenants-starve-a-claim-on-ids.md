@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a reviewer of [the leader's room for ids](U11-floods-and-unfinished-bodies.md#fix), by reading
-- **Test:** `id_room::tests::tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met`. It was seen to fail with the fix switched off.
+- **Test:** `registrar::room::tests::tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met`. It was seen to fail with the fix switched off.
 
 ## How it showed
 

@@ -95,7 +95,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [U08](U08-parse-and-relations-are-cut-unsaid.md) | `parse` reads only 64 KiB, and no answer says how far relations reach | fixed | `search_corners::parse_reads_the_whole_of_a_long_line` |
 | [U09](U09-unexplained-runs.md) | Results that the journal never explained | partly fixed | `accidents::power_cut::what_was_acknowledged_had_been_synced` |
 | [U10](U10-admitted-limits-of-leadership.md) | Limits of leadership that the documents admit | partly fixed | `simulation::two_leaders::known_issue_two_leaders_can_write_while_the_bucket_ignores_conditions` |
-| [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size` |
+| [U11](U11-floods-and-unfinished-bodies.md) | Many attribute keys, gzip bombs and an unfinished Flight body | partly fixed | `registrar::room::tests::known_issue_a_small_leader_admits_a_call_of_any_size` |
 | [U12](U12-zstd-bombs-and-forged-addresses.md) | zstd bombs take a small node past its memory; forged `X-Forwarded-For` | fixed | `otlp::compression::tests::a_large_window_is_charged` |
 | [N](N-a-bare-key-is-misread.md) | A bare key of `USING` is taken from an outer query, or has no type | fixed | `sql::scripts::joins` |
 | [N](N-a-cached-clock-passes-for-certain.md) | Equal lines of two writers on a cached clock are left out in silence | proved | `a_match_of_times_that_show_ticks_is_never_silent` |
@@ -462,7 +462,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-tests-times-reach-a-whole-millisecond.md) | A test fails when its logs' times reach a whole millisecond | fixed | `durability::new_nodes_with_empty_disks_have_all_that_killed_nodes_acked` |
 | [N](N-a-deleted-lock-frees-the-lead.md) | A folder's leader loses the lead to a newcomer when its lock is deleted | fixed | `election::lock::tests::a_leader_whose_file_is_deleted_is_the_one_that_leads_next` |
 | [N](N-a-restored-spare-anchor-stops-writes.md) | After `cluster/` was copied back, emptying `probe/` stops all writes | fixed | `accidents::lifecycle::a_cluster_folder_that_was_copied_back_does_not_make_the_bucket_a_copy` |
-| [N](N-small-tenants-starve-a-claim-on-ids.md) | Several tenants that each hold few ids keep out another's large batches | fixed | `id_room::tests::tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met` |
+| [N](N-small-tenants-starve-a-claim-on-ids.md) | Several tenants that each hold few ids keep out another's large batches | fixed | `registrar::room::tests::tenants_that_each_hold_little_do_not_keep_a_claim_from_being_met` |
 | [N](N-the-collectors-script-misses-links.md) | The Collector's script misses hard links, linked folders and other links | fixed | see its file |
 | [N](N-the-collectors-script-loses-a-signal.md) | The Collector's script can miss a SIGINT, or fail at a SIGTERM | fixed | `go::collector::outages::the_script_ends_well_whatever_it_is_doing_when_it_is_told_to_stop` |
 | [N](N-suspects-are-refused-on-a-small-node.md) | A node of 1 GiB refuses suspects for ten minutes of logs | fixed | `evidence::a_node_that_cannot_hold_the_sample_as_one_answer_has_the_same_suspects` |

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Test:** `api::tests::a_flight_call_whose_body_never_ends_is_refused`; `catalog::tests::intake::the_leader_takes_in_only_so_many_ids_at_once`, `the_leader_takes_in_one_huge_commit_at_a_time` and `a_huge_commit_and_small_calls_do_not_keep_each_other_out`; `one_tenants_ids_do_not_keep_anothers_out_of_the_leaders_room`, which fails if no claim is made; for the keys, those of M01;
-  open: `leader::ids::tests::known_issue_a_small_leader_admits_a_call_of_any_size`
+  open: `registrar::room::tests::known_issue_a_small_leader_admits_a_call_of_any_size`
 
 ## How it showed
 2.25M different attribute keys took a node to 1,580 MiB of 1,024. Gzip bombs were never charged to a tenant's rate. An unfinished Flight body was still open after 70 s, where 30 are promised.

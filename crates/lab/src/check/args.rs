@@ -99,6 +99,8 @@ pub struct Args {
     /// Adds a tenant who saves things, and has an alert rule. It is for the scenarios with keys.
     #[arg(long, conflicts_with_all = ["nodes", "upgrade_from"])]
     pub(super) alerts: bool,
+    #[arg(long, help_heading = SERVER_FLAGS)]
+    pub(super) id_shards: Option<u32>,
 }
 
 const SERVER_FLAGS: &str = "The servers' flags (with --nodes, say what they were started with)";

@@ -117,6 +117,9 @@ impl Rig {
             .flag("snapshot-lifetime", args.snapshot_lifetime)
             .flag("query-timeout-max", args.query_timeout_max)
             .flag("stale-limit", args.stale_limit());
+            if let Some(shards) = args.id_shards {
+                spec = spec.flag("id-shards", shards);
+            }
             if args.scenario == Scenario::Shuffles {
                 spec = spec.flag("shuffle-above", 1);
             }

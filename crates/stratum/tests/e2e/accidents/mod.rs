@@ -13,6 +13,7 @@ mod present;
 mod purges;
 mod put_back;
 mod recovery;
+mod registrars;
 mod resending;
 mod salvage;
 
