@@ -461,6 +461,16 @@ impl Ids {
         (self.records.hashes.iter()).any(|&hash| Id { time: 0, hash }.is_legacy())
     }
 
+    /// Their families are not kept.
+    #[must_use]
+    pub fn merged(&self, other: &Self) -> Self {
+        Self::from_fn(|kind| self[kind].merged(&other[kind]))
+    }
+
+    pub fn intersects(&self, other: &Self) -> bool {
+        (IdKind::ALL.into_iter()).any(|kind| self[kind].intersects(&other[kind]))
+    }
+
     pub fn len(&self) -> usize {
         IdKind::ALL.map(|kind| self[kind].len()).iter().sum()
     }

@@ -85,10 +85,9 @@ impl Known {
     /// The answers of two shards, as one.
     #[must_use]
     pub fn join(self, other: Self) -> Self {
-        let union = |a: &Ids, b: &Ids| Ids::from_fn(|kind| a[kind].merged(&b[kind]));
         Self {
-            stored: union(&self.stored, &other.stored),
-            held: union(&self.held, &other.held),
+            stored: self.stored.merged(&other.stored),
+            held: self.held.merged(&other.held),
             horizon: self.horizon.join(other.horizon),
         }
     }

@@ -12,7 +12,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    claims::{Claims, Taken},
+    claims::{Claim, Claims, Taken},
     messages::{Grant, Inquiry, Question},
     room::Admitted,
 };
@@ -54,11 +54,11 @@ pub struct Registrar {
 }
 
 /// Gives its claim up, unless that has been granted.
-struct Unchecked<'a>(&'a Mutex<Claims>, (OperationId, u64));
+struct Unchecked<'a>(&'a Mutex<Claims>, Arc<Claim>);
 
 impl Drop for Unchecked<'_> {
     fn drop(&mut self) {
-        self.0.lock().give_up(self.1);
+        self.0.lock().give_up(&self.1);
     }
 }
 
@@ -164,7 +164,11 @@ impl Registrar {
             loop {
                 let taken = self.claims.lock().take(commit, tenant, ids);
                 match taken {
-                    Taken::New(serial) => return Some(Unchecked(&self.claims, (commit, serial))),
+                    Taken::New(claim, earlier) => {
+                        let claim = Unchecked(&self.claims, claim);
+                        earlier.until_clear_of(ids).await;
+                        return Some(claim);
+                    }
                     Taken::Granted => return None,
                     Taken::Blocked(other) => other.cancelled().await,
                 }
@@ -181,7 +185,7 @@ impl Registrar {
         )? {
             return Some(false);
         }
-        let is_granted = self.claims.lock().grant(claim.1, room, self.host.now());
+        let is_granted = self.claims.lock().grant(&claim.1, room, self.host.now());
         is_granted.then_some(true)
     }
 }
