@@ -25,7 +25,7 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(3500);
 pub enum Failure {
     /// Ask again later.
     Busy,
-    /// It may only be slow.
+    /// It has answered no other call meanwhile either.
     Silent,
     /// Its node refused the connection, or does not run it.
     Gone(Grant),
@@ -98,11 +98,18 @@ impl Asking<'_> {
                     uploads: Vec::new(),
                     level_max: Level::NEWEST.number(),
                 };
+                let (sent, shard) = (host.now(), owner.grant.shard);
                 tokio::select! {
                     biased;
-                    reply = host.call(address, &call) => reply.unwrap_or(Reply::NotLeader),
+                    reply = host.call(address, &call) => {
+                        registrars.replied.lock().extend(reply.is_ok().then(|| (shard, host.now())));
+                        reply.unwrap_or(Reply::NotLeader)
+                    }
                     () = registrars.until_deposed(owner.grant) => Reply::Overloaded,
-                    () = sleep(CALL_TIMEOUT) => return Err(Failure::Silent),
+                    () = sleep(CALL_TIMEOUT) => match registrars.replied.lock().get(&shard) > Some(&sent) {
+                        true => Reply::Overloaded,
+                        false => return Err(Failure::Silent),
+                    },
                 }
             }
         };

@@ -1,10 +1,11 @@
 //! What one node knows of the registrars, and those that it runs itself.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use stratum_dedup::{IdIndex, Shard};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{
     follow::{LeaderLink, MANIFEST_COPY_PATH},
@@ -18,7 +19,11 @@ use crate::{leader::Context, protocol::Reply, watched::Watched};
 const START_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Registrars(Watched<Hosted>);
+pub struct Registrars {
+    hosted: Watched<Hosted>,
+    /// When each shard's registrar last replied to this node.
+    pub(super) replied: Mutex<BTreeMap<usize, Instant>>,
+}
 
 #[derive(Default)]
 struct Hosted {
@@ -33,7 +38,7 @@ struct Hosted {
 impl Registrars {
     /// As the leader last told it.
     pub fn assignment(&self) -> Arc<Assignment> {
-        self.0.read(|it| it.assignment.clone())
+        self.hosted.read(|it| it.assignment.clone())
     }
 
     /// Fills a cache while a new leader opens the metadata DB, which takes a second or two. Nothing depends on it.
@@ -42,7 +47,7 @@ impl Registrars {
             return;
         };
         let index = new_index(shard, context);
-        self.0.update(|it| it.warmed = Some(index.clone()));
+        self.hosted.update(|it| it.warmed = Some(index.clone()));
         let copy = context.bucket.read(MANIFEST_COPY_PATH).await.ok().flatten();
         if let Some(manifest) = copy.and_then(|(bytes, _)| stratum_wire::decode(&bytes).ok()) {
             index.warm(&manifest).await;
@@ -62,7 +67,7 @@ impl Registrars {
         } = context;
         let is_own =
             |address: &Option<_>| address.as_ref().map_or(leads, |it| *it == config.advertise);
-        self.0.update(|hosted| {
+        self.hosted.update(|hosted| {
             for deposed in hosted
                 .running
                 .extract_if(.., |it| !assignment.has(it.grant))
@@ -87,7 +92,7 @@ impl Registrars {
     }
 
     pub fn stop(&self) {
-        let running = self.0.update(std::mem::take).running;
+        let running = self.hosted.update(std::mem::take).running;
         running.iter().for_each(|it| it.ended.cancel());
     }
 
@@ -95,12 +100,12 @@ impl Registrars {
     pub(super) async fn until_deposed(&self, grant: Grant) {
         let before = self.assignment().digest();
         let lacks_it = |it: &Hosted| it.assignment.digest() != before && !it.assignment.has(grant);
-        self.0.wait_until(lacks_it).await;
+        self.hosted.wait_until(lacks_it).await;
     }
 
     /// The leader has found room already for an inquiry that `is_local`.
     pub async fn answer(&self, inquiry: &Inquiry, is_local: bool) -> Reply {
-        let started = self.0.wait(|hosted| {
+        let started = self.hosted.wait(|hosted| {
             let registrar = hosted.running.iter().find(|it| it.grant == inquiry.to);
             registrar.cloned().zip(hosted.room.clone())
         });
