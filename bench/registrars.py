@@ -68,6 +68,10 @@ class Node:
         fields = Path(f"/proc/{self.process.pid}/stat").read_text().split()
         return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
+    def starvation(self) -> float:
+        threads = [it.read_text().split() for it in Path(f"/proc/{self.process.pid}/task").glob("*/schedstat")]
+        return sum(int(it[1]) for it in threads) / sum(int(it[0]) for it in threads)
+
     def peak_gib(self) -> float:
         lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
         return sum(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 2**20
@@ -138,23 +142,19 @@ def run() -> dict[str, Any]:
     if args.fail:
         victim = nodes[args.fail == "other"].process
         threading.Timer(args.seconds / 2, victim.send_signal, [signal.Signals[f"SIG{args.signal}"]]).start()
-    before, cores = {it.name: it.cpu_seconds() for it in nodes + ingesters}, {}
-
-    def count_cores() -> None:
-        cores.update({it.name: round((it.cpu_seconds() - before[it.name]) / args.seconds, 2) for it in nodes + ingesters})
-
-    counting = threading.Timer(args.seconds, count_cores)
-    counting.start()
+    before = {it.name: it.cpu_seconds() for it in nodes + ingesters}
     acks = send_logs(ingesters) if ingesters else flush_ids()
-    counting.join()
+    stored = sum(it[2] for it in acks)
     waits = sorted(ended - due for due, ended, records in acks if records)
     ends = sorted(ended for _, ended, records in acks if records)
     return {
-        "acked_per_second": round(sum(it[2] for it in acks) / (ends[-1] - ends[0])),
+        "acked_per_second": round(stored / (ends[-1] - ends[0])),
         "refused": len(acks) - len(waits),
         "ack_seconds": {f"p{it}": round(waits[(len(waits) - 1) * it // 100], 2) for it in (50, 99, 100)},
         "longest_pause": round(max(after - before for before, after in zip(ends, ends[1:], strict=False)), 2),
-        "cores": cores,
+        "cpu_ns_per_record": {it.name: round((it.cpu_seconds() - before[it.name]) * 1e9 / stored) for it in nodes + ingesters},
+        # Above a few tenths, the machine was too busy for any time here to count.
+        "waiting_per_running": round(nodes[-1 if args.fail == "leader" else 0].starvation(), 2),
         "peak_gib": {it.name: round(it.peak_gib(), 2) for it in nodes},
     }
 
