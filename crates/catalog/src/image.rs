@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
-use stratum_dedup::{Manifest, NextPack, Pack};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use stratum_dedup::{Ids, Manifest, NextPack, Pack};
 use stratum_model::Entry;
 use stratum_wire::message;
 
@@ -16,7 +16,7 @@ use crate::{
     error::{CatalogError, Result},
     leader::{read_id_log, rows},
     provenance::Provenance,
-    registrar::LogEntry,
+    registrar::{LogEntry, read_ids},
     state::{Head, Position, Record, State},
 };
 
@@ -109,15 +109,20 @@ impl Image {
 async fn pack_of(entry: &LogEntry, bucket: &dyn Bucket) -> Result<Pack> {
     let mut pack = NextPack::default();
     pack.add(&entry.ids);
-    let reads = Vec::from_iter(entry.files.iter().map(|file| file.read(bucket)));
-    for (file, ids) in entry.files.iter().zip(join_all(reads).await) {
-        pack.add(&ids.ok_or_else(|| {
-            CatalogError::Unavailable(format!(
-                "{} is missing or damaged in the store, and no node has archived its ids yet",
-                file.entry.object
-            ))
-        })?);
+    let reads = Vec::from_iter(entry.files.iter().map(|it| ids_in(&it.entry, bucket)));
+    for ids in try_join_all(reads).await? {
+        pack.add(&ids);
     }
     let (version, ids) = (entry.version, pack.into_ids());
     Ok(Pack { version, ids })
+}
+
+/// Those that the commit of a flushed `file` has left to it. An image cannot do without them.
+pub async fn ids_in(file: &Entry, bucket: &dyn Bucket) -> Result<Ids> {
+    read_ids(file, bucket).await.ok_or_else(|| {
+        CatalogError::Unavailable(format!(
+            "{} is missing or damaged in the store, and no node has archived its ids yet",
+            file.object
+        ))
+    })
 }

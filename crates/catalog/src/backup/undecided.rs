@@ -14,7 +14,7 @@ use super::report::FileCopier;
 use crate::{
     env::Bucket,
     error::{CatalogError, Result},
-    image::Image,
+    image::{Image, ids_in},
     leader::{CopyName, Inspection, Transaction, rows, undecided_uploads},
     protocol::{Change, Operation, OperationId, Outcome},
     provenance::Epoch,
@@ -33,15 +33,21 @@ impl Undecided {
         let mut copies = CopyName::list_from(bucket, last).await?;
         copies.retain(|it| it.version.0 == last.0 + 1);
         let mut commits = Vec::new();
-        for operation in CopyName::latest_operations(bucket, copies).await? {
-            let is_whole = match &operation.change {
-                Change::Commit { entry: None, .. } => true,
-                Change::Commit {
-                    entry: Some(it), ..
-                } => bucket.has(&it.object).await?,
-                _ => false,
+        for mut operation in CopyName::latest_operations(bucket, copies).await? {
+            let Change::Commit {
+                entry, ids, grants, ..
+            } = &mut Arc::make_mut(&mut operation).change
+            else {
+                continue;
             };
-            commits.extend(is_whole.then_some(operation));
+            match entry {
+                Some(file) if !bucket.has(&file.object).await? => continue,
+                Some(file) if ids.is_empty() && !grants.is_empty() => {
+                    *ids = Arc::new(ids_in(file, bucket).await?)
+                }
+                _ => {}
+            }
+            commits.push(operation);
         }
         let mut uploads = Vec::new();
         for file in undecided_uploads(bucket, state, &found.history.epochs, last).await? {

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{
-    log::{LogEntry, LoggedFile},
+    log::{LogEntry, LoggedFile, read_ids},
     messages::{Feed, Poll},
     service::Registrar,
 };
@@ -165,13 +165,11 @@ impl Registrar {
     /// Only the file of an earlier epoch has to be read.
     async fn ids_of(&self, file: &LoggedFile) -> Option<Arc<Ids>> {
         let claimed = (self.claims.lock()).granted_ids(OperationId::of(&file.entry.object));
-        match claimed {
-            Some(ids) => Some(ids),
-            None => Some(
-                self.shard
-                    .part_of(&Arc::new(file.read(&*self.bucket).await?)),
-            ),
+        if claimed.is_some() {
+            return claimed;
         }
+        let all = read_ids(&file.entry, &*self.bucket).await?;
+        Some(self.shard.part_of(&Arc::new(all)))
     }
 
     async fn keep_archiving(

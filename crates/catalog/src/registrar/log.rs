@@ -50,31 +50,32 @@ pub struct LoggedFile {
 message!(LoggedFile { 1 entry, 2 shards });
 
 impl LoggedFile {
-    /// Tries for as long as the bucket is silent. `None` if the file is lost, damaged or gives only errors.
-    pub async fn read(&self, bucket: &dyn Bucket) -> Option<Ids> {
-        let (object, mut errors) = (&self.entry.object, 0);
-        while errors < READ_ERRORS_MAX {
-            match bucket.ids_in(&self.entry).await {
-                Ok(Some(ids)) => return Some(ids),
-                Ok(None) => break,
-                Err(error) => {
-                    tracing::warn!(%object, %error, "could not read the ids of a flushed file");
-                    let others = bucket.id_segments();
-                    let is_own = !error.is_unanswered() && others.check_no_stand_in().await.is_ok();
-                    errors = if is_own { errors + 1 } else { 0 };
-                }
-            }
-            sleep(RETRY_PAUSE).await;
-        }
-        tracing::error!(%object, "stored ids are lost or damaged, so some retries may be stored twice");
-        metrics::counter!("stratum_catalog_damaged_id_reads_total").increment(1);
-        None
-    }
-
     /// Covers its ids, which this `version` added. Rows answer for them if they are lost.
     pub fn cutoff(&self, version: Version) -> Cutoff {
         Cutoff::through(Some(version), Some(self.entry.times.hull().max))
     }
+}
+
+/// Reads a logged `file`, and tries for as long as the bucket is silent.
+/// `None` if it is lost, damaged or gives only errors.
+pub async fn read_ids(file: &Entry, bucket: &dyn Bucket) -> Option<Ids> {
+    let (object, mut errors) = (&file.object, 0);
+    while errors < READ_ERRORS_MAX {
+        match bucket.ids_in(file).await {
+            Ok(Some(ids)) => return Some(ids),
+            Ok(None) => break,
+            Err(error) => {
+                tracing::warn!(%object, %error, "could not read the ids of a flushed file");
+                let others = bucket.id_segments();
+                let is_own = !error.is_unanswered() && others.check_no_stand_in().await.is_ok();
+                errors = if is_own { errors + 1 } else { 0 };
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    tracing::error!(%object, "stored ids are lost or damaged, so some retries may be stored twice");
+    metrics::counter!("stratum_catalog_damaged_id_reads_total").increment(1);
+    None
 }
 
 /// Shards, by their numbers.

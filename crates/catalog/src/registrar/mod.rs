@@ -31,7 +31,7 @@ mod service;
 pub use self::{
     follow::LeaderLink,
     hosted::Registrars,
-    log::{LogEntry, LoggedFile, ShardSet},
+    log::{LogEntry, LoggedFile, ShardSet, read_ids},
     messages::{Assignment, Feed, Grant, Inquiry, Owner, Poll},
     room::{Admitted, IdRoom},
 };

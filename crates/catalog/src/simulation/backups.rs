@@ -217,6 +217,9 @@ fn live_in(source: &Universe, shared: Version, own: &Image) -> OrdMap<ObjectName
         let others = others.filter(|it| it.time >= own.head.timeline.dropped_before());
         let events = BTreeSet::from_iter(others.map(|it| it.event));
         assert!(events.is_disjoint(&rows.map(|it| it.event).collect()));
+        let is_known =
+            |(kind, id): (IdKind, Id)| own.packs.iter().any(|it| it.ids[kind].contains(id));
+        assert!(oracle.evidence.ids_in(&entry.object).iter().all(is_known));
         live.insert(entry.object.clone(), entry.clone());
     }
     live
