@@ -1,7 +1,5 @@
 # Ids leave the leader
 
-**This is not in the product.** It has not yet been attacked by anyone else, and no run of the fault checker has passed with it. Its code is commit 7958b037.
-
 ## The problem
 
 Every record's id passed through the leader. It was looked up twice, compared with its whole group on the sequencer's one task, and written to SlateDB and `commits/`
