@@ -124,7 +124,10 @@ impl Cluster {
                 new_store_level: self.new_store_level,
                 ..Config::default()
             }),
-            settings: self.settings,
+            settings: Settings {
+                id_shards: Some(self.universe.stored.lock().id_shards as u32),
+                ..self.settings
+            },
             is_new_store,
         };
         (process, context)

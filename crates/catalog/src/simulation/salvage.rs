@@ -36,6 +36,7 @@ use crate::{
     rebuild::RecoveryWarning,
     recover::recover_in,
     state::Head,
+    system::ClusterManifest,
 };
 
 const ROUNDS: usize = 3;
@@ -74,9 +75,18 @@ pub async fn story(universe: Arc<Universe>) {
         }
         let sleeper = stop(&cluster).await;
         lose_and_recover(&cluster, &backups).await;
+        adopt_shards(&universe);
         resume(&cluster, sleeper, &quiet).await;
     }
     faults::end(&cluster, &quiet, GRACE).await;
+}
+
+/// A recovery that finds no settings makes one shard of all. Real nodes read that from its manifest as they start.
+fn adopt_shards(universe: &Universe) {
+    let stored = &mut *universe.stored.lock();
+    let manifest: ClusterManifest =
+        serde_json::from_slice(&stored.control["cluster/charter.json"]).unwrap();
+    stored.id_shards = manifest.settings.id_shards();
 }
 
 /// In the middle of their work, and perhaps of a takeover. Returns a leader that is only suspended.
