@@ -342,6 +342,7 @@ impl<'a> Rebuilt<'a> {
         let stamps = stamps.filter(|it| it.saturating_sub(now) > READING_LAG_MAX);
         clock.stamped_until = stamps.max().unwrap_or_default();
         state.seal(Arc::new(Head {
+            id_shards: Some(settings.id_shards()),
             version,
             clock,
             next_entry: live.len() as u64,

@@ -55,8 +55,10 @@ pub struct Head {
     pub former_ids_before: Option<Nanos>,
     pub numbering: Numbering,
     pub level: Level,
+    /// Into how many shards the last recovery divided the ids, if there was one.
+    pub id_shards: Option<usize>,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 110 former_ids_before, 130 numbering, 180 level });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 110 former_ids_before, 130 numbering, 160 id_shards, 180 level });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.
