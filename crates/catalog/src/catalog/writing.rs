@@ -250,6 +250,8 @@ impl Catalog {
         // Heartbeats may be seconds apart. A file's name is the last trace of the commits before it,
         // should all else be put back from a backup.
         let revision = self.link.contact.read(Contact::revision);
+        // No leader wrote a recovery's version, so a file named by it would pass for another history's.
+        let revision = revision.filter(|it| it.epoch != 0);
         let revision = revision.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
         let ticket = self.latest().ok().and_then(|it| it.heartbeat.ticket);
         let own = (self.link.names).next(ticket, self.link.context.host.random());

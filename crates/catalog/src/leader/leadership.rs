@@ -7,7 +7,7 @@ use std::{
     future::poll_fn,
     pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     task::Poll,
@@ -75,6 +75,8 @@ pub struct Leadership {
     /// Whether the bucket has refused a plain write since. A metadata DB may also fail by itself.
     pub lacks_room: AtomicBool,
     pub ended: CancellationToken,
+    /// Why the catalog cannot be used, if that ended it.
+    pub obstacle: OnceLock<CatalogError>,
     /// The catalog had durably reached this version when the leadership began.
     pub version_min: Version,
 }
@@ -98,7 +100,18 @@ impl Leadership {
             metadata_db_failed: ended.child_token(),
             lacks_room: AtomicBool::new(false),
             ended,
+            obstacle: OnceLock::new(),
         }
+    }
+
+    /// Whoever sees it end knows the obstacle by then, however long the rest takes to close.
+    pub fn end_with(&self, result: Result<()>) {
+        match result {
+            Ok(()) => {}
+            Err(error) if error.is_retryable() => tracing::warn!(%error, "cannot go on leading"),
+            Err(error) => _ = self.obstacle.set(error),
+        }
+        self.ended.cancel();
     }
 
     pub fn confirm(&self, confirmation: Confirmation) {
@@ -159,6 +172,12 @@ impl Leadership {
         (self.confirmation)
             .wait_until(|it| it.is_none_or(is_met))
             .await;
+    }
+
+    /// Whether no successor had begun to open the metadata DB before this call.
+    pub async fn has_no_successor(&self) -> bool {
+        let seen = self.ended.run_until_cancelled(self.until_seen_afresh());
+        seen.await.is_some() && (self.holds_lock)()
     }
 
     pub fn demands(&self) -> u64 {

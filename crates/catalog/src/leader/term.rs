@@ -36,7 +36,8 @@ use crate::{
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_mins(3);
 
 /// Leads until the leadership ends or the metadata DB fails, which ends it. Calls `announce` once it can
-/// answer. `was_following` tells whether a leader confirmed this node's replica a moment ago.
+/// answer. `was_following` tells whether a leader confirmed this node's replica a moment ago. It fails
+/// only if it cannot open the metadata DB. A later error is left with the leadership.
 pub async fn lead(
     context: Context,
     leadership: Arc<Leadership>,
@@ -206,22 +207,20 @@ pub async fn lead(
         .run_until_cancelled(serve)
         .await
         .unwrap_or(Ok(()));
-    // What a successor has written since makes this node's metadata DB look old.
-    let result = result.map_err(|error| {
-        if leadership.is_confirmed() {
-            error
-        } else {
-            CatalogError::unavailable(error)
+    leadership.end_with(match result {
+        // What a successor has written since makes this node's metadata DB look old.
+        Err(error) if !error.is_retryable() && !leadership.has_no_successor().await => {
+            Err(CatalogError::unavailable(error))
         }
+        result => result,
     });
-    leadership.ended.cancel();
     let mark = async {
         if let Some(watermark) = last_watermark {
             watermark.write_last().await.ok();
         }
     };
     futures::join!(metadata_db.close(), mark);
-    result
+    Ok(())
 }
 
 /// Reads the bucket's clock. After a jump it does so more often, to notice soon if that is undone.

@@ -219,7 +219,8 @@ async fn hold(
     let (closing, closed) = oneshot::channel();
     let term = run_term(link.clone(), leadership.clone());
     link.context.host.spawn(Box::pin(async move {
-        closing.send(term.await).ok();
+        term.await;
+        closing.send(()).ok();
     }));
     let until_it_may_resign = |last: Option<Instant>| {
         let since = last.map_or(RESIGNATION_PERIOD, |last| host.since(last));
@@ -288,21 +289,18 @@ async fn hold(
     leadership.ended.cancel();
     tracing::info!(reason, "no longer leading the catalog");
     metrics::gauge!("stratum_catalog_leader").set(0);
-    let close = async {
-        if let Ok(Err(error)) = closed.await {
-            (obstacle, rest) = (Some(error), REST_AFTER_UNUSABLE_CATALOG);
-        }
-    };
-    timeout(HANDOVER_TIMEOUT, join(elector.leave(), close))
+    timeout(HANDOVER_TIMEOUT, join(elector.leave(), closed))
         .await
         .ok();
+    if let Some(error) = leadership.obstacle.get() {
+        (obstacle, rest) = (Some(error.clone()), REST_AFTER_UNUSABLE_CATALOG);
+    }
     link.point_at(Target::Unknown);
     obstacle.into_iter().for_each(|error| link.obstruct(error));
     rest
 }
 
-/// Fails only if the catalog cannot be used.
-async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) -> Result<()> {
+async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) {
     let began = link.context.host.now();
     let confirmed = link.contact.read(|contact| contact.confirmed);
     let was_following = confirmed.is_some_and(|heard| began < heard.asked + FOLLOWED_WITHIN);
@@ -314,15 +312,15 @@ async fn run_term(link: Arc<Link>, leadership: Arc<Leadership>) -> Result<()> {
     };
     let term = async {
         restore_if_cold(&link.context, &leadership).await?;
-        leader::lead(link.context.clone(), leadership, was_following, announce).await
+        leader::lead(
+            link.context.clone(),
+            leadership.clone(),
+            was_following,
+            announce,
+        )
+        .await
     };
-    match term.await {
-        Err(error) if error.is_retryable() => {
-            tracing::warn!(%error, "cannot go on leading");
-            Ok(())
-        }
-        result => result,
-    }
+    leadership.end_with(term.await);
 }
 
 /// Only a node that has seen no catalog can have been started on a backup. A failure ends the leadership.

@@ -164,7 +164,12 @@ impl MetadataDb for SimulatedMetadataDb {
         }
     }
 
-    async fn close(&self) {}
+    async fn close(&self) {
+        let time = self.universe.network.lock().metadata_db_closing;
+        if !time.is_zero() {
+            tokio::time::sleep(time).await;
+        }
+    }
 }
 
 fn replay(rows: &mut OrdMap<Bytes, Bytes>, batch: &Batch) {

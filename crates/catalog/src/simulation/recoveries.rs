@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use itertools::Itertools;
 use stratum_model::{Delivery, Entry, HOUR, Kind, Lineage, ObjectName, Signal, Tenant, TimeRange};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
-    cluster::Cluster,
+    cluster::{Cluster, Role},
     row::Row,
     salvage::{Files, OPERATOR, recover},
     scenarios::{LEADER, check, check_with, seconds, soon_collected},
@@ -34,12 +34,16 @@ async fn lose(cluster: &Cluster, folders: &[&str]) -> BTreeMap<String, Bytes> {
     stored.control.extract_if(.., is_lost).collect()
 }
 
-/// Starts one node on the outcome.
-async fn recover_all(cluster: &Cluster) {
+async fn recover_only(cluster: &Cluster) {
     let recovery = recover(cluster, InDoubt::KeepAll).await.unwrap();
     let head = cluster.universe.stored.lock().metadata_db[&rows::HEAD_KEY].clone();
     let head: Head = rows::decode(&head).unwrap();
     (cluster.universe.oracle.lock()).recovered(&head, &recovery, false);
+}
+
+/// Starts one node on the outcome.
+async fn recover_all(cluster: &Cluster) {
+    recover_only(cluster).await;
     cluster.start(LEADER, cluster.member(LEADER).role);
     cluster.expect_service(LEADER, seconds(25)).await;
 }
@@ -211,5 +215,40 @@ fn a_foreign_file_gives_up_one_row_for_each_live_one_that_was_sent_alike() {
         let rows = rows.filter(|row| row.event >= stored.event);
         let rows = Vec::from_iter(rows.copied().sorted_by_key(|row| row.event));
         assert_eq!(rows, [stored, alike, apart]);
+    });
+}
+
+#[test]
+fn an_outdated_catalog_is_reported_however_slowly_it_closes() {
+    check(10, |cluster| async move {
+        let universe = &cluster.universe;
+        let old = universe.stored.lock().metadata_db.clone();
+        for _ in 0..3 {
+            cluster.expect_service(LEADER, seconds(5)).await;
+        }
+        lose(&cluster, &[]).await;
+        universe.stored.lock().metadata_db = old;
+        universe.network.lock().metadata_db_closing = seconds(5);
+        let catalog = cluster.start(LEADER, Role::All).worker.catalog;
+        let ready = timeout(seconds(10), catalog.ready_or_unusable()).await;
+        let error = ready.expect("it goes on trying").unwrap_err();
+        assert!(error.to_string().contains("catalog/ is older"), "{error}");
+    });
+}
+
+#[test]
+fn no_file_is_named_between_a_recovery_and_its_first_leader() {
+    check(5, |cluster| async move {
+        let universe = &cluster.universe;
+        universe.oracle.lock().skips_rebuilds = true;
+        lose(&cluster, &[]).await;
+        recover_only(&cluster).await;
+        universe.stored.lock().is_full = Some(true);
+        let catalog = cluster.start(LEADER, Role::All).worker.catalog;
+        timeout(seconds(30), catalog.ready()).await.unwrap();
+        let name = catalog.new_object(&Tenant::default(), Kind::Data);
+        assert!(name.unwrap_err().is_retryable());
+        universe.stored.lock().is_full = None;
+        cluster.expect_service(LEADER, seconds(25)).await;
     });
 }

@@ -48,6 +48,7 @@ pub struct Network {
     pub delays: BTreeMap<(Place, Place), Duration>,
     /// Each way, in place of the usual, which is far slower than SlateDB.
     pub metadata_db_opening_millis: Option<Range<u64>>,
+    pub metadata_db_closing: Duration,
     pub bucket_requests: u64,
     /// The nodes whose endpoint now leads to another store, but for a metadata DB that they have open.
     pub repointed: BTreeMap<Place, Arc<Universe>>,
