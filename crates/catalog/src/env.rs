@@ -3,7 +3,10 @@
 //!
 //! Sleeps and timeouts go straight to Tokio, whose clock a simulation can drive.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, future::poll_fn, path::Path, pin::Pin, sync::Arc, task::Poll,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -202,4 +205,16 @@ pub async fn within<T>(
 /// store gives up on one that falls silent.
 pub fn transfer_time(bytes: usize) -> Duration {
     Duration::from_micros(10 * bytes.saturating_sub(64 << 10) as u64)
+}
+
+/// `None` as soon as the `work` is woken while the condition no longer `holds`. It can be taken up again later.
+pub async fn poll_while<F: Future>(
+    holds: impl Fn() -> bool,
+    mut work: Pin<&mut F>,
+) -> Option<F::Output> {
+    let poll = poll_fn(move |context| match holds() {
+        true => work.as_mut().poll(context).map(Some),
+        false => Poll::Ready(None),
+    });
+    poll.await
 }

@@ -30,6 +30,15 @@ pub enum CatalogError {
 }
 
 impl CatalogError {
+    pub(crate) fn other_shards() -> Self {
+        Self::Unusable(
+            "it was recovered with another number of id shards than this process has read from \
+             cluster/. Start it again. If cluster/ is from before that recovery, stop every node, \
+             delete that and catalog/store/, and run `stratum recover`"
+                .into(),
+        )
+    }
+
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable(_))
     }

@@ -61,6 +61,7 @@ impl Image {
         history: Provenance,
         id_shards: usize,
     ) -> Result<Self> {
+        state.head().check_id_shards(id_shards)?;
         let (manifests, entries) = read_id_log(metadata_db, id_shards).await?;
         let packs = Vec::from_iter(entries.iter().map(|it| pack_of(it, bucket).boxed()));
         Ok(Self {

@@ -104,7 +104,13 @@ impl Catalog {
                 ids: &ids,
             };
             match asking.hold(holder, newest).await {
-                Ok(known) => return Ok(known),
+                Ok(known) => {
+                    // A claim checks the other ids again, but these lead to an ack with no commit.
+                    if !known.stored.is_empty() {
+                        self.link.confirm_registrars(assignment, timeout).await?;
+                    }
+                    return Ok(known);
+                }
                 Err(failure) => self.link.note_failure(assignment, failure)?,
             }
         }

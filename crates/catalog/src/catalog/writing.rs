@@ -269,6 +269,7 @@ impl Catalog {
     async fn attempt(&self, mut operation: Operation) -> Result<Reply> {
         if let Change::Commit { ids, .. } = &operation.change
             && operation.file.is_none()
+            && operation.id.began <= self.link.contact.read(Contact::newest_version)
             && let Some(assignment) = &self.link.direct_registrars()
         {
             let (context, tenant) = (&self.link.context, &operation.change.tenant());

@@ -4,13 +4,11 @@
 //! seen its lease again it answers nothing, writes and deletes nothing, and counts no time.
 
 use std::{
-    future::poll_fn,
     pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
-    task::Poll,
     time::Duration,
 };
 
@@ -24,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    env::{Host, Permit},
+    env::{Host, Permit, poll_while},
     error::{CatalogError, Result},
     running_time::RunningTime,
     watched::Watched,
@@ -137,11 +135,7 @@ impl Leadership {
         let mut work = pin!(work);
         loop {
             self.until_valid().await.ok()?;
-            let until_it_lapses = poll_fn(|context| match self.is_valid() {
-                true => work.as_mut().poll(context).map(Some),
-                false => Poll::Ready(None),
-            });
-            if let Some(done) = until_it_lapses.await {
+            if let Some(done) = poll_while(|| self.is_valid(), work.as_mut()).await {
                 return Some(done);
             }
         }

@@ -79,16 +79,7 @@ pub async fn load(
         ));
     };
     let head: Arc<Head> = Arc::new(rows::decode(&head)?);
-    if head
-        .id_shards
-        .is_some_and(|it| it != context.settings.id_shards())
-    {
-        return Err(CatalogError::Unusable(
-            "it has been recovered with another number of id shards than this node knows: restart \
-             the node"
-                .into(),
-        ));
-    }
+    head.check_id_shards(context.settings.id_shards())?;
     let version = head.version;
     let (epochs, witnesses, state) = futures::try_join!(
         Epochs::read(metadata_db, version, epoch),

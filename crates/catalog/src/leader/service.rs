@@ -156,6 +156,10 @@ impl Leader {
             Request::Apply(_) if self.leadership.metadata_db_failed.is_cancelled() => {
                 Reply::Overloaded
             }
+            // It was named before the store was restored.
+            Request::Apply(operation) if operation.id.began > self.state().version() => {
+                Reply::Outcome(Outcome::Forgotten, None)
+            }
             Request::Apply(operation) => {
                 if let Change::Commit { .. } = operation.change {
                     self.commits.lock().count(self.clocks.uptime());

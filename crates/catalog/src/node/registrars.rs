@@ -62,8 +62,7 @@ impl Link {
         (self.contact).read(|it| Some(it.latest?.heartbeat.registrars_digest))
     }
 
-    /// `None` if ids are to go through the leader. They are those of the leader that was last heard, so
-    /// their answers are of its history.
+    /// `None` if ids are to go through the leader. They are those of the leader that was last heard.
     pub fn direct_registrars(&self) -> Option<Arc<Assignment>> {
         let assignment = self.context.registrars.assignment();
         let digest = assignment.digest();
@@ -75,6 +74,15 @@ impl Link {
             && !self.store_instance.standing().is_observer
             && !has_failed;
         is_direct.then_some(assignment)
+    }
+
+    /// Fails unless they are still the leader's. One that has been deposed may not know it, and may have
+    /// outlived a restore that lacks some of its ids' rows.
+    pub async fn confirm_registrars(&self, assignment: &Assignment, limit: Duration) -> Result<()> {
+        match self.heartbeat(limit).await?.heartbeat.registrars_digest == assignment.digest() {
+            true => Ok(()),
+            false => Err(CatalogError::unavailable("a registrar has been replaced")),
+        }
     }
 
     /// After a direct call. It fails unless the leader might do better.

@@ -97,7 +97,7 @@ pub(crate) async fn recover_in(
         if surviving.last_commit.redo_logged_files(bucket).await? {
             surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
         }
-        surviving.known_settings = known_settings;
+        surviving.adopt_settings(known_settings)?;
         surviving.open_files(files, in_doubt, progress).await?;
         let mut rebuilt = Rebuilt::from(&surviving, context, files, in_doubt).await?;
         let settings = surviving.settings();

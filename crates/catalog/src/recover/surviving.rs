@@ -49,7 +49,7 @@ pub(super) struct SurvivingObjects {
     claimed: HashSet<ObjectName>,
     pub segments: Manifest,
     /// As the cluster manifest has them, unless that is lost.
-    pub known_settings: Option<Settings>,
+    known_settings: Option<Settings>,
     /// The paths of what could not be read, and is passed over.
     pub damaged: Vec<String>,
     /// The highest version of which there is any trace.
@@ -341,11 +341,27 @@ impl SurvivingObjects {
         copied.chain(saved).fold(self.newest.0, Ord::max)
     }
 
-    /// They never change.
+    /// They change only in a recovery that finds none.
     pub fn settings(&self) -> Option<Settings> {
+        self.known_settings.or(self.last_used_settings())
+    }
+
+    /// Takes those of the cluster manifest, unless that is lost. One shard can read the segments of any number, but
+    /// several would miss most ids in the segments of one.
+    pub fn adopt_settings(&mut self, known: Option<Settings>) -> Result<()> {
+        self.known_settings = known;
+        match [known, self.last_used_settings()].map(|it| it.map(|it| it.id_shards())) {
+            [Some(known), Some(used)] if known > 1 && known != used => {
+                Err(CatalogError::other_shards())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn last_used_settings(&self) -> Option<Settings> {
         let copied = self.last_commit.copies.first().map(|it| it.settings);
         let saved = self.checkpoints.first().and_then(|it| it.settings);
-        self.known_settings.or(copied).or(saved)
+        copied.or(saved)
     }
 
     /// The store's feature level. If the manifest and the last commit are both lost it may be any,

@@ -3,11 +3,10 @@
 //!
 //! Polling waits for none of the others, since the leader takes silence for death.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::{FutureExt, StreamExt, future::join_all, stream};
-use parking_lot::Mutex;
 use stratum_dedup::{Archiver, Ids, Manifest, NextPack, Now, Pack, Update};
 use stratum_model::{Kind, ObjectName, Tenant};
 use tokio::{
@@ -21,9 +20,10 @@ use super::{
     service::Registrar,
 };
 use crate::{
-    env::Condition,
+    env::{Condition, poll_while},
     protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::first_segment_unique,
+    watched::Watched,
 };
 
 /// How often the archiver looks for work, unless the memtable fills up. Looking costs no request.
@@ -34,6 +34,8 @@ const WITHDRAWALS_AT_ONCE_MAX: usize = 256;
 const UNARCHIVED_FILES_MAX: usize = 256;
 /// Until then, the file is the only durable copy of its ids.
 const UNARCHIVED_FILE_AGE_MAX: Duration = Duration::from_secs(30);
+/// A registrar that is in touch is fed many times in that, and a recovery seldom fits in it.
+const FEED_LIFETIME: Duration = Duration::from_secs(8);
 
 /// Only a hint of what to read ahead. It may be missing, or older than the manifest in the metadata DB.
 pub(super) const MANIFEST_COPY_PATH: &str = "ids/manifest";
@@ -45,6 +47,9 @@ pub trait LeaderLink: Send + Sync {
     /// Makes one attempt. If that fails it pauses, and returns `None`.
     async fn try_to_ask(&self, request: Request) -> Option<Reply>;
 }
+
+/// When the last feed was asked for, and the times that it told.
+type LastFeed = Watched<(Instant, Now)>;
 
 impl Registrar {
     /// It runs until the leader has deposed it, or it has `ended`.
@@ -74,7 +79,10 @@ impl Registrar {
         };
         // While one feed is being applied no claim is freed, so few commits can follow it.
         let (feeds, to_apply) = mpsc::unbounded_channel();
-        let (mut to_apply, now) = (Some(to_apply), Arc::new(Mutex::default()));
+        let (mut to_apply, last_feed) = (
+            Some(to_apply),
+            Arc::new(LastFeed::new((self.host.now(), Now::default()))),
+        );
         let (mut proposed, mut proposals) = (Update::default(), 0);
         loop {
             if poll.proposal.is_none() {
@@ -83,6 +91,7 @@ impl Registrar {
                 poll.proposal = (proposed.manifest()).map(|it| (proposals, Arc::new(it.clone())));
             }
             (poll.is_urgent, poll.is_failing) = (self.index.is_awaited(), self.is_failing());
+            let asked = self.host.now();
             let reply = tokio::select! {
                 biased;
                 reply = leader.try_to_ask(Request::FollowIds(Arc::new(poll.clone()))) => reply,
@@ -93,11 +102,12 @@ impl Registrar {
                 Some(_) => return,
                 None => continue,
             };
-            *now.lock() = Now {
+            let now = Now {
                 uptime: feed.uptime,
                 dropped_before: feed.head.timeline.dropped_before(),
                 expiry: feed.head.id_expiry(&self.settings),
             };
+            last_feed.update(|it| *it = (asked, now));
             let saved = poll.proposal.take_if(|it| it.0 <= feed.saved);
             let update = saved.map(|_| std::mem::take(&mut proposed));
             (self.index).publish(update.unwrap_or_default(), feed.head.version, feed.uptime);
@@ -109,7 +119,9 @@ impl Registrar {
                 self.index.restore(Manifest::clone(&manifest));
                 self.spawn(|this| async move { this.index.warm(&manifest).await });
                 self.spawn(|this| this.keep_applying(to_apply));
-                self.spawn(|this| this.keep_archiving(leader.clone(), feed.term, now.clone()));
+                self.spawn(|this| {
+                    this.archive_while_fed(leader.clone(), feed.term, last_feed.clone())
+                });
                 self.spawn(|this| this.keep_withdrawing(leader.clone()));
             }
             poll.received = Some(feed.head.version);
@@ -172,11 +184,27 @@ impl Registrar {
         Some(self.shard.part_of(&Arc::new(all)))
     }
 
-    async fn keep_archiving(
+    /// One that was paused may have slept through a recovery. It must not then upload ids whose rows that has
+    /// given up, nor delete segments that it has listed.
+    async fn archive_while_fed(
         self: Arc<Self>,
         leader: Arc<dyn LeaderLink>,
         term: u64,
-        now: Arc<Mutex<Now>>,
+        last_feed: Arc<LastFeed>,
+    ) {
+        let is_recent = |it: &(Instant, Now)| self.host.age(it.0) < FEED_LIFETIME;
+        let mut work = pin!(self.keep_archiving(leader, term, &last_feed));
+        loop {
+            last_feed.wait_until(is_recent).await;
+            poll_while(|| last_feed.read(is_recent), work.as_mut()).await;
+        }
+    }
+
+    async fn keep_archiving(
+        self: &Arc<Self>,
+        leader: Arc<dyn LeaderLink>,
+        term: u64,
+        last_feed: &LastFeed,
     ) {
         let first = (self.shard).mark(first_segment_unique(term, self.host.random()));
         let (mut archiver, grant) = (Archiver::new(self.index.clone(), first), self.grant);
@@ -190,8 +218,7 @@ impl Registrar {
             })
         });
         loop {
-            let now = *now.lock();
-            match archiver.step(now).await {
+            match archiver.step(last_feed.read(|it| it.1)).await {
                 Ok(true) if self.shard.count == 1 => self.spawn(Self::copy_manifest),
                 Ok(true) => {}
                 Ok(false) => _ = timeout(ARCHIVER_PAUSE, self.index.until_due()).await,

@@ -157,8 +157,9 @@ impl Registrar {
         room: Option<Admitted>,
     ) -> Option<bool> {
         let take = async {
-            self.until_applied(Version(0)).await;
-            while self.index.is_backlogged() {
+            // The leader could decide no commit that is named by a later version, so nothing would free its claim.
+            self.until_applied(commit.began).await;
+            while self.index.is_backlogged_among(self.shard.count) {
                 sleep(ROOM_LOOK_PERIOD).await;
             }
             loop {
@@ -177,7 +178,7 @@ impl Registrar {
         let Some(claim) = timeout(WAIT_MAX, take).await.ok()? else {
             return Some(true);
         };
-        let dropped_before = self.until_applied(Version(0)).await;
+        let dropped_before = self.until_applied(commit.began).await;
         if logged(
             self.index
                 .conflicts_with(ids, commit.began, dropped_before)

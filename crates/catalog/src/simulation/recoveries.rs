@@ -252,3 +252,22 @@ fn no_file_is_named_between_a_recovery_and_its_first_leader() {
         cluster.expect_service(LEADER, seconds(25)).await;
     });
 }
+
+#[test]
+fn a_recovery_refuses_a_manifest_that_would_divide_the_segments_of_one_shard() {
+    check(1, |cluster| async move {
+        cluster.universe.oracle.lock().skips_rebuilds = true;
+        lose(&cluster, &["cluster/"]).await;
+        let settings = Settings {
+            id_shards: Some(3),
+            ..cluster.settings
+        };
+        let (_, context) = cluster.context(OPERATOR, false);
+        let manifest = ClusterManifest::new(settings, Level::NEWEST);
+        manifest.copy_to(&*context.bucket).await.unwrap();
+        let refusal = recover(&cluster, InDoubt::KeepAll).await.err();
+        assert_eq!(refusal, Some(crate::CatalogError::other_shards()));
+        lose(&cluster, &["cluster/", "catalog/store/"]).await;
+        recover_all(&cluster).await;
+    });
+}

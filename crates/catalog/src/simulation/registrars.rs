@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
 use stratum_dedup::{Id, IdKind, Ids, Receipt, Shard};
-use stratum_model::{Entry, Lineage, Nanos, Tenant};
+use stratum_model::{Entry, Lineage, Nanos, Tenant, Version};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -384,5 +384,34 @@ fn a_file_that_is_lost_before_its_ids_are_archived_stops_no_write_and_moves_the_
             assert!(lost.version > files[0].began && lost.before < process.wall_clock());
             oracle.lock().damaged.clear();
         }
+    });
+}
+
+/// Had the store been restored meanwhile, their rows might be gone.
+#[test]
+fn registrars_that_have_lost_their_leader_vouch_for_no_id() {
+    check(|cluster| async move {
+        let member = cluster.member(INGESTERS[0]);
+        assert!(is_committed(&commit(&member, 1, ids(0)).await));
+        sleep(seconds(1)).await;
+        cluster.member(LEADER).process.kill();
+        let cuts = REGISTRARS.map(|node| (Place::Node(node), Place::Bucket));
+        cluster.universe.network.lock().cuts.extend(cuts);
+        let catalog = member.worker.catalog;
+        let known = catalog.hold(catalog.new_holder(), ids(0), seconds(1));
+        assert!(known.await.is_err());
+    });
+}
+
+/// As is one that was named before the store was restored.
+#[test]
+fn a_commit_of_a_version_to_come_keeps_no_other_from_its_ids() {
+    check(|cluster| async move {
+        let [one, other] = INGESTERS.map(|node| cluster.member(node));
+        let mut file = upload(&one, 1).await;
+        file.object.began = Version(1 << 20);
+        let outcome = one.worker.catalog.commit(file, ids(0)).await;
+        assert_eq!(outcome, Ok(CommitOutcome::BelowFloor));
+        assert!(is_committed(&commit(&other, 1, ids(0)).await));
     });
 }

@@ -23,7 +23,10 @@ use super::{
     snapshot::Snapshot,
     timeline::Timeline,
 };
-use crate::settings::Settings;
+use crate::{
+    error::{CatalogError, Result},
+    settings::Settings,
+};
 
 /// The catalog at one version. Clones share their memory.
 #[derive(Clone, Default)]
@@ -70,6 +73,14 @@ pub struct Revision {
 message!(Revision { 1 version, 2 epoch });
 
 impl Head {
+    /// Before the ids are read as those of so many shards.
+    pub(crate) fn check_id_shards(&self, count: usize) -> Result<()> {
+        match self.id_shards.is_none_or(|it| it == count) {
+            true => Ok(()),
+            false => Err(CatalogError::other_shards()),
+        }
+    }
+
     pub fn revision(&self) -> Revision {
         Revision {
             version: self.version,

@@ -294,7 +294,12 @@ impl IdIndex {
 
     /// Whether so many ids wait to be archived that no more should be added.
     pub fn is_backlogged(&self) -> bool {
-        let (least, most) = UNARCHIVED_BYTES.into_inner();
+        self.is_backlogged_among(1)
+    }
+
+    /// The same, for one of so many `shards`, which a small node may have to hold all at once.
+    pub fn is_backlogged_among(&self, shards: usize) -> bool {
+        let (least, most) = (UNARCHIVED_BYTES.start() / shards, *UNARCHIVED_BYTES.end());
         self.tables.lock().active.memory_bytes() > (self.memory_bytes / 4).clamp(least, most)
     }
 
