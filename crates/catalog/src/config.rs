@@ -43,6 +43,8 @@ pub struct Config {
     /// What its registrars may spend on ids. An hour of blocks takes about 9 bytes each. With less it
     /// forgets nothing, but late and retried blocks cost reads of the bucket.
     pub id_memory_bytes: usize,
+    /// Records a second, from which on it gives the shards of the ids to other nodes when it leads.
+    pub spread_ids_above: u64,
     /// A commit with more ids is logged without them, if its file has them. Only tests choose another.
     pub logged_ids_max: usize,
     /// Counts the files that await compaction, for the status. The leader runs it for nodes that
@@ -74,6 +76,8 @@ impl Default for Config {
             may_raise_format: true,
             checks_uploads: true,
             id_memory_bytes: 256 << 20,
+            // Their ids then take about a quarter of a core, and 100 MB/s of uploads.
+            spread_ids_above: 500_000,
             // About as many bytes as the rest of a commit leaves in the metadata DB and its copy.
             logged_ids_max: 128,
             backlog: Arc::new(|_, _, _| 0),

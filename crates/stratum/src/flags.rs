@@ -168,9 +168,12 @@ pub struct Flags {
     /// For a new store: how long most ids are kept. Older retries are found among the rows, which costs reads [default: 12h]
     #[arg(long, env = "STRATUM_ID_WINDOW", value_parser = parse_duration)]
     pub id_window: Option<Duration>,
-    /// For a new store: divides the ids among this many registrars, on the nodes with the catalog role. One runs on the leader [default: 1]
+    /// For a new store: divides the ids among this many registrars [default: 1 to 8, by --memory; in a folder, 1]
     #[arg(long, env = "STRATUM_ID_SHARDS", value_parser = clap::value_parser!(u32).range(1..=64))]
     pub id_shards: Option<u32>,
+    /// Above this many records a second, the leader moves the registrars to the other nodes with the catalog role
+    #[arg(long, env = "STRATUM_SPREAD_IDS_ABOVE", value_name = "RECORDS", default_value_t = stratum_catalog::Config::default().spread_ids_above)]
+    pub spread_ids_above: u64,
     /// The file that `stratum key new` writes. Read again whenever it changes
     #[arg(long, env = "STRATUM_KEYS", value_name = "FILE")]
     pub keys: Option<PathBuf>,

@@ -216,7 +216,9 @@ impl Server {
                 "other machines cannot reach this node at {advertise}: pass --advertise HOST:PORT"
             );
         }
-        let catalog = self.join(advertise.clone()).await?;
+        let catalog = self
+            .join(self.catalog_config(advertise.clone(), &store))
+            .await?;
         if let Err(refusal) = store_settings::check(flags, &catalog).await {
             catalog.shutdown().await;
             return Err(refusal);
@@ -319,8 +321,8 @@ impl Server {
     }
 
     /// Starts the catalog on its own threads, and with its own connections.
-    async fn join(&self, advertise: String) -> anyhow::Result<Catalog> {
-        let (url, config) = (self.flags.store.clone(), self.catalog_config(advertise));
+    async fn join(&self, config: stratum_catalog::Config) -> anyhow::Result<Catalog> {
+        let url = self.flags.store.clone();
         let join = async move {
             let store = Store::open(&url)?;
             let start = || Catalog::start(store.clone(), config.clone(), CancellationToken::new());
@@ -338,12 +340,13 @@ impl Server {
         )
     }
 
-    fn catalog_config(&self, advertise: String) -> stratum_catalog::Config {
+    fn catalog_config(&self, advertise: String, store: &Store) -> stratum_catalog::Config {
         let (flags, backlog) = (
             &self.flags,
             stratum_compact::ClusterBacklog::new(self.compact_config()),
         );
         let roles = NodeRole::EACH.into_iter().filter(|role| flags.has(*role));
+        let id_memory_bytes = Shares::of(self.memory_bytes, &flags.roles).ids;
         stratum_catalog::Config {
             advertise,
             roles: roles.map(NodeRole::name).collect(),
@@ -353,10 +356,11 @@ impl Server {
             may_raise_format: true,
             checks_uploads: true,
             holds_files: flags.roles.iter().any(|role| *role != NodeRole::Ingest),
-            new_store: store_settings::for_new_store(flags),
+            new_store: store_settings::for_new_store(flags, id_memory_bytes, store),
+            spread_ids_above: flags.spread_ids_above,
             new_store_level: Level::NEWEST,
             logged_ids_max: stratum_catalog::Config::default().logged_ids_max,
-            id_memory_bytes: Shares::of(self.memory_bytes, &flags.roles).ids as usize,
+            id_memory_bytes: id_memory_bytes as usize,
             merge_memory_bytes: flags
                 .has(NodeRole::Compact)
                 .then(|| self.compact_config().memory_bytes),

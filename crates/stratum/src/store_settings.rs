@@ -9,18 +9,31 @@ use std::time::Duration;
 use anyhow::ensure;
 use humantime::format_duration;
 use stratum_catalog::{Catalog, Settings};
+use stratum_store::Store;
 
 use crate::flags::Flags;
 
-pub fn for_new_store(flags: &Flags) -> Settings {
+/// Of the memory for ids. A leader begins with all shards, and with this much their segments have their full size.
+const MEMORY_BYTES_PER_ID_SHARD: u64 = 512 << 20;
+/// Enough for four million records a second. See journal/registrars.md.
+const USUAL_ID_SHARDS_MAX: u64 = 8;
+
+/// The node that creates a store is taken to be as large as the others.
+pub fn for_new_store(flags: &Flags, id_memory_bytes: u64, store: &Store) -> Settings {
     let default = Settings::default();
+    let id_shards = match store.folder().is_none() {
+        true => id_memory_bytes
+            .div_ceil(MEMORY_BYTES_PER_ID_SHARD)
+            .min(USUAL_ID_SHARDS_MAX) as u32,
+        false => 1,
+    };
     Settings {
         retention: flags.retention.unwrap_or(default.retention),
         grace: flags.grace.unwrap_or(default.grace),
         snapshot_lifetime: flags.snapshot_lifetime.unwrap_or(default.snapshot_lifetime),
         query_timeout_max: flags.query_timeout_max.unwrap_or(default.query_timeout_max),
         stale_limit: flags.stale_limit.unwrap_or(default.stale_limit),
-        id_shards: flags.id_shards.filter(|it| *it > 1),
+        id_shards: flags.id_shards.or(Some(id_shards)).filter(|it| *it > 1),
         id_window: flags.id_window,
     }
 }
@@ -78,7 +91,7 @@ pub async fn check(flags: &Flags, catalog: &Catalog) -> anyhow::Result<()> {
 /// Once the node is ready. Whoever reads the flag may count on records that are about to expire.
 pub fn warn_of_shorter_retention(flags: &Flags, catalog: &Catalog) {
     let current = catalog.retention_policy().default;
-    if current < for_new_store(flags).retention {
+    if current < flags.retention.unwrap_or(Settings::default().retention) {
         tracing::warn!(
             "this store's retention is {}, which `stratum retention` changes. --retention applies \
              only to a new store",

@@ -24,6 +24,8 @@ pub struct IdLog {
     entries: VecDeque<Arc<LogEntry>>,
     pub shards: Vec<ShardState>,
     pub hurry_through: Version,
+    /// Committed in this term.
+    pub records: u64,
 }
 
 pub struct ShardState {
@@ -52,6 +54,7 @@ pub struct NextEntry {
     assignment: Assignment,
     entry: LogEntry,
     carried: NextPack,
+    records: u64,
     /// By shard.
     proposals: Vec<Option<(u64, Arc<Manifest>)>>,
 }
@@ -127,6 +130,7 @@ impl IdLog {
     /// Once `next` is durable with this `head`, or had nothing to write.
     pub fn publish(&mut self, next: NextEntry, head: Arc<Head>) {
         self.head = head;
+        self.records += next.records;
         if !next.entry.decided.is_empty() {
             self.entries.push_back(Arc::new(next.entry));
         }
@@ -196,6 +200,7 @@ impl NextEntry {
                 ..LogEntry::default()
             },
             carried: NextPack::default(),
+            records: 0,
             proposals: Vec::new(),
         }
     }
@@ -221,6 +226,7 @@ impl NextEntry {
                 entry, ids, grants, ..
             } = &operation.change
         {
+            self.records += entry.as_ref().map_or(0, |it| it.rows);
             // The copy of an earlier release's commit has ids, and no grants.
             let shards = match grants.is_empty() && !ids.is_empty() {
                 true => ShardSet::ALL,

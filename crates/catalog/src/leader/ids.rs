@@ -32,8 +32,6 @@ use crate::{
 /// It mostly takes a poll, an upload and a write of the metadata DB.
 const HURRY_TIMEOUT: Duration = Duration::from_secs(30);
 const PLACEMENT_PERIOD: Duration = Duration::from_millis(250);
-/// Within this time the other nodes have found a new leader.
-const GATHERING: Duration = Duration::from_millis(300);
 
 pub struct StoredIds {
     context: Context,
@@ -97,8 +95,8 @@ impl StoredIds {
         let (manifests, entries) =
             read_id_log(metadata_db, self.context.settings.id_shards()).await?;
         let mut log = IdLog::new(manifests, entries);
-        if let [only] = &mut log.shards[..] {
-            only.successor = Some(self.new_owner(0, None));
+        for (number, shard) in log.shards.iter_mut().enumerate() {
+            shard.successor = Some(self.new_owner(number, None));
         }
         self.log.update(|it| *it = log);
         Ok(())
@@ -112,13 +110,15 @@ impl StoredIds {
 
     /// Gives every shard a registrar that works, for as long as the term lasts.
     pub async fn keep_placing(&self, members: impl Fn() -> Vec<NodeInfo>) {
-        let (mut placement, own) = (Placement::default(), &self.context.config.advertise);
-        sleep(GATHERING).await;
+        let Context { config, host, .. } = &self.context;
+        let own = &config.advertise;
+        let mut placement = Placement::new(config.spread_ids_above, host.now());
         loop {
             let is_fit = |it: &NodeInfo| it.may_register && !it.is_unhealthy && it.address != *own;
             let nodes = members().into_iter().filter(is_fit).map(|it| it.address);
-            let now = self.context.host.now();
+            let now = host.now();
             let moves = self.log.read(|log| {
+                placement.note_progress(log.records, now);
                 let is_settled = log.shards.iter().all(|it| it.successor.is_none());
                 is_settled.then(|| placement.moves(&log.shards, nodes.collect(), now))
             });
@@ -133,7 +133,7 @@ impl StoredIds {
             }
             sleep(PLACEMENT_PERIOD).await;
             // After a stall of its own, it must first hear the polls that have waited.
-            if self.context.host.since(now) > 4 * PLACEMENT_PERIOD {
+            if host.since(now) > 4 * PLACEMENT_PERIOD {
                 sleep(2 * FOLLOW_HOLD).await;
             }
         }

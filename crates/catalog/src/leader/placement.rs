@@ -1,7 +1,7 @@
 //! Which node should have each shard of the ids. No I/O, no clocks.
 //!
-//! A store of one shard keeps it on the leader, so that writes depend on no other node. Otherwise shards are
-//! spread evenly over the other nodes that may lead. The leader takes them only if there is none.
+//! Shards begin on the leader, so that writes depend on no other node. While a store of several is busy, they are
+//! spread evenly over the other nodes that may lead, if there are any.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,16 +13,44 @@ use super::id_log::ShardState;
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For how long a node that has failed as a registrar is given no shard.
 const PENALTY: Duration = Duration::from_secs(30);
+/// A shorter burst moves no shard, since that would hold up its writes.
+const RATE_PERIOD: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
+/// For how long shards stay spread once the store is calm.
+const BUSY_SPELL: Duration = Duration::from_secs(if cfg!(test) { 5 } else { 600 });
 
 /// `None` stands for the leader.
 type Place = Option<String>;
 
-#[derive(Default)]
 pub struct Placement {
     failed: BTreeMap<String, Instant>,
+    /// Records a second.
+    spread_above: u64,
+    /// When the current period began, and how many records had been committed by then.
+    period: (Instant, u64),
+    busy_until: Instant,
 }
 
 impl Placement {
+    pub fn new(spread_above: u64, now: Instant) -> Self {
+        Self {
+            failed: BTreeMap::new(),
+            spread_above,
+            period: (now, 0),
+            busy_until: now,
+        }
+    }
+
+    /// This leader has committed so many `records` by `now`.
+    pub fn note_progress(&mut self, records: u64, now: Instant) {
+        let (time, added) = (now - self.period.0, records - self.period.1);
+        if time >= RATE_PERIOD {
+            self.period = (now, records);
+            if added as f64 >= self.spread_above as f64 * time.as_secs_f64() {
+                self.busy_until = now + BUSY_SPELL;
+            }
+        }
+    }
+
     /// The shards that are to get a new registrar, and where. `nodes` are those that could run one.
     pub fn moves(
         &mut self,
@@ -46,7 +74,8 @@ impl Placement {
                 });
             places.push(place);
         }
-        nodes.retain(|it| shards.len() > 1 && !self.failed.contains_key(it));
+        let spreads = shards.len() > 1 && now < self.busy_until;
+        nodes.retain(|it| spreads && !self.failed.contains_key(it));
         balance(&places, nodes)
     }
 }

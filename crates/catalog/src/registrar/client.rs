@@ -68,8 +68,20 @@ impl Asking<'_> {
         }
         let parts = owners.iter().zip(Shard::split(self.ids, count));
         let calls = parts.filter(|it| !it.1.is_empty());
-        let calls = Vec::from_iter(calls.map(|(owner, ids)| self.ask(owner, ids, question)));
-        try_join_all(calls).await
+        let calls =
+            Vec::from_iter(calls.map(|(owner, ids)| Box::pin(self.ask(owner, ids, question))));
+        if matches!(question, Question::Hold { .. }) || owners.iter().any(|it| it.address.is_some())
+        {
+            return try_join_all(calls).await;
+        }
+        // Here it costs no round trip to take locks in order, so that no two commits wait for each other.
+        let mut replies = Vec::new();
+        for call in calls {
+            if !matches!(replies.push_mut(call.await?), (_, Reply::Done(true))) {
+                break;
+            }
+        }
+        Ok(replies)
     }
 
     async fn ask(

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{
-    log::{LogEntry, LoggedFile, read_ids},
+    log::{LogEntry, LoggedFile},
     messages::{Feed, Poll},
     service::Registrar,
 };
@@ -180,8 +180,9 @@ impl Registrar {
         if claimed.is_some() {
             return claimed;
         }
-        let all = read_ids(&file.entry, &*self.bucket).await?;
-        Some(self.shard.part_of(&Arc::new(all)))
+        self.file_reads
+            .part_of(self.shard, &file.entry, &*self.bucket)
+            .await
     }
 
     /// One that was paused may have slept through a recovery. It must not then upload ids whose rows that has

@@ -8,6 +8,7 @@ use stratum_dedup::{IdIndex, Shard};
 use tokio::time::{Instant, timeout};
 
 use super::{
+    file_reads::FileReads,
     follow::{LeaderLink, MANIFEST_COPY_PATH},
     messages::{Assignment, Grant, Inquiry},
     room::{Admitted, IdRoom},
@@ -23,6 +24,7 @@ pub struct Registrars {
     hosted: Watched<Hosted>,
     /// When each shard's registrar last replied to this node.
     pub(super) replied: Mutex<BTreeMap<usize, Instant>>,
+    pub(super) file_reads: Arc<FileReads>,
 }
 
 #[derive(Default)]

@@ -21,6 +21,7 @@
 
 mod claims;
 pub mod client;
+mod file_reads;
 mod follow;
 mod hosted;
 mod log;

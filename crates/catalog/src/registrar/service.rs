@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     claims::{Claim, Claims, Taken},
+    file_reads::FileReads,
     messages::{Grant, Inquiry, Question},
     room::Admitted,
 };
@@ -41,6 +42,7 @@ pub struct Registrar {
     pub(super) shard: Shard,
     pub(super) host: Arc<dyn Host>,
     pub(super) bucket: Arc<dyn Bucket>,
+    pub(super) file_reads: Arc<FileReads>,
     pub(super) settings: Settings,
     pub(super) index: Arc<IdIndex>,
     pub(super) claims: Mutex<Claims>,
@@ -83,6 +85,7 @@ impl Registrar {
             bucket,
             settings,
             index: index.unwrap_or_else(|| new_index(shard, context)),
+            file_reads: context.registrars.file_reads.clone(),
             claims: Mutex::default(),
             applied: Watched::default(),
             holds: Mutex::default(),

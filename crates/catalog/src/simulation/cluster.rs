@@ -23,6 +23,9 @@ use crate::{Catalog, Config, Level, Settings, env::Host, leader::Context};
 /// Simulated nodes call each other through their host.
 static UNUSED_PEERS: LazyLock<Peers> = LazyLock::new(|| Peers::new(""));
 
+/// Records a second, by which shards are spread always, now and then, or never.
+pub const SPREADING_RATES: [u64; 4] = [0, 0, 15, u64::MAX];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     All,
@@ -45,6 +48,7 @@ pub struct Cluster {
     pub settings: Settings,
     pub id_memory_bytes: usize,
     pub logged_ids_max: usize,
+    pub spread_ids_above: u64,
     pub new_store_level: Level,
     members: Arc<Mutex<BTreeMap<usize, Member>>>,
     listeners: Listeners,
@@ -61,6 +65,7 @@ impl Cluster {
             id_memory_bytes: Config::default().id_memory_bytes,
             // About as many as a batch has.
             logged_ids_max: 4,
+            spread_ids_above: 0,
             new_store_level: Level::NEWEST,
             members: Arc::default(),
             listeners: Arc::default(),
@@ -121,11 +126,12 @@ impl Cluster {
                 advertise: node.to_string(),
                 id_memory_bytes: self.id_memory_bytes,
                 logged_ids_max: self.logged_ids_max,
+                spread_ids_above: self.spread_ids_above,
                 new_store_level: self.new_store_level,
                 ..Config::default()
             }),
             settings: Settings {
-                id_shards: Some(self.universe.stored.lock().id_shards as u32),
+                id_shards: Some(self.universe.stored.lock().id_shards as u32).filter(|it| *it > 1),
                 ..self.settings
             },
             is_new_store,

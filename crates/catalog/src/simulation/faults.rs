@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     accidents::{LEASE, is_just_displaced},
-    cluster::{Cluster, Member, Role},
+    cluster::{Cluster, Member, Role, SPREADING_RATES},
     universe::{Place, Universe},
 };
 use crate::{
@@ -62,6 +62,7 @@ pub fn begin_with(
         CancellationToken::new(),
     );
     cluster.id_memory_bytes = universe.pick(id_memory_bytes).unwrap_or_default();
+    cluster.spread_ids_above = universe.pick(&SPREADING_RATES).unwrap_or_default();
     let mut roles = vec![Role::All; universe.roll(1..4) as usize];
     roles.extend(
         [Role::Query, Role::Ingest]

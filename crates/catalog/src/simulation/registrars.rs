@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    cluster::{Cluster, Member, Role, simulate},
+    cluster::{Cluster, Member, Role, SPREADING_RATES, simulate},
     faults::RECOVERY,
     rebuilding_ids::check_metadata_db,
     row::Row,
@@ -48,6 +48,7 @@ pub async fn story(universe: Arc<Universe>) {
     let mut cluster = Cluster::new(universe.clone(), settings);
     cluster.id_memory_bytes = universe.pick(&[16 << 10, 1 << 30]).unwrap() * settings.id_shards();
     cluster.logged_ids_max = universe.pick(&[0, 0, 4]).unwrap();
+    cluster.spread_ids_above = universe.pick(&SPREADING_RATES).unwrap_or_default();
     let mut roles = vec![Role::All; universe.roll(2..4) as usize];
     roles.push(Role::Ingest);
     for (node, role) in roles.into_iter().enumerate() {

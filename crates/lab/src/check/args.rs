@@ -101,6 +101,8 @@ pub struct Args {
     pub(super) alerts: bool,
     #[arg(long, help_heading = SERVER_FLAGS)]
     pub(super) id_shards: Option<u32>,
+    #[arg(long, default_value_t = 0, help_heading = SERVER_FLAGS)]
+    pub(super) spread_ids_above: u64,
 }
 
 const SERVER_FLAGS: &str = "The servers' flags (with --nodes, say what they were started with)";

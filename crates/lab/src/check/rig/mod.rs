@@ -112,6 +112,10 @@ impl Rig {
                 },
             )
             .env("STRATUM_WINDOW_ABOVE", args.window_above.to_string())
+            .env(
+                "STRATUM_SPREAD_IDS_ABOVE",
+                args.spread_ids_above.to_string(),
+            )
             .flag("retention", args.retention)
             .env("STRATUM_GRACE", args.grace().to_string())
             .flag("snapshot-lifetime", args.snapshot_lifetime)
