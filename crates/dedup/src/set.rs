@@ -4,6 +4,8 @@
 //! A set is stored by column. Ids that share a time form a run, whose time is stored once, so the
 //! id of a record takes little more than the 16 bytes of its hash.
 
+mod run_filter;
+
 use std::{
     iter::{repeat, zip},
     ops::{Index, IndexMut, Range, RangeInclusive},
@@ -14,6 +16,7 @@ use itertools::{EitherOrBoth, Itertools};
 use stratum_model::Nanos;
 use stratum_wire::{Error, convert, message};
 
+use self::run_filter::RunFilter;
 use crate::{Id, IdKind, Notes, Receipt};
 
 /// An id, with its receipt if its kind has them.
@@ -39,6 +42,7 @@ pub struct IdSet {
     hashes: Vec<u128>,
     /// One for each hash, or none at all.
     receipts: Vec<Receipt>,
+    filter: RunFilter,
 }
 
 impl IdSet {
@@ -56,12 +60,14 @@ impl IdSet {
             ends,
             hashes,
             receipts,
+            ..
         } = self;
         size_of::<Self>()
             + size_of_val(&times[..])
             + size_of_val(&ends[..])
             + size_of_val(&hashes[..])
             + size_of_val(&receipts[..])
+            + RunFilter::memory_bytes(self.len())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Item> {
@@ -114,13 +120,8 @@ impl IdSet {
             .partition_point(|time| Some(time) <= self.times.last());
         let mut items = Vec::new();
         intersect(&self.times, &wanted.times[first..end], |run, wanted_run| {
-            let (span, hashes) = (
-                self.span(run),
-                &wanted.hashes[wanted.span(first + wanted_run)],
-            );
-            intersect(&self.hashes[span.clone()], hashes, |at, _| {
-                items.push(self.item(run, span.start + at))
-            });
+            let hashes = &wanted.hashes[wanted.span(first + wanted_run)];
+            self.find_in_run(run, hashes, |at| items.push(self.item(run, at)));
         });
         items
     }
@@ -384,6 +385,7 @@ impl TryFrom<Columns> for IdSet {
             receipts: zip(sums(&columns.newest_row_steps), spans)
                 .map(receipt)
                 .collect(),
+            filter: RunFilter::default(),
         };
         for (at, notes) in columns.notes {
             set.receipts.get_mut(at).ok_or(MALFORMED)?.notes = notes;
