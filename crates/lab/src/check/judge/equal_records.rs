@@ -27,6 +27,10 @@ impl<'a> Requests<'a> {
         Self(requests)
     }
 
+    pub fn batches_of(&self, attempt: &Attempt) -> &[&'a Life<'a>] {
+        &self.0[&key(attempt)]
+    }
+
     pub fn most_allowed(&self, attempt: &Attempt) -> u64 {
         let came_before = |life: &&&Life| {
             let begun = life.attempts.iter();
@@ -35,12 +39,12 @@ impl<'a> Requests<'a> {
                 .count()
                 > 1
         };
-        let again = self.0[&key(attempt)].iter().filter(came_before);
+        let again = self.batches_of(attempt).iter().filter(came_before);
         again.map(|life| self.uncertain_records(life) as u64).sum()
     }
 
     pub fn has_several_batches(&self, attempt: &Attempt) -> bool {
-        self.0[&key(attempt)].len() > 1
+        self.batches_of(attempt).len() > 1
     }
 
     fn uncertain_records(&self, life: &Life) -> usize {

@@ -25,6 +25,14 @@ const DAMAGE_WORDS: [&str; 7] = [
     "checksum",
 ];
 
+/// How the new release and the old refuse each other's, as docs/upgrading.md says that they may.
+const OTHER_RELEASES_CURSOR: [&str; 2] = [
+    "of a release that reads this one differently",
+    "this is not a cursor",
+];
+/// No reader of the checker's keeps one for longer.
+const CURSOR_AGE_MAX_S: f64 = 30.0;
+
 pub fn check_writes(facts: &Facts, findings: &mut Findings) {
     let requests = equal_records::Requests::of(facts);
     for life in facts.batches.values() {
@@ -43,9 +51,20 @@ pub fn check_writes(facts: &Facts, findings: &mut Findings) {
                     let unstorable = u64::from(life.batch.unstorable);
                     // A node may hear of a longer retention as late as of anything else.
                     let heard = attempt.during.start - facts.settings.stale_limit_s;
-                    let expiring = life.met_mistake
-                        || life.batch.start_ns < facts.horizon_during_ns(heard..attempt.during.end);
-                    let kept = rejected == unstorable || (expiring && rejected > unstorable);
+                    let horizon = facts.horizon_during_ns(heard..attempt.during.end);
+                    let is_expiring = |it: &Life| it.met_mistake || it.batch.start_ns < horizon;
+                    let expiring = is_expiring(life);
+                    // The count is that of the whole request.
+                    let others = requests
+                        .batches_of(attempt)
+                        .iter()
+                        .filter(|it| it.batch.id != life.batch.id);
+                    let of_others: u64 = others
+                        .filter(|it| is_expiring(it))
+                        .map(|it| u64::from(it.batch.records))
+                        .sum();
+                    let kept =
+                        rejected >= unstorable && (expiring || rejected <= unstorable + of_others);
                     let is_due = equal >= equal_records::least_required(life, attempt)
                         && (equal == 0 || equal <= requests.most_allowed(attempt));
                     findings.expect(Promise::Rejections, kept && (is_due || expiring), evidence);
@@ -146,6 +165,12 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
                     }
                 }
             }
+            Reply::Failure {
+                status: 400 | 410,
+                error,
+                ..
+            } if OTHER_RELEASES_CURSOR.iter().any(|it| error.contains(it))
+                && may_span_releases(facts, reading) => {}
             Reply::Failure { status: 410, .. } if reading.pinned.is_some() => {
                 findings.expect(Promise::SnapshotLifetime, !is_alive(reading), evidence);
             }
@@ -177,6 +202,16 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
             Reply::Silence(_) => {}
         }
     }
+}
+
+/// Whether it went on from an earlier page, while both releases ran or just after.
+fn may_span_releases(facts: &Facts, reading: &Reading) -> bool {
+    let mut upgrades = (facts.faults.iter()).filter(|it| it.detail.starts_with("the upgrade of"));
+    reading.pinned.is_some()
+        && upgrades
+            .clone()
+            .any(|it| it.during.start < reading.during.end)
+        && upgrades.any(|it| reading.during.start < it.during.end + CURSOR_AGE_MAX_S)
 }
 
 pub fn speaks_of_damage(error: &str) -> bool {

@@ -623,3 +623,42 @@ fn only_repeats_that_chance_could_explain_may_be_rejected_as_equal() {
         &[Rejections],
     );
 }
+
+#[test]
+fn a_request_of_several_batches_may_be_told_only_of_those_that_have_expired() {
+    let fresh = batch(7, Signal::Logs);
+    let expired = Batch {
+        start_ns: EPOCH_NS / 2,
+        ..batch(8, Signal::Logs)
+    };
+    for (rejected, broken) in [(100, &[][..]), (101, &[Rejections])] {
+        let send = |batch| {
+            let reason = "too old".into();
+            [
+                Event::Made { at: 20.0, batch },
+                wrote(batch, 21.0, Outcome::Acked { rejected, reason }),
+            ]
+        };
+        check([fresh, expired].map(send).as_flattened(), broken);
+    }
+}
+
+#[test]
+fn a_cursor_may_be_refused_as_another_releases_only_around_an_upgrade() {
+    let upgrade = || {
+        Event::Fault(Fault {
+            kind: FaultKind::RollingRestart,
+            alone: false,
+            during: 10.0..12.0,
+            detail: "the upgrade of node 0".into(),
+        })
+    };
+    let refused = |at| failed(at, Some(1), 400, "this is not a cursor");
+    check(&[upgrade(), refused(13.0)], &[]);
+    check(&[upgrade(), refused(9.0)], &[QueryStatus]);
+    check(&[upgrade(), refused(43.0)], &[QueryStatus]);
+    check(
+        &[upgrade(), failed(13.0, Some(1), 400, "oops")],
+        &[QueryStatus],
+    );
+}
