@@ -3,16 +3,20 @@
 //! After each run a copy of the target is restored, by a node or by a recovery. It must have exactly
 //! the files and the ids of one version, which is no older than the last run that succeeded.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use stratum_dedup::{Cutoff, Id, IdIndex, IdKind, Ids, Pack};
-use stratum_model::{Entry, Nanos, ObjectName, Version};
+use stratum_model::{Entry, Nanos, ObjectName, Version, nanos};
 use tokio::{
     sync::oneshot,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -20,7 +24,7 @@ use super::{
     cluster::{Cluster, Role},
     copies::copy_store,
     faults,
-    rebuilding_ids::{at_once, load_ids, newest_row},
+    rebuilding_ids::{Indexes, at_once, load_ids, newest_row},
     salvage::{OPERATOR, recover},
     scenarios::seconds,
     universe::{Place, Universe},
@@ -29,16 +33,17 @@ use crate::{
     Backup, BackupProgress, FileCopier, InDoubt, Result,
     backup::{self, back_up_in, folder::Folder},
     image::Image,
-    leader::rows,
-    state::Level,
+    leader::{CopyName, rows},
+    state::{Head, Level},
     system::ClusterManifest,
 };
 
 const RUNS: usize = 6;
 /// Each must happen in some run.
-pub const EVENTS: [&str; 7] = [
+pub const EVENTS: [&str; 8] = [
     "backup of several rounds",
     "backup that deletes",
+    "backup with a version of its own",
     "backup with archived ids",
     "killed backup",
     "killed restore",
@@ -75,6 +80,9 @@ pub async fn story(universe: Arc<Universe>) {
     };
     futures::join!(back_up, faults::strike_all(&source, &quiet));
 
+    if universe.chance(0.5) {
+        timeout(seconds(10), stop_in_mid_commit(&source)).await.ok();
+    }
     quiet.cancel();
     target.universe.network.lock().flakiness = 0.0;
     // Requests of killed runs arrive.
@@ -84,10 +92,30 @@ pub async fn story(universe: Arc<Universe>) {
     check_restore(&source, &target, Some(Version(0))).await;
     let (version, own) =
         own_version(&SimulatedBucket::new(target.universe.clone(), OPERATOR)).await;
-    let live = live_in(&universe, version, &own);
+    let live = live_in(&universe, &target.universe, version, &own);
     let is_tidy = target.universe.oracle.lock().objects.keys().eq(live.keys());
     assert!(is_tidy, "the backup keeps files that it does not need");
     assert_eq!(*target.universe.panic.lock(), None);
+}
+
+/// Kills every node when a version has reached its copy, and will never reach the metadata DB.
+async fn stop_in_mid_commit(cluster: &Cluster) {
+    loop {
+        sleep(Duration::from_millis(5)).await;
+        let stored = &mut *cluster.universe.stored.lock();
+        let head: Head = rows::decode(&stored.metadata_db[&rows::HEAD_KEY]).unwrap();
+        let mut copies = stored.control.keys().filter_map(|it| CopyName::parse(it));
+        if copies.any(|it| it.version > head.version) {
+            // As an opening fences it.
+            stored
+                .log
+                .push((stored.metadata_db.clone(), Default::default()));
+            break;
+        }
+    }
+    for node in cluster.nodes() {
+        cluster.member(node).process.kill();
+    }
 }
 
 /// An empty place, which no oracle judges.
@@ -143,7 +171,7 @@ async fn check_restore(
     let version = state.version();
     assert!(Some(version) >= promised, "{version} lacks {promised:?}");
     let (version, own) = own_version(&bucket).await;
-    let live = live_in(universe, version, &own);
+    let live = live_in(universe, &copy.universe, version, &own);
     if copy.universe.oracle.lock().objects.len() > live.len() {
         universe.note("restore that deletes");
     }
@@ -152,6 +180,20 @@ async fn check_restore(
     }
 
     let dropped_before = state.head().timeline.dropped_before();
+    let image = Folder::list(&bucket)
+        .await
+        .unwrap()
+        .read_image(&bucket)
+        .await
+        .unwrap();
+    let backed_up = Indexes::of_image(&copy.universe.stored.lock(), &image);
+    check_ids(
+        source,
+        (backed_up, Duration::ZERO),
+        (version, &own.packs),
+        dropped_before,
+    );
+    let restore_began = Instant::now();
     if universe.chance(0.4) {
         let node = copy.start(0, Role::All);
         sleep(universe.millis(0..6000)).await;
@@ -184,10 +226,15 @@ async fn check_restore(
     assert_eq!(listed, expected.collect(), "other files than {version}'s");
     let objects = &copy.universe.oracle.lock().objects;
     assert!(listed.iter().all(|it| objects.contains_key(it)));
+    let (_, restored) = load_ids(
+        &copy.universe.stored.lock(),
+        &universe.oracle.lock().evidence,
+    )
+    .unwrap();
     check_ids(
-        universe,
-        &copy.universe,
-        (version, own.packs),
+        source,
+        (restored, restore_began.elapsed()),
+        (version, &own.packs),
         dropped_before,
     );
     assert_eq!(*copy.universe.panic.lock(), None);
@@ -204,16 +251,19 @@ async fn own_version(backup: &SimulatedBucket) -> (Version, Image) {
     (shared, image)
 }
 
-/// The files of the `shared` version and the backup's `own`, which must repeat none of their events.
-fn live_in(source: &Universe, shared: Version, own: &Image) -> OrdMap<ObjectName, Arc<Entry>> {
-    let oracle = source.oracle.lock();
+/// The files of the `shared` version and the backup's `own`, which must repeat none of their events. Together they
+/// must have the rows of its own ids.
+fn live_in(
+    source: &Universe,
+    backup: &Universe,
+    shared: Version,
+    own: &Image,
+) -> OrdMap<ObjectName, Arc<Entry>> {
+    let (oracle, backed_up) = (source.oracle.lock(), &backup.oracle.lock().objects);
     let mut live = oracle.live_at(shared);
     for entry in own.entries() {
-        let rows = oracle.objects.get(&entry.object).into_iter().flatten();
-        let others = live
-            .keys()
-            .filter_map(|it| oracle.objects.get(it))
-            .flatten();
+        let rows = backed_up.get(&entry.object).into_iter().flatten();
+        let others = live.keys().filter_map(|it| backed_up.get(it)).flatten();
         let others = others.filter(|it| it.time >= own.head.timeline.dropped_before());
         let events = BTreeSet::from_iter(others.map(|it| it.event));
         assert!(events.is_disjoint(&rows.map(|it| it.event).collect()));
@@ -222,25 +272,53 @@ fn live_in(source: &Universe, shared: Version, own: &Image) -> OrdMap<ObjectName
         assert!(oracle.evidence.ids_in(&entry.object).iter().all(is_known));
         live.insert(entry.object.clone(), entry.clone());
     }
+    let files = live.keys().filter_map(|it| backed_up.get(it));
+    let events = BTreeSet::from_iter(files.flatten().map(|it| it.event));
+    let dropped_before = own.head.timeline.dropped_before();
+    for id in own.packs.iter().flat_map(|it| it.ids.iter()) {
+        let is_there = |event| events.contains(&event) || oracle.has_dropped(event, dropped_before);
+        assert!(
+            oracle
+                .evidence
+                .ids
+                .has_rows_of(id, dropped_before, is_there),
+            "a backup has {id:?}, and lacks its rows"
+        );
+        source.note("backup with a version of its own");
+    }
     live
 }
 
-/// Of all that the `source` has ever stored, the `restored` store must know those up to `version`, or
-/// say that they have expired.
+/// Of all that the `source` has ever stored, an `index` must know those up to `version`, or say that they have
+/// expired. That they may have follows from the source's own times, and from the `time_served` since.
 fn check_ids(
-    source: &Universe,
-    restored: &Universe,
-    (version, own): (Version, Vec<Pack>),
+    source: &Cluster,
+    (index, time_served): (Indexes, Duration),
+    (version, own): (Version, &[Pack]),
     dropped_before: Nanos,
 ) {
+    let (window, source) = (source.settings.id_window(), &source.universe);
     let log = source.stored.lock().log.clone();
+    let heads = log
+        .iter()
+        .filter_map(|it| it.1.get(&rows::HEAD_KEY)?.as_ref());
+    let heads = heads.map(|row| rows::decode::<Head>(row).unwrap());
+    let heads = BTreeMap::from_iter(heads.map(|it| (it.version, it)));
+    let may_have_expired = |ids: Cutoff| {
+        let (then, now) = (&heads[&ids.version], &heads[&version]);
+        let uptime = now.uptime + time_served;
+        // A restored store has a floor and a clock of its own.
+        let is_old = !time_served.is_zero()
+            || ids.version < now.timeline.commit_floor
+                && ids.before + nanos(window) <= now.clock.time(uptime);
+        then.uptime + window <= uptime && is_old
+    };
     let rows = log.iter().flat_map(|(_, batch)| batch);
     let packs = rows.filter(|(key, _)| key[0] == rows::id_pack_key(version)[0]);
     let packs = packs.map(|(_, row)| source.oracle.lock().evidence.pack_of(row.as_ref().unwrap()));
-    let own = own.into_iter().map(|it| Pack { version, ..it });
+    let own = own.iter().cloned().map(|it| Pack { version, ..it });
     let packs = Vec::from_iter(packs.chain(own));
     let all = Ids::from_fn(|kind| packs.iter().flat_map(|it| it.ids[kind].iter()).collect());
-    let (_, index) = load_ids(&restored.stored.lock(), &source.oracle.lock().evidence).unwrap();
     // It has no segments, so it reads nothing.
     let truth = IdIndex::new(Arc::new(SimulatedBucket::new(Universe::new(0), 0)), 0);
     for pack in packs.iter().filter(|it| it.version <= version) {
@@ -267,6 +345,10 @@ fn check_ids(
             assert!(
                 kind != IdKind::Request && is_short_lived && answer.horizon.expired.covers(own),
                 "it lacks an id of {added}"
+            );
+            assert!(
+                may_have_expired(own),
+                "an id of {added} has expired too soon"
             );
             source.note("backup without expired ids");
         }

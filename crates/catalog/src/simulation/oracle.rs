@@ -496,6 +496,10 @@ impl Oracle {
         self.may_be_doubled.extend(self.loses_ids.then_some(event));
     }
 
+    pub fn has_dropped(&self, event: u64, dropped_before: Nanos) -> bool {
+        (self.stored.get(&event)).is_some_and(|it| it.0 < dropped_before)
+    }
+
     pub fn has_stored(&self, event: u64) -> bool {
         self.stored.contains_key(&event)
     }

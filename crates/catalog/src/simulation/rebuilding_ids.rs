@@ -22,7 +22,7 @@ use super::{
     row::Row,
     universe::{Stored, Universe},
 };
-use crate::{leader::rows, state::Head};
+use crate::{image::Image, leader::rows, state::Head};
 
 type Key = (IdKind, Id);
 
@@ -96,12 +96,21 @@ impl IdEvidence {
             assert!(is_excused, "a rebuild would forget {key:?}");
         }
         for key in known.iter().filter(|key| !self.committed.contains_key(key)) {
-            let is_there = |row: &Row| row.time < dropped_before || is_accounted_for(row.event);
             assert!(
-                self.rows[key].iter().all(is_there),
+                self.has_rows_of(*key, dropped_before, &is_accounted_for),
                 "a rebuild would know {key:?}, and lack its rows"
             );
         }
+    }
+
+    /// Whether each event under an id has expired, or `is_there`.
+    pub fn has_rows_of(
+        &self,
+        id: Key,
+        dropped_before: Nanos,
+        is_there: impl Fn(u64) -> bool,
+    ) -> bool {
+        (self.rows[&id].iter()).all(|row| row.time < dropped_before || is_there(row.event))
     }
 
     fn all_committed(&self) -> Ids {
@@ -165,6 +174,20 @@ impl Indexes {
             (shard, index)
         };
         Self(Shard::all(stored.id_shards).map(open).collect())
+    }
+
+    /// Those of a backup, as it is stored.
+    pub fn of_image(stored: &Stored, image: &Image) -> Self {
+        let index = IdIndex::new(Arc::new(Segments(stored.id_segments.clone())), usize::MAX);
+        index.restore(image.segments.clone());
+        image.packs.iter().for_each(|it| index.add(it.clone()));
+        Self(vec![(
+            Shard {
+                number: 0,
+                count: 1,
+            },
+            index,
+        )])
     }
 
     pub fn answer(&self, ids: &Ids, dropped_before: Nanos) -> Result<Known, Unavailable> {

@@ -395,9 +395,12 @@ impl Worker {
         Ok(())
     }
 
-    /// Reads the current snapshot, as the query engine does. Returns whether it was stale.
+    /// Reads the current snapshot, in either of the ways that the query engine has. Returns whether it was stale.
     pub async fn query(&self) -> Result<bool> {
         let snapshot = async {
+            if self.universe.chance(0.5) {
+                return self.catalog.snapshot(None).await;
+            }
             match self.catalog.tentative_snapshot().await {
                 Some(tentative) if tentative.is_confirmed().await => Ok(tentative.snapshot),
                 _ => self.catalog.snapshot(None).await,
