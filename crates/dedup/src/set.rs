@@ -5,6 +5,7 @@
 //! id of a record takes little more than the 16 bytes of its hash.
 
 mod run_filter;
+mod union;
 
 use std::{
     iter::{repeat, zip},
@@ -17,6 +18,7 @@ use stratum_model::Nanos;
 use stratum_wire::{Error, convert, message};
 
 use self::run_filter::RunFilter;
+pub(crate) use self::union::Union;
 use crate::{Id, IdKind, Notes, Receipt};
 
 /// An id, with its receipt if its kind has them.
@@ -177,7 +179,7 @@ impl IdSet {
     pub(crate) fn union<'a>(
         sets: impl IntoIterator<Item = &'a Self>,
     ) -> impl Iterator<Item = Item> {
-        merge(sets.into_iter().map(Self::iter))
+        without_repeats(sets.into_iter().map(Self::iter).kmerge_by(|a, b| a.0 < b.0))
     }
 
     /// As `from_iter`, but quicker for ids without receipts.
@@ -189,12 +191,42 @@ impl IdSet {
     pub(crate) fn from_sorted(items: impl IntoIterator<Item = Item>) -> Self {
         let mut set = Self::default();
         items.into_iter().for_each(|item| set.push(item));
-        // Sets are kept in the leader's cache, so their spare room would be too.
-        set.times.shrink_to_fit();
-        set.ends.shrink_to_fit();
-        set.hashes.shrink_to_fit();
-        set.receipts.shrink_to_fit();
-        set
+        set.shrunk()
+    }
+
+    /// Sets are kept in a cache, so their spare room would be too.
+    pub(crate) fn shrunk(mut self) -> Self {
+        self.times.shrink_to_fit();
+        self.ends.shrink_to_fit();
+        self.hashes.shrink_to_fit();
+        self.receipts.shrink_to_fit();
+        self
+    }
+
+    /// Every value that [`newest_row`] has for its items, some only once.
+    pub(crate) fn newest_rows(&self) -> impl Iterator<Item = Nanos> {
+        let runs = if self.receipts.is_empty() {
+            &self.times[..]
+        } else {
+            &[]
+        };
+        let of_runs = runs
+            .iter()
+            .map(|&time| newest_row(&(Id { time, hash: 0 }, None)));
+        of_runs.chain(self.receipts.iter().map(|it| it.newest_row))
+    }
+
+    pub(crate) fn has_legacy_part(&self) -> bool {
+        self.receipts.is_empty()
+            && self
+                .hashes
+                .iter()
+                .any(|&hash| Id { time: 0, hash }.is_legacy())
+    }
+
+    #[must_use]
+    pub(crate) fn filtered(&self, is_kept: impl FnMut(&Item) -> bool) -> Self {
+        Self::from_sorted(self.iter().filter(is_kept))
     }
 
     /// Its id must be above all the others.
@@ -274,19 +306,12 @@ impl FromIterator<Item> for IdSet {
     }
 }
 
-/// Merges sorted lists into one, in which each id comes once.
-pub(crate) fn merge(
-    lists: impl IntoIterator<Item = impl Iterator<Item = Item>>,
-) -> impl Iterator<Item = Item> {
-    without_repeats(lists.into_iter().kmerge_by(|a, b| a.0 < b.0))
-}
-
 /// Of two receipts for one id, the later counts.
 #[expect(
     clippy::result_large_err,
     reason = "`coalesce` hands back both items so"
 )]
-pub(crate) fn without_repeats(sorted: impl Iterator<Item = Item>) -> impl Iterator<Item = Item> {
+fn without_repeats(sorted: impl Iterator<Item = Item>) -> impl Iterator<Item = Item> {
     let recency = |item: &Item| item.1.map(|receipt| receipt.recency());
     sorted.coalesce(move |a, b| {
         if a.0 == b.0 {
@@ -460,7 +485,7 @@ impl Ids {
                 .records
                 .merged(&std::mem::take(&mut self.legacy_blocks));
         }
-        (self.records.hashes.iter()).any(|&hash| Id { time: 0, hash }.is_legacy())
+        self.records.has_legacy_part()
     }
 
     /// Their families are not kept.
@@ -514,65 +539,4 @@ impl IndexMut<IdKind> for Ids {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use proptest::{collection::btree_set, prelude::*};
-    use stratum_wire::{decode, encode};
-
-    use super::*;
-
-    fn any_id() -> impl Strategy<Value = Id> {
-        (
-            prop_oneof![-3..3i64, Just(i64::MIN), Just(i64::MAX)],
-            0..6u128,
-        )
-            .prop_map(|(time, half)| Id {
-                time,
-                hash: (half / 2) << 64 | (half % 2),
-            })
-    }
-
-    fn set_of(ids: &BTreeSet<Id>) -> IdSet {
-        let receipt = |id: &Id| Receipt {
-            oldest_row: id.time / 2,
-            newest_row: id.time,
-            notes: Notes {
-                revision: id.hash as u32,
-                equal_rows: (id.hash >> 64) as u32,
-                earlier: stratum_model::TimeRange::at(id.time / 4),
-            },
-        };
-        ids.iter()
-            .rev()
-            .map(|id| (*id, Some(receipt(id))))
-            .collect()
-    }
-
-    proptest! {
-        #[test]
-        fn answers_as_a_plain_set_does(
-            a in btree_set(any_id(), 0..20), b in btree_set(any_id(), 0..20), from in any_id(), to in any_id(),
-        ) {
-            let (set_a, set_b) = (set_of(&a), set_of(&b));
-            prop_assert!(set_a.matching(&set_b).into_iter().eq(set_of(&(&a & &b)).iter()));
-            prop_assert_eq!(IdSet::from_sorted(IdSet::union([&set_a, &set_b])), set_of(&(&a | &b)));
-            let bare = |ids: &BTreeSet<Id>| IdSet::from_iter(ids.iter().map(|&id| (id, None)));
-            prop_assert_eq!(bare(&a).merged(&bare(&b)), bare(&(&a | &b)));
-            prop_assert_eq!(set_a.merged(&set_b), set_of(&(&a | &b)));
-            prop_assert_eq!(set_a.contains(from), a.contains(&from));
-            prop_assert_eq!(set_a.has_any_in(from..=to), a.iter().any(|id| (from..=to).contains(id)));
-        }
-
-        #[test]
-        fn decodes_what_it_encodes_and_survives_damage(ids in btree_set(any_id(), 0..20), at: usize, byte: u8) {
-            let ids = Ids::from_fn(|_| set_of(&ids));
-            let mut bytes = encode(&ids);
-            prop_assert_eq!(decode(&bytes), Ok(ids));
-            bytes.insert(at % (bytes.len() + 1), byte);
-            if let Ok(damaged) = decode::<Ids>(&bytes) {
-                prop_assert!(damaged.iter().all(|(kind, id)| damaged[kind].contains(id)));
-            }
-        }
-    }
-}
+mod tests;

@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     IdKind, IdSet,
-    set::{self, Item, is_legacy_part},
+    set::{Union, is_legacy_part, newest_row},
 };
 
 /// A new leader reads a row of the metadata DB for each.
@@ -126,29 +126,38 @@ impl Archiver {
             let mut dated_ahead = Vec::new();
             let mut lasting = Vec::from_iter(memtable.lasting.of(kind));
             if let Some(generation) = now.generation() {
-                let items = IdSet::union(memtable.short_lived.of(kind));
-                let items: Items = Box::new(items.filter(|item| {
-                    let is_timely = set::newest_row(item) <= generation.saturating_add(AHEAD_MAX);
-                    dated_ahead.extend((!is_timely).then_some(*item));
-                    is_timely
-                }));
+                let latest = generation.saturating_add(AHEAD_MAX);
+                let slices: Slices =
+                    Box::new(union_of(memtable.short_lived.of(kind)).map(|slice| {
+                        if slice.newest_rows().all(|it| it <= latest) {
+                            return slice;
+                        }
+                        dated_ahead.extend(slice.iter().filter(|it| newest_row(it) > latest));
+                        slice.filtered(|it| newest_row(it) <= latest)
+                    }));
                 let output = Output::new(self, &mut uploads, (kind, Some(generation)), 0, now);
-                output.write_all(items).await?;
+                output.write_all(slices).await?;
             } else {
                 lasting.extend(memtable.short_lived.of(kind));
             }
             let dated_ahead = IdSet::from_sorted(dated_ahead);
             lasting.push(&dated_ahead);
-            let items: Items = Box::new(IdSet::union(lasting).filter(|it| !is_legacy_part(it)));
+            let slices: Slices =
+                Box::new(
+                    union_of(lasting).map(|slice| match memtable.has_legacy_parts {
+                        true => slice.filtered(|it| !is_legacy_part(it)),
+                        false => slice,
+                    }),
+                );
             let output = Output::new(self, &mut uploads, (kind, None), 0, now);
-            output.write_all(items).await?;
+            output.write_all(slices).await?;
         }
         if memtable.has_legacy_parts {
-            let items: Items =
-                Box::new(IdSet::union(memtable.sets(IdKind::Record)).filter(is_legacy_part));
+            let records = union_of(memtable.sets(IdKind::Record));
+            let slices: Slices = Box::new(records.map(|it| it.filtered(is_legacy_part)));
             let mut output = Output::new(self, &mut uploads, (IdKind::Record, None), 0, now);
             output.keeps_all = true;
-            output.write_all(items).await?;
+            output.write_all(slices).await?;
         }
         uploads.finish().await
     }
@@ -235,19 +244,13 @@ impl Archiver {
             inputs.push(counted(segment, pages));
         }
         let mut uploads = Uploads::default();
-        let newer: Items = Box::new(set::merge(inputs.iter().map(|pages| items(pages))));
-        let mut newer = newer.peekable();
+        let mut newer = Union::of(inputs.iter().map(Vec::as_slice));
         let mut output = Output::new(self, &mut uploads, merge.newer[0].tree(), merge.into, now);
         for older in merge.older.chunks(OLDER_SEGMENTS_AT_ONCE) {
             let reads = Vec::from_iter(older.iter().map(|it| index.reader.all_pages(it)));
             for (segment, pages) in older.iter().zip(try_join_all(reads).await?) {
                 let pages = counted(segment, pages);
-                let union: Items = {
-                    let overlapping = newer.peeking_take_while(|item| item.0 <= segment.last);
-                    Box::new(set::without_repeats(
-                        items(&pages).merge_by(overlapping, |a, b| a.0 <= b.0),
-                    ))
-                };
+                let union: Slices = Box::new(newer.through(segment.last, &pages));
                 output.extend(union).await?;
             }
         }
@@ -373,13 +376,13 @@ impl Drop for Reported {
 }
 
 /// Boxed, since the compiler cannot prove a future `Send` that holds their closures.
-type Items<'a> = Box<dyn Iterator<Item = Item> + Send + 'a>;
+type Slices<'a> = Box<dyn Iterator<Item = IdSet> + Send + 'a>;
 
-fn items(pages: &[IdSet]) -> impl Iterator<Item = Item> {
-    pages.iter().flat_map(IdSet::iter)
+fn union_of<'a>(sets: impl IntoIterator<Item = &'a IdSet>) -> Union<'a> {
+    Union::of(sets.into_iter().map(std::slice::from_ref))
 }
 
-/// Cuts sorted items into pages and segments, and uploads each segment when it is full.
+/// Cuts sorted ids into pages and segments, and uploads each segment when it is full.
 struct Output<'a> {
     archiver: &'a mut Archiver,
     uploads: &'a mut Uploads,
@@ -388,7 +391,7 @@ struct Output<'a> {
     now: Now,
     /// Otherwise it drops the ids whose rows are gone.
     keeps_all: bool,
-    page: Vec<Item>,
+    page: IdSet,
     writer: Option<SegmentWriter>,
 }
 
@@ -406,13 +409,13 @@ impl<'a> Output<'a> {
             level,
             now,
             keeps_all: false,
-            page: Vec::new(),
+            page: IdSet::default(),
             writer: None,
             uploads,
         }
     }
 
-    async fn extend(&mut self, items: Items<'_>) -> Result<()> {
+    async fn extend(&mut self, slices: Slices<'_>) -> Result<()> {
         let segment_ids = self.archiver.segment_ids(self.tree.0);
         // A memtable of the usual size makes one segment of each kind.
         let ids_max = segment_ids
@@ -423,29 +426,35 @@ impl<'a> Output<'a> {
             };
         let page_ids = (segment_ids / PAGES).max(segment_ids.isqrt());
         let mut pace = Pace::default();
-        for item in items {
-            if set::newest_row(&item) < self.now.dropped_before && !self.keeps_all {
-                continue;
+        let dropped_before = self.now.dropped_before;
+        for mut slice in slices {
+            if !self.keeps_all && slice.newest_rows().any(|it| it < dropped_before) {
+                slice = slice.filtered(|it| newest_row(it) >= dropped_before);
             }
-            self.page.push(item);
-            if self.page.len() < page_ids {
-                continue;
-            }
-            pace.count(page_ids).await;
-            self.uploads.advance().await?;
-            if self.end_page() >= ids_max as u64 {
-                self.end_segment().await?;
-                if self.level > 0 {
-                    self.archiver.archive_during_merge(self.now).await?;
+            let mut at = 0;
+            while at < slice.len() {
+                let end = slice.len().min(at + page_ids - self.page.len());
+                self.page
+                    .append(&slice, std::mem::replace(&mut at, end)..end);
+                if self.page.len() < page_ids {
+                    break;
+                }
+                pace.count(page_ids).await;
+                self.uploads.advance().await?;
+                if self.end_page() >= ids_max as u64 {
+                    self.end_segment().await?;
+                    if self.level > 0 {
+                        self.archiver.archive_during_merge(self.now).await?;
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    /// These are the last `items`.
-    async fn write_all(mut self, items: Items<'_>) -> Result<()> {
-        self.extend(items).await?;
+    /// These are the last `slices`.
+    async fn write_all(mut self, slices: Slices<'_>) -> Result<()> {
+        self.extend(slices).await?;
         if !self.page.is_empty() {
             self.end_page();
         }
@@ -463,7 +472,7 @@ impl<'a> Output<'a> {
         let writer = self
             .writer
             .get_or_insert_with(|| SegmentWriter::new(archiver.new_name(), *tree, *level));
-        let (extent, page) = writer.add(IdSet::from_sorted(self.page.drain(..)));
+        let (extent, page) = writer.add(std::mem::take(&mut self.page).shrunk());
         // What later merges write is mostly old, and would push out what is recent.
         if *level <= 1 && !writer.segment.last.is_timeless() {
             archiver

@@ -22,10 +22,7 @@ use super::{
     objects::SegmentName,
     section::Section,
 };
-use crate::{
-    Cutoff, Id, IdKind, IdSet,
-    set::{is_legacy_part, newest_row},
-};
+use crate::{Cutoff, Id, IdKind, IdSet, set::is_legacy_part};
 
 /// Of this kind of object. Version 1 had hashes of 64 bits.
 const SEGMENT_VERSION: u32 = 2;
@@ -341,11 +338,16 @@ impl SegmentWriter {
             self.footer.pages.is_empty() || self.segment.last < first,
             "pages come in order"
         );
-        let rows = page.iter().filter(|item| !is_legacy_part(item));
-        let newest_row = rows.map(|item| newest_row(&item)).max();
+        let others = page
+            .has_legacy_part()
+            .then(|| page.filtered(|it| !is_legacy_part(it)));
+        let newest_row = others.as_ref().unwrap_or(&page).newest_rows().max();
         self.segment.newest_row = self.segment.newest_row.max(newest_row);
         self.segment.ids += page.len() as u64;
-        self.keys.extend(page.iter().map(|(id, _)| Key::of(id)));
+        for (time, hashes) in page.runs() {
+            self.keys
+                .extend(hashes.iter().map(|&hash| Key::of(Id { time, hash })));
+        }
         let message = (page,);
         let extent = self.append(&encode(&message));
         self.footer.pages.push(PageEntry {
