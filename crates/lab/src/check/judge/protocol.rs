@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::equal_records;
 use super::evidence::{describe, faults_near};
-use super::facts::Facts;
+use super::facts::{Facts, Life};
 use super::findings::Findings;
 use crate::check::history::{Moment, Outcome, Reading, Reply};
 use crate::check::plan::FaultKind;

@@ -121,6 +121,9 @@ impl Rig {
             .flag("snapshot-lifetime", args.snapshot_lifetime)
             .flag("query-timeout-max", args.query_timeout_max)
             .flag("stale-limit", args.stale_limit());
+            if let Some(window) = args.id_window {
+                spec = spec.env("STRATUM_ID_WINDOW", window.to_string());
+            }
             if let Some(shards) = args.id_shards {
                 spec = spec.flag("id-shards", shards);
             }
