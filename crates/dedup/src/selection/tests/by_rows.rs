@@ -233,14 +233,24 @@ proptest! {
                 let due = Some(count).min(stored.get(record));
                 prop_assert!(by_rows.get(record) >= due, "{marks}, not {expected}");
             }
-            for (record, count) in by_rows.iter().filter(|_| !request.contains('|')) {
-                prop_assert!(stored.get(record).max(by_ids.get(record)) >= Some(count), "{marks}");
+            // One row cancels one record of each block, and may have come in an earlier block.
+            let blocks = request.split('|').count();
+            let cancelling = if blocks == 1 { stored } else { model.rows.iter().counts_by(|it| it.1.hash) };
+            for (record, count) in &by_rows {
+                let [rows, ids] = [cancelling.get(record), by_ids.get(record)].map(|it| *it.unwrap_or(&0));
+                prop_assert!(*count <= rows.max(ids) + rows * (blocks - 1), "{marks}");
             }
-            let more = marks.matches('-').count() - expected.matches('-').count();
+            let records = request.split(' ').filter(|it| it.contains('@') && !it.ends_with('!'));
+            let logs_left_out = |marks: &str| {
+                let marked = records.clone().zip(marks.chars());
+                marked.filter(|it| it.1 == '-' && !it.0.starts_with("span")).map(|it| it.0).collect_vec()
+            };
+            let left_out = logs_left_out(&marks);
+            let more = left_out.len() - logs_left_out(&expected).len();
             let told = marks.trim_start_matches(['+', '-']).parse().unwrap_or(0);
-            // Under a key, a half that has lasted is certain by itself.
-let has_half = request.starts_with("key") && request.contains(['f', 'g']);
-let may_be_certain = by_rows.len() >= 3 || request.contains("span") || has_half;
+            let has = |body| left_out.iter().any(|it| it.starts_with(body));
+            // Only these three have certain times. Under a key, a half that has lasted is certain by itself.
+            let may_be_certain = "abc".chars().all(has) || request.starts_with("key") && "fg".chars().any(has);
             prop_assert!(more <= told || may_be_certain, "{marks}, not {expected}");
         }
     }
