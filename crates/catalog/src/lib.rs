@@ -53,6 +53,7 @@ mod error;
 mod freezes;
 mod gaps;
 mod image;
+mod in_use;
 mod leader;
 mod naming;
 mod node;

@@ -74,7 +74,7 @@ impl Catalog {
     }
 
     /// Tells which of `ids` are stored or held by others, and holds the rest for a few seconds. It
-    /// makes one attempt. A commit is checked too, but not against the ids within the answer's horizon. So name
+    /// makes one attempt, which in an overload first waits for its turn. A commit is checked too, but not against the ids within the answer's horizon. So name
     /// its file first.
     pub async fn hold(&self, holder: Holder, ids: Arc<Ids>, timeout: Duration) -> Result<Known> {
         if ids.is_empty() {
@@ -82,8 +82,12 @@ impl Catalog {
         }
         // The timeout is not the link's, which would take a slow look-up for a sign that the leader
         // is gone.
-        let answer = self.ask_to_hold(holder, ids, 2 * timeout);
-        let mut known = within(timeout, "looking up ids", answer).await?;
+        let answer = Box::pin(self.ask_to_hold(holder.clone(), ids.clone(), 2 * timeout));
+        let (tenant, answer) = (
+            holder.1.unwrap_or_default(),
+            within(timeout, "looking up ids", answer),
+        );
+        let mut known = self.link.send_ids(&tenant, &ids, answer).await?;
         known.horizon.lost = known.horizon.lost.join(self.forgotten_ids()?);
         Ok(known)
     }

@@ -309,7 +309,14 @@ impl Catalog {
                 ..Operation::new(id, change.clone())
             };
             let term = self.latest().map(|it| it.heartbeat.term);
-            match self.attempt(operation.clone()).await {
+            let attempt = Box::pin(self.attempt(operation.clone()));
+            let reply = match &change {
+                Change::Commit { ids, .. } => {
+                    self.link.send_ids(&change.tenant(), ids, attempt).await
+                }
+                _ => attempt.await,
+            };
+            match reply {
                 Ok(Reply::Outcome(Outcome::Forgotten, _)) if is_first_attempt => {
                     return Ok(Outcome::BelowFloor);
                 }

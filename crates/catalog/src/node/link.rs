@@ -2,10 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use stratum_model::Tenant;
 use stratum_net::Peers;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    congestion::Window,
     contact::{Contact, Heard},
     date_readings::Dates,
     direct_reading::Leaderless,
@@ -14,6 +16,7 @@ use super::{
 };
 use crate::{
     error::{CatalogError, Result},
+    in_use::InUse,
     leader::{Context, Leader},
     naming::Names,
     protocol::{Call, FOLLOW_HOLD, Heartbeat, NodeInfo, Reply, Request},
@@ -78,6 +81,7 @@ pub struct Link {
     pub bucket_size: Watched<crate::catalog::bucket_size::BucketSize>,
     /// When this node last failed to reach a registrar, with the digest of that assignment.
     pub(super) detour: Watched<Option<(u64, Instant)>>,
+    pub(super) id_windows: InUse<Tenant, Window>,
     pub timer: Timer,
     pub names: Names,
     pub(super) leaderless: Leaderless,
@@ -105,6 +109,7 @@ impl Link {
             erased_through: Watched::default(),
             bucket_size: Watched::default(),
             detour: Watched::default(),
+            id_windows: InUse::default(),
             timer: Timer::default(),
             leaderless: Leaderless::default(),
             dates: Dates::default(),

@@ -3,6 +3,7 @@
 
 mod answering;
 mod candidate;
+mod congestion;
 mod contact;
 mod date_readings;
 mod dates;
