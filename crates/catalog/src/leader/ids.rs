@@ -200,7 +200,12 @@ impl StoredIds {
             Some(Some(grants)) => {
                 let mut operation = Operation::clone(operation);
                 let level = context.replica.level().unwrap_or_default();
-                (operation.change).grant(grants, context.config.logged_ids_max(level));
+                let ids_max = match operation.file {
+                    // Whoever reads its version may not find it in the bucket.
+                    Some(_) => usize::MAX,
+                    None => context.config.logged_ids_max(level),
+                };
+                operation.change.grant(grants, ids_max);
                 Claimed::Granted(Arc::new(operation))
             }
             Some(None) => Claimed::Stored {
