@@ -29,7 +29,7 @@ parser.add_argument("--files", type=int, default=40, help="a second, without --i
 parser.add_argument("--ingesters", type=int, default=0)
 parser.add_argument("--seconds", type=int, default=90)
 parser.add_argument("--nodes", type=int, default=2)
-parser.add_argument("--shards", type=int, default=1)
+parser.add_argument("--shards", help="by default, the server chooses")
 parser.add_argument("--memory", default="8GiB", help="of each node")
 parser.add_argument("--fail", choices=["leader", "other"], help="halfway through")
 parser.add_argument("--signal", default="KILL", choices=["KILL", "STOP"])
@@ -48,8 +48,9 @@ def free_address() -> str:
 
 
 BUCKET = free_address()
-ENV = {"AWS_ENDPOINT_URL": f"http://{BUCKET}", "AWS_REGION": "us-east-1", "STRATUM_ID_SHARDS": str(args.shards)}
+ENV = {"AWS_ENDPOINT_URL": f"http://{BUCKET}", "AWS_REGION": "us-east-1"}
 ENV |= {"AWS_ACCESS_KEY_ID": "stratum-lab", "AWS_SECRET_ACCESS_KEY": "stratum-lab"}
+ENV |= {"STRATUM_ID_SHARDS": args.shards} if args.shards else {}
 children: list[subprocess.Popen[bytes]] = []
 
 
