@@ -40,8 +40,10 @@ pub struct ShardState {
 pub struct Session {
     pub owner: Owner,
     pub heard: Instant,
-    /// Whether it has said so, was not found, or has restarted.
+    /// Whether it was not found, or has restarted.
     pub has_failed: bool,
+    /// Whether it has said that it cannot answer.
+    pub is_stuck: bool,
     process: Option<u64>,
     received: Version,
     /// The latest, with its number.
@@ -109,6 +111,7 @@ impl IdLog {
                     owner,
                     heard: now,
                     has_failed: false,
+                    is_stuck: false,
                     process: None,
                     received: Version(0),
                     proposal: None,
@@ -159,7 +162,7 @@ impl IdLog {
         }
         session.heard = now;
         // On the leader, nothing would be gained by beginning again.
-        session.has_failed |= poll.is_failing && session.owner.address.is_some();
+        session.is_stuck |= poll.is_failing && session.owner.address.is_some();
         session.received = session.received.max(poll.received.unwrap_or_default());
         let number = |proposal: &Option<(u64, _)>| proposal.as_ref().map(|it| it.0);
         if number(&poll.proposal) > number(&session.proposal) {

@@ -13,6 +13,9 @@ use super::id_log::ShardState;
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For how long a node that has failed as a registrar is given no shard.
 const PENALTY: Duration = Duration::from_secs(30);
+/// For how long the leader keeps the shards once a registrar is stuck. That may be on an object that nobody can
+/// read, and its successors would each be replaced before they had waited long enough to do without it.
+const RECALL: Duration = Duration::from_mins(1);
 /// A shorter burst moves no shard, since that would hold up its writes.
 const RATE_PERIOD: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 5 });
 /// For how long shards stay spread once the store is calm.
@@ -28,6 +31,7 @@ pub struct Placement {
     /// When the current period began, and how many records had been committed by then.
     period: (Instant, u64),
     busy_until: Instant,
+    recalled_until: Instant,
 }
 
 impl Placement {
@@ -37,6 +41,7 @@ impl Placement {
             spread_above,
             period: (now, 0),
             busy_until: now,
+            recalled_until: now,
         }
     }
 
@@ -74,7 +79,14 @@ impl Placement {
                 });
             places.push(place);
         }
-        let spreads = shards.len() > 1 && now < self.busy_until;
+        if shards
+            .iter()
+            .flat_map(|it| &it.session)
+            .any(|it| it.is_stuck)
+        {
+            self.recalled_until = now + RECALL;
+        }
+        let spreads = shards.len() > 1 && (self.recalled_until..self.busy_until).contains(&now);
         nodes.retain(|it| spreads && !self.failed.contains_key(it));
         balance(&places, nodes)
     }

@@ -194,6 +194,9 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn ids_in(&self, file: &Entry) -> Result<Option<Ids>, Unavailable> {
+        if self.universe.stored.lock().refuses_lineages {
+            return Err(Unavailable("an internal error".into()));
+        }
         let object = file.object.clone();
         let read = self.request(move |universe| {
             universe.note("read of a lineage");

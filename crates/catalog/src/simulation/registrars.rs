@@ -416,3 +416,24 @@ fn a_commit_of_a_version_to_come_keeps_no_other_from_its_ids() {
         assert!(is_committed(&commit(&other, 1, ids(0)).await));
     });
 }
+
+#[test]
+fn a_file_that_gives_only_errors_does_not_send_shards_round_in_circles() {
+    check(|cluster| async move {
+        (5..10).for_each(|node| _ = cluster.start(node, Role::All));
+        for _ in 0..10 {
+            cluster.expect_service(INGESTERS[0], seconds(5)).await;
+        }
+        cluster.universe.stored.lock().refuses_lineages = true;
+        cluster.member(REGISTRARS[0]).process.kill();
+        let catalog = cluster.member(INGESTERS[0]).worker.catalog;
+        let commit = async {
+            while !catalog
+                .commit_ids(ids(0))
+                .await
+                .is_ok_and(|it| is_committed(&it))
+            {}
+        };
+        timeout(seconds(45), commit).await.unwrap();
+    });
+}

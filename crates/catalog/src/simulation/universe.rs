@@ -77,6 +77,8 @@ pub struct Stored {
     /// It is full for this node alone, as if large requests did not get through from there.
     pub is_full_for: Option<Place>,
     pub refuses_deletes: bool,
+    /// Every read of the ids in a file gives an error.
+    pub refuses_lineages: bool,
     /// How long the reply to a PUT is held back, in milliseconds.
     pub slow_writes: Option<Range<u64>>,
     /// How much later than others the reply to a read of a control object comes.
