@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use stratum_dedup::{Ids, Known, Shard};
 use stratum_model::{Tenant, Version};
 use tokio::time::sleep;
@@ -69,7 +69,7 @@ impl Asking<'_> {
         let parts = owners.iter().zip(Shard::split(self.ids, count));
         let calls = parts.filter(|it| !it.1.is_empty());
         let calls =
-            Vec::from_iter(calls.map(|(owner, ids)| Box::pin(self.ask(owner, ids, question))));
+            Vec::from_iter(calls.map(|(owner, ids)| self.ask(owner, ids, question).boxed()));
         if matches!(question, Question::Hold { .. }) || owners.iter().any(|it| it.address.is_some())
         {
             return try_join_all(calls).await;
