@@ -16,13 +16,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 ## Tests that a second reader found weaker than before
 
-These were read, not run, and none is mended yet.
+This was read, not run, and is not mended yet.
 
 - `compact/src/policy/simulation.rs` changed its sampling after a query met 25 files, against a limit of 4. Such queries remain, and the new reserve for live merges may be their cause. It should also sample by rows.
-- The simulated backups trust the backup's own claims. Ids that expire too early would pass, and so would an extra version that has ids without rows. No run is required to reach that version.
-- Simulated readers now take a plain snapshot only when a tentative one fails. They should alternate.
-
-## A node on an outdated catalog did not exit
-
-In the outside recorder's seed 19181, on 601d97d0, `catalog/` was put back from a copy that was 44 s old. A node that then started was to exit with 1, and was still running after 30 s (promise A6). Its output was not kept,
-so whether it served is unknown. The recovery after it lost no record, and no answer was wrong. The whole test suite was running on the same machine. In four short repeats of that fault alone, the node exited within 5 s. The cause has not been found.

@@ -1,8 +1,8 @@
 # N: An upload between a recovery and its first leader passes for another history's
 
-- **State:** open
+- **State:** fixed
 - **Found by:** the outside recorder, in seed 18071 on b0256928 ([the run](../id-window-attack.md#the-recorder)). Release 9246220c has it too
-- **Test:** none in the repository. The steps below showed it on both commits
+- **Test:** `simulation::recoveries::no_file_is_named_between_a_recovery_and_its_first_leader`. The steps below showed it on both commits, and have not been repeated since the fix
 
 ## How it showed
 After the load had stopped, the bucket kept 76 data files where the catalog had 59. For each of the other 17 the leader had logged
@@ -19,10 +19,10 @@ An upload that is committed does no harm, so without the last step nothing shows
 
 ## Cause
 A node without a leader reads the catalog as it is stored, and names its files by that version and its epoch (`new_id` in `catalog/src/catalog/writing.rs`).
-No leader wrote a recovery's version, so the tag is zero, and `Provenance::accounts` knows no such epoch. This is from the names and from reading the code; no fix has confirmed it.
+No leader wrote a recovery's version, so the tag is zero, and `Provenance::accounts` knows no such epoch.
 
 ## What it costs
 A false warning, and a few small files that stay for the retention. A later `stratum recover` [would ask for `--keep-all`](N-a-name-gets-the-last-leaders-tag.md), which was not tried.
 
-## A possible fix
-Name no file until a leader has been heard from since the recovery. No commit could succeed before that anyway.
+## Fix
+No file is named by a version that no leader wrote. Until the first leader has written one, a write gets a 503 at once. No commit could succeed before that anyway.
