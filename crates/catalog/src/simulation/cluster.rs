@@ -63,8 +63,7 @@ impl Cluster {
             universe,
             settings,
             id_memory_bytes: Config::default().id_memory_bytes,
-            // About as many as a batch has.
-            logged_ids_max: 4,
+            logged_ids_max: Config::default().logged_ids_max,
             spread_ids_above: 0,
             new_store_level: Level::NEWEST,
             members: Arc::default(),

@@ -62,6 +62,8 @@ pub fn begin_with(
         CancellationToken::new(),
     );
     cluster.id_memory_bytes = universe.pick(id_memory_bytes).unwrap_or_default();
+    // About as many as a batch has.
+    cluster.logged_ids_max = 4;
     cluster.spread_ids_above = universe.pick(&SPREADING_RATES).unwrap_or_default();
     let mut roles = vec![Role::All; universe.roll(1..4) as usize];
     roles.extend(
