@@ -51,6 +51,8 @@ BUCKET = free_address()
 ENV = {"AWS_ENDPOINT_URL": f"http://{BUCKET}", "AWS_REGION": "us-east-1"}
 ENV |= {"AWS_ACCESS_KEY_ID": "stratum-lab", "AWS_SECRET_ACCESS_KEY": "stratum-lab"}
 ENV |= {"STRATUM_ID_SHARDS": args.shards} if args.shards else {}
+# The files of `flushes` have one row each, so no rate of theirs would spread the shards. With one node they stay on it.
+ENV |= {} if args.ingesters else {"STRATUM_SPREAD_IDS_ABOVE": "0"}
 children: list[subprocess.Popen[bytes]] = []
 
 
@@ -139,7 +141,7 @@ def run() -> dict[str, Any]:
     start([args.lab, "s3", "--listen", BUCKET], stdout=subprocess.DEVNULL)
     nodes = [serve(f"other{number}" if number else "leader", "catalog") for number in range(args.nodes)]
     ingesters = [serve(f"ingester{number}", "ingest") for number in range(args.ingesters)]
-    time.sleep(2)
+    time.sleep(7)  # until the shards have been spread
     if args.fail:
         victim = nodes[args.fail == "other"].process
         threading.Timer(args.seconds / 2, victim.send_signal, [signal.Signals[f"SIG{args.signal}"]]).start()
