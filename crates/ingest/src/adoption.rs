@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stratum_catalog::{Catalog, CommitOutcome};
-use stratum_dedup::{FileIds, Ids};
+use stratum_dedup::{FileIds, Ids, Known};
 use stratum_format::FormatError;
 use stratum_model::{Entry, Kind, Lineage, ObjectName, Version};
 use stratum_store::{Store, StoreError};
@@ -68,7 +68,11 @@ async fn adopt_all(catalog: &Catalog, store: &Store, named_by: Version) -> Resul
 }
 
 /// Returns whether it has stored any of the file's rows.
-async fn adopt(catalog: &Catalog, store: &Store, file: &ObjectName) -> Result<bool, Error> {
+pub(crate) async fn adopt(
+    catalog: &Catalog,
+    store: &Store,
+    file: &ObjectName,
+) -> Result<bool, Error> {
     let Some(flush) = read(store, file).await? else {
         return Ok(false);
     };
@@ -78,7 +82,14 @@ async fn adopt(catalog: &Catalog, store: &Store, file: &ObjectName) -> Result<bo
     );
     // Before the question, as any flush is named.
     let name = catalog.new_object(&file.tenant, Kind::Data)?;
-    let stored = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await?.stored;
+    let Known {
+        stored, horizon, ..
+    } = catalog.hold(holder, ids.clone(), ASK_TIMEOUT).await?;
+    // Then a retry's ids may be gone, as when this node has been paused since it listed the file. The leader
+    // would refuse the file itself, but not its rows under the new name.
+    if horizon.expired.may_be_since(file.began) || horizon.lost.may_be_since(file.began) {
+        return Ok(false);
+    }
     let mut outcome = CommitOutcome::Withdrawn;
     if stored.is_empty() {
         // Its ingester may be alive. The leader takes both their commits for one.

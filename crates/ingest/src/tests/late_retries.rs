@@ -185,3 +185,21 @@ async fn only_late_records_that_a_lost_file_may_hold_are_refused() {
     store.lose_all_files().await;
     assert_eq!(store.send(&[(SHOP, 7..8)]).await.unwrap(), (0, 0));
 }
+
+/// The ids of its second block last, and those of its first do not.
+#[tokio::test(start_paused = true)]
+async fn an_adoption_that_was_paused_past_the_window_doubles_no_retry() {
+    let (store, mut dead) = (Forgetful::new().await, Forgetful::new().await);
+    dead.cluster.now = store.cluster.now;
+    let blocks = [(CART, 0..10), ("k8s.deployment.name=pay", 0..10)];
+    dead.send(&blocks).await.unwrap();
+    for block in blocks {
+        store.send(&[block]).await.unwrap();
+    }
+    store.wait_out_the_window().await;
+    let uploads = dead.cluster.flusher().store;
+    let upload = uploads.list(Kind::Data).next().await.unwrap().unwrap();
+    let adopted = crate::adoption::adopt(&store.cluster.catalog, &uploads, &upload).await;
+    assert!(!adopted.unwrap());
+    assert_eq!(store.cluster.stored().await, (2, 20));
+}
