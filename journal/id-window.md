@@ -44,9 +44,14 @@ The rule is tested against itself: a model store in which ids expire must leave 
 The model also showed a flaw of ids that rows do not have, and which stays. After `c b` and `c b a`, or the like, pairs can vouch for two copies of a line of which one is stored. The sender is told. So the property asks of rows only as many copies as are stored.
 Nor does it ask that the sender be told of three or more logs with certain times, since rows take neighbours in time for neighbours in their block.
 
+A second reader found the first of those excuses right, since rows that cancelled more copies would lose a record. The others were wider than their reasons: any request with a span, or with any three records left out, need tell nothing, and one of two blocks could leave out anything.
+Now spans excuse no log, the three must be those with certain times, a half must itself be left out, and two blocks have a bound too.
+
 One guess was wrong. I took the second simulated failure for two events with equal bytes, which the oracle tells apart and no node can, and made the simulated ingester prefer the unstored one. The seed still failed. That choice changes no byte of a file, so it stays.
 
 ## The proof
+
+**A correction:** the checker did not pass `--id-window` on to its servers. So its runs below had the usual window, but for the one with a wrapper. Its first true run under zero [found a double](bugs/N-a-paused-adoption-doubles-a-retry.md).
 
 | what was run | outcome |
 |---|---|
