@@ -18,9 +18,10 @@ The leader logs which file was committed. That file's lineage had the ids alread
 |---|---|---|
 | Claim at the commit. The question before encoding stays a hint | Claim before encoding, which saves a look-up and a round trip | A claim is then exactly one commit's ids, and lasts a tenth of a second. That closes three holes without code: a request that leaves its batch after claiming, two retries that widen one receipt, and slow flushes that withdraw each other. The ingester's rules did not change |
 | An epoch is random, and lasts no longer than its leader or its process | Store the assignment, and keep it across leaders | Nothing about owners is stored, so recoveries, backups and upgrades need not know of them. The cost is that a new leader has every registrar replay the log, with a cold cache |
-| A commit of up to 128 ids, or with no file, logs them as before | A file without rows | A quiet store's takeover reads no file, and a shuffled retry needs no new kind of object |
+| A commit of up to 128 ids, or whose file is absent or logged, logs them as before | A file without rows | A quiet store's takeover reads no file, and a shuffled retry needs no new kind of object |
 | The leader claims for any node that sends it ids | Keep the old path beside the new, until the level is raised | One path serves old ingesters, a store of one shard, and a node that cannot reach a registrar. The sequencer's comparison of ids is deleted. Below the level, the only difference is that all ids are logged |
-| One shard, on the leader, by default | A registrar on another node | Writes then depend on the same one node as before, which the election already watches |
+| A node creates one shard for each 512 MiB of its memory for ids, up to 8. A folder gets one | Always one, as at first; always eight | One shard falls behind within 90 s at 4M a second (below). Eight would give a small node tiny memtables, and eight times the PUTs |
+| Shards stay on the leader up to 500,000 records a second | Always on other nodes, as at first | Writes then depend on the same one node as before, which the election already watches. And claims there can be taken in order, so two copies never wait for each other |
 | The number of shards is fixed when a store is created | Split shards as load grows | Two children would share their parent's segments for a month. That is not built, so an upgraded store has one shard |
 | Shards share `ids/`, and six bits of a name tell whose it is | A folder for each | Backups, checkpoints and recoveries go on seeing one manifest |
 
@@ -31,13 +32,46 @@ replace a wider one. So a file that left anything out also has its commit's own 
 
 - The ids of a large commit have one durable copy, in their file, until they are archived: after 16 MiB, 256 files or 30 s. If in that time the file is lost and its registrar dies, stored rows answer its retries.
   Logs that were stamped on arrival can then be doubled, as when both copies of a segment are lost.
-- A new registrar makes two GETs for each such file, and every shard decodes all of its ids.
-- With several shards, the loss of any registrar stops all writes until it is replaced: at once if it refuses connections, and otherwise after 2 s of silence.
+- A node with new registrars makes two GETs for each such file, and decodes all of its ids.
+- While shards are spread, the loss of any registrar stops all writes until it is replaced: at once if it refuses connections, and otherwise after 2 s of silence.
 - Below the feature level, the leader holds unarchived ids twice: in the log and in the index.
 
 ## Measurements
 
-**The target, 4M records a second for 90 s with an ack p99 under 1 s, has not been shown.** Nor has 1.9M for longer than 15 s.
+**4M records a second hold for 90 s, with the leader's work level. The target's ack p99 of 1 s is missed: it was 3.5 s.**
+
+These are all the runs of `bench/registrars.py` after the changes of the next section, one each, and not alternated. The nodes, the load and the S3 stand-in shared eight cores of a machine whose load was about 100, and the catalog was built with little optimisation.
+The load has only ids, in 40 files a second. "Before" is a fully optimised server without registrars, under the same sender, which has the congestion window.
+
+| offered | server | acked a second | ack p50, p99 | CPU a record: leader; others | leader's GiB |
+|---|---|--:|--:|--:|--:|
+| 4M, 20 s | before | 1.28M | 27, 46 s | 1,121 ns | 4.5 |
+| 4M, 20 s | one shard | 3.99M | 0.38, 0.71 s | 561 | 2.2 |
+| 4M, 90 s | one shard | 3.28M | 0.50, 19 s | 1,211 | 6.1 |
+| 4M, 30 s | 8 shards on the leader | 3.99M | 0.45, 3.4 s | 933 | 3.4 |
+| 4M, 40 s | 8 shards on 2 nodes | 3.97M | 0.43, 1.8 s | 27; 1,050 | 0.11 |
+| 4M, 90 s | the same | 3.98M | 0.45, 3.5 s | 28; 1,155 | 0.11 |
+| 1.9M, 20 s | the same, and the leader is killed | 1.90M | 0.34, 2.8 s | 27; 899 | |
+| 1.9M, 20 s | the same, and a registrar is paused | 1.88M | 0.34, 3.1 s | 58; 749 | 0.20 |
+
+No ack of the last two took over 3.8 s. In the spread runs at 4M the leader waited for a core over twice as long as it ran, so their tail may be the machine's. That was not shown.
+One shard looks best for 20 s, probably because its archiver only puts its merges off.
+
+### What was changed for overloads
+
+On real machines, a leader without registrars collapsed at 1.9M a second. It received 460 MB/s for 35 MB/s of ids, and `IdSet::matching` had 42% of its time.
+
+| change | what is known of it |
+|---|---|
+| Each set of ids gets a Bloom filter by run, in memory | `matching` and its helpers have 21% of the profile at 4M a second. They had 64% in the first overloads, which is not the same load |
+| The archiver merges slices of columns, not items in a heap | Not timed by itself. With the filter, one shard takes 561 ns a record while it keeps up, where it took 970 to 1,100 on a busier machine |
+| A sender's large calls take turns in a congestion window | In its test, 50 batches send a registrar that refuses everything under 130 calls a minute. Not tried on real machines |
+| A node's registrars share their reads of files | By calculation, an eighth of the reads at a takeover. Not timed by itself |
+
+Two other cures for look-ups were rejected by reasoning. One filter over all claims and memtables needs a test-and-set in the order of the queue, and a proof that it covers each set, so it changes the rules.
+To keep the hold's answer for the claim saves least in an overload, when most has come between the two.
+
+### The first measurements
 
 These are all the runs of `bench/registrars.py` that ended, with claims as sorted sets. Each had eight cores for the nodes, the load and the S3 stand-in, and the catalog was built with little optimisation.
 The machine's load was 100 to 270 on 32 cores, so **the nodes waited for a core 1.5 to 13 times as long as they ran.** Only the CPU times and the comparisons of neighbouring runs mean much.
@@ -68,10 +102,36 @@ The archiver now uploads and reads segments side by side. By calculation that ta
 
 ## The next bottleneck
 
-In an overload 64% of a registrar's time is `IdSet::matching`. A look-up walks every set that overlaps its times: each claim, each set of the memtable, and each segment of level 0. A backlog has more of
-all three, so each look-up costs more just when there is least time. One filter over all of them, or keeping the first look-up's answer for the claim, would end that. Neither is built.
+The tail of acks with eight shards, whose cause is unknown. Then bytes: each id is uploaded in two copies at each level, and copying and digests are a fifth of the profile.
+An upgraded store has one shard, and shards cannot be split.
 
-## How it was tested
+## The attack
+
+A second engineer listed what must hold, and read each rule against it.
+
+| must hold | what broke it | now |
+|---|---|---|
+| No two commits store one record | [A paused adoption](bugs/N-a-paused-adoption-doubles-a-retry.md), which the checker found. It is older than registrars | It heeds the horizon |
+| "Stored" is said only of rows in the current history | A registrar that had lost its leader went on answering, and could outlive a restore | The asker has the leader confirm the assignment, if any id is found |
+| Each id is found, or lies within the horizon | A recovery or a backup trusted a cluster manifest with another number of shards | They refuse it, unless the last commit and the checkpoints are lost too |
+| Nothing under `ids/` changes behind a recovery | A paused registrar uploaded and deleted as soon as it woke | Its archiver stands still unless it was fed within 8 s. As with a leader, a freeze of all clocks defeats that |
+| A file outlasts its unarchived ids | Nothing | |
+| Every claim ends | That of a commit named before a restore lasted until the versions had caught up | No such claim is granted |
+| An unreadable object stops writes only for a time | It is given up after 20 s, but a stuck registrar was replaced after 10, for ever if four nodes took turns | The leader recalls the shards for a minute |
+
+That engineer also checked the change to the story of recoveries below, and found it right: real nodes read the number of shards as they start, and the node that sleeps through still keeps its own.
+
+| run | outcome |
+|---|---|
+| The short story, seeds 2,000,000 to 2,099,999, on these rules | All held. 65,841 read a lineage, 49,409 had a sender claim for itself, and 1,395 had a claim withdrawn |
+| `check --scenario accidents --rate 4000`, which resends requests of every age and cut. With a window of zero and three spread shards: seed 6702, 20 faults, 1.6M records | **Failed:** the paused adoption |
+| The same after that fix: seed 6706, 7 faults with a recovery, 0.6M records | passed |
+| The usual window and eight shards on the leader: seed 6705, 6 faults with a recovery, 0.4M records | passed |
+| The usual window and an upgrade from 9246220c: seed 6703, 15 faults with two recoveries, 1.0M records | passed |
+
+The checker's two false alarms were mended first. A request of several batches may be told of as many more rejections as its expiring batches have records. And the two refusals of another release's cursor pass only within 30 s of the upgrades.
+
+## How its author tested it
 
 | | |
 |---|---|
@@ -85,5 +145,3 @@ Two bugs were found:
 - By reading: a backup that applied the copy of a last commit lacked the ids that only its file had.
 - The story of recoveries failed on 4 seeds of 340. A recovery that finds no settings makes one shard of all, and the simulated nodes restarted with three. They deleted segments as orphans, and doubled records.
   Real nodes read the number as they start, and now so do those. Seed 520 of 600 still failed, by a node that had slept through the recovery, as a real one could. So a recovery writes the number into the head, and a node that knows another does not lead. All 600 then held, as did 5,000 more of the short story.
-
-Nobody but its author has attacked it yet.
