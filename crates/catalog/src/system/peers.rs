@@ -43,6 +43,7 @@ fn as_reader(mut call: Call) -> Option<Call> {
         Request::Follow { node, strain, .. } => {
             *node = NodeInfo {
                 erased_through: None,
+                may_register: false,
                 tags_files: true,
                 level_max: call.level_max,
                 is_unhealthy: true,
