@@ -10,8 +10,9 @@ use crate::records::{CENSUS, census_of, now, numbered};
 async fn check(shards: u32) {
     let spec = || node("ingest,query,catalog").flag("id-shards", shards);
     let (mut bed, time) = (Bed::start([spec(), spec(), spec()]).await, now());
-    for first in [0, 1000, 2000] {
-        bed.store(&numbered(time, first..first + 1000)).await;
+    // Smaller files would be logged with their commits, and so would their ids.
+    for first in [0, 10_000, 20_000] {
+        bed.store(&numbered(time, first..first + 10_000)).await;
     }
     bed.cluster.kill_all();
     let store = copy_of(&bed, "").await;
@@ -30,10 +31,10 @@ async fn check(shards: u32) {
     for mut bed in [bed, restored, recovered] {
         bed.cluster.start_stopped().await.unwrap();
         // A whole request, a piece of one, and a piece that goes on. Each has its first try's service.
-        for numbers in [0..1000, 1070..1500, 2700..3500] {
+        for numbers in [0..10_000, 10_700..15_000, 27_000..35_000] {
             bed.store(&numbered(time, numbers)).await;
         }
-        assert_eq!(bed.rows(CENSUS).await, census_of(3500));
+        assert_eq!(bed.rows(CENSUS).await, census_of(35_000));
         let logs = (0..bed.cluster.nodes.len()).map(|node| bed.log(node));
         assert!(!logs.collect::<String>().contains("ids are lost"));
     }
