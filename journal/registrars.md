@@ -126,8 +126,13 @@ That engineer also checked the change to the story of recoveries below, and foun
 | The short story, seeds 2,000,000 to 2,099,999, on these rules | All held. 65,841 read a lineage, 49,409 had a sender claim for itself, and 1,395 had a claim withdrawn |
 | `check --scenario accidents --rate 4000`, which resends requests of every age and cut. With a window of zero and three spread shards: seed 6702, 20 faults, 1.6M records | **Failed:** the paused adoption |
 | The same after that fix: seed 6706, 7 faults with a recovery, 0.6M records | passed |
+| Seed 6702 again, after the fix, while the machine's load was 140 | **Failed** `Recovers`: a query at its end ran out of time. Nothing was found lost or doubled, but in 16,695 observations where the first run had 26,053 |
 | The usual window and eight shards on the leader: seed 6705, 6 faults with a recovery, 0.4M records | passed |
 | The usual window and an upgrade from 9246220c: seed 6703, 15 faults with two recoveries, 1.0M records | passed |
+| 168 end-to-end tests of retries, identities, durability, accidents and upgrades | 167 held. The test of ids in files no longer reached its case, since small files are now logged with their ids. Its batches were made ten times larger |
+
+Seeds 6703 and 6705 ran before small files were logged in that way. All of these runs came before purges and nodes' keys.
+**Not done:** breaking rules on purpose to see the simulation catch it, a backup under the checker, and the outside sweeps. Nothing tests the archiver that stands still.
 
 The checker's two false alarms were mended first. A request of several batches may be told of as many more rejections as its expiring batches have records. And the two refusals of another release's cursor pass only within 30 s of the upgrades.
 

@@ -13,7 +13,7 @@ By reading, the node could find the catalog outdated and then forget that, in tw
 1. The finding was the result of the term's task, which first closes SlateDB. A node that leaves the lead waits only 1.2 s for that, and the result went with the wait.
 2. The finding counted only if the lease was confirmed at that instant, since a successor's writes make a catalog look old too. On a busy machine a confirmation often lapses for a moment.
 
-The test shows the first. **Which of them the recorded node met is not known.** It may also have been slow and no more: that copy was made from a running store, and a damaged catalog takes four openings to be told from an outage.
+The test sets up the first, and has been run only with the fix. **Which of them the recorded node met is not known.** It may also have been slow and no more: that copy was made from a running store, and a damaged catalog takes four openings to be told from an outage.
 No stale lease or other candidate can have been the cause, since every node was dead and a lease is taken after 2.5 s.
 
 **It cannot have served.** A node answers only after `load` has accepted the catalog, with or without a leader.
