@@ -29,8 +29,9 @@ use crate::{
 };
 use crate::{error::Result, producer::produce};
 
-/// Files being opened at once by one scan.
+/// Files being opened at once by one scan, and by one that seeks the first rows, in which that is a whole round.
 pub(crate) const OPENS_MAX: usize = 256;
+const WAVE_OPENS_MAX: usize = 512;
 /// What one scan may have fetched and not yet decoded. At 90 MB/s a request, this feeds more cores
 /// than a node has.
 const FETCHED_BYTES_MAX: usize = 128 << 20;
@@ -158,7 +159,7 @@ pub(crate) fn open_all(
         move |file: Arc<Entry>| async move { pruner.readable_candidates(&file, by_words).await };
     stream::iter(files)
         .map(open)
-        .buffer_unordered(OPENS_MAX)
+        .buffer_unordered(pruner.scan.top.map_or(OPENS_MAX, |_| WAVE_OPENS_MAX))
         .boxed()
 }
 

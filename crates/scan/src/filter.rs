@@ -321,6 +321,10 @@ impl Filter {
         Ok(is_done || rows.len() == 0)
     }
 
+    pub(crate) fn reads_bodies(&self) -> bool {
+        self.reads(&BODY)
+    }
+
     /// Whether `test_all` reads this column.
     pub fn reads(&self, column: &Column) -> bool {
         let tests = self

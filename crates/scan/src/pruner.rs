@@ -14,6 +14,7 @@ use stratum_plan::{
     Postings,
     postings::{common, join_overlaps, overlaps},
 };
+use tokio::task::JoinSet;
 
 use crate::{Scan, window::WindowShare};
 use crate::{error::Result, footer_cache::IdFilter};
@@ -25,6 +26,8 @@ const WORD_FILTER_ROWS_MIN: u64 = 20_000;
 const FILES_PER_PERMIT: usize = 1024;
 /// Looking a service up in a partition costs about as much as judging this many of its files.
 const FILES_PER_SERVICE: usize = 8;
+/// So much takes ten times as long to decode as a task takes to start.
+const LARGE_FOOTER_BYTES_MIN: u32 = 16 << 10;
 
 /// The rows of one row group that may match.
 #[derive(Clone)]
@@ -319,7 +322,7 @@ impl Pruner {
         let Scan {
             query, counters, ..
         } = &self.scan;
-        let footer = match query.resources.footers.data(file, &query.reads).await {
+        let footer = match self.footer_of(file).await {
             Ok(footer) => footer,
             Err(error) => return query.tolerate(error).map(|()| Vec::new()),
         };
@@ -332,6 +335,19 @@ impl Pruner {
         let classes = [KeyClass::Trace, KeyClass::Id, KeyClass::Word];
         self.by_keys(candidates, &classes[..2 + usize::from(by_words)])
             .await
+    }
+
+    /// A large one is decoded in a task of its own, since a page of rare rows opens a thousand at once.
+    pub async fn footer_of(&self, file: &Arc<Entry>) -> Result<Arc<Footer>> {
+        let query = &self.scan.query;
+        let footers = &query.resources.footers;
+        if file.footer.length < LARGE_FOOTER_BYTES_MIN || footers.held::<Footer>(file).is_some() {
+            return footers.data(file, &query.reads).await;
+        }
+        let (own, file, mut task) = (query.clone(), file.clone(), JoinSet::new());
+        let open = async move { own.resources.footers.data(&file, &own.reads).await };
+        query.account.spawn(&mut task, open);
+        task.join_next().await.expect("it was spawned")?
     }
 
     /// Those that their bloom filters of words let pass, in any order.

@@ -161,8 +161,8 @@ impl<'a> Waves<'a> {
             ..
         } = unread.pruner.clone();
         let is_blind = self.waves == 0 && !has_found_ids && scan.located.is_none();
-        // A few services have few files, and a filter may well need those of a further wave.
-        let opens_ahead = is_blind && scan.filter.tests_more() && unread.pruner.names_services();
+        // A few services have few files, and a word may well need those of a further wave.
+        let opens_ahead = is_blind && scan.filter.reads_bodies() && unread.pruner.names_services();
         let ahead = if opens_ahead {
             OPENED_AHEAD_MAX.min(top_k.top.rows)
         } else {
@@ -173,7 +173,9 @@ impl<'a> Waves<'a> {
             let (wave, is_mostly_absent) =
                 unread.next_wave(size, top_k.bar(), self.is_rare).await?;
             let (groups, size) = (wave.len(), self.size.of(&wave));
-            morsels.start_wave(wave, is_blind).await?;
+            morsels
+                .start_wave(wave, is_blind || self.is_rare && scan.located.is_none())
+                .await?;
             let is_open_ended = async { morsels.finish().await.map(|()| top_k.bar() == i64::MIN) };
             unread.open_ahead(ahead, is_open_ended).await?;
             Result::<_>::Ok((groups, size, is_mostly_absent))
@@ -242,7 +244,9 @@ impl<'a> Waves<'a> {
         } else if !had_counted && self.counting.locator.sure_places() > 0 {
             self.size = Size::LEAST;
         }
-        self.unread.narrow(pruner, counted.flatten()).map(|()| true)
+        let counted = counted.flatten();
+        self.is_rare &= counted.is_none();
+        self.unread.narrow(pruner, counted).map(|()| true)
     }
 
     /// Whether the next wave may well end the search, or reads only what counts could not rule out.

@@ -141,6 +141,23 @@ async fn located_rows_are_those_of_a_full_scan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rows_beyond_a_bound_are_not_taken_for_the_first() {
+    // Hundreds of files share each period.
+    let fixture = fixture(5, 140, 300, SECOND / 10).await;
+    let plain = fixture.plain();
+    let orders = ["time DESC", "time", "duration_ns DESC"];
+    for (order, (from, to)) in iproduct!(orders, [(99, 101), (99, 301), (95, 1205)]) {
+        let [from, to] = [from, to].map(|tenths| fixture.time(tenths * SECOND / 10));
+        let sql = format!(
+            "SELECT span_id FROM spans WHERE time >= {from} AND time < {to} AND attributes['code'] = '500'
+             ORDER BY {order}, span_id LIMIT 30"
+        );
+        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+        assert_eq!(fixture.lines(&sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_slowest_with_a_common_value_are_found_among_many_hours_of_many_services() {
     let fixture = fixture(4, 330, 60, HOUR).await;
     let plain = fixture.plain();
@@ -148,6 +165,7 @@ async fn the_slowest_with_a_common_value_are_found_among_many_hours_of_many_serv
         "attributes['code'] = '500'",
         "attributes['code'] != '500' AND status = 'ERROR'",
         "attributes['code'] = '500' AND kind = 'SERVER' AND duration_ns < 1000000000",
+        "attributes['code'] = '500' AND kind = 'SERVER' AND host LIKE '%-1'",
     ];
     for (filter, limit) in iproduct!(filters, [5, 200]) {
         let sql = format!(

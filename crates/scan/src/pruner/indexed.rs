@@ -29,12 +29,12 @@ impl Pruner {
             ..self.clone()
         };
         // What counts leave of a few services is read sooner than the index.
-        let is_little = matches!(self.scan.share, Share::Besides(..)) && self.names_services();
+        let is_little = self.is_beside_counts() && self.names_services();
         if keys.is_empty() || is_little && !self.scan.filter.names_ids() {
             return Ok(narrower);
         }
         let mut indexes = indexes_of(&self.scan, &keys);
-        if !self.scan.filter.names_ids() {
+        if !self.scan.filter.names_ids() || self.is_beside_counts() {
             let needed = narrower.times_with_files();
             let unasked = indexes.extract_if(.., |it| !overlaps(&needed, it.times.hull()));
             narrower.unasked = Vec::from_iter(unasked.map(|index| index.times.hull()));
@@ -48,7 +48,7 @@ impl Pruner {
     /// is one for each day, so that a trace is read while the slowest of a month's indexes has yet to answer.
     pub fn each_indexed(&self) -> impl Stream<Item = Result<Self>> + Unpin {
         let keys: Arc<[Key]> = self.scan.filter.keys_to_look_up().into();
-        if keys.is_empty() || !self.scan.filter.names_ids() {
+        if keys.is_empty() || !self.scan.filter.names_ids() || self.is_beside_counts() {
             return stream::once(self.indexed(TimeRange::ALL)).boxed();
         }
         let day_of = |index: &Arc<Entry>| TimeRange::window(index.times.hull().min, DAY);
@@ -72,6 +72,11 @@ impl Pruner {
         stream::iter(each.collect_vec())
             .buffer_unordered(at_once)
             .boxed()
+    }
+
+    /// Whether it reads only the rows that counts leave, which are of few times.
+    fn is_beside_counts(&self) -> bool {
+        matches!(self.scan.share, Share::Besides(..))
     }
 
     /// The times at which a file that it lists may have a wanted row. In order, and apart.

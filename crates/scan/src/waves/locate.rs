@@ -45,14 +45,14 @@ const FINEST: Nanos = 10 * SECOND;
 const GROWTH: Nanos = 32;
 /// In a few services, a round trip costs more than the finer counts of so long a time.
 const SHORT: Nanos = 3 * HOUR;
-/// A search that has found nothing in so many rows has few counts, and reads them all at once.
-const ABSENT_AFTER_ROWS: u64 = 1_000_000;
 /// A common word has a count in every period of thousands of services, and enough rows in one period.
 const SHORT_IN_ANY_SERVICE: Nanos = 20 * SECOND;
 /// Each costs a few requests. Rows that are spread over more are left to footers and bloom filters.
 const REFINED_HOURS_MAX: usize = 48;
 /// With more, naming them would save no reads.
 const NAMED_SERVICES_MAX: usize = 100;
+/// As at the two ends of an exact range.
+const UNSURE_PLACES_FEW: usize = 2;
 /// With its service's name, and what [`Located`] makes of it.
 const BYTES_PER_PLACE: usize = 160;
 
@@ -200,7 +200,13 @@ impl<'a> Locator<'a> {
         let sure = places.filter(|it| it.rows > 0 && it.times.overlaps(unread));
         let spreads = Vec::from_iter(sure.map(|it| Spread::new(top, it.times, unread, it.rows)));
         let last = spreads.iter().map(|it| it.worst).min();
-        last.map_or(i64::MAX, |last| last.max(Spread::horizon(&spreads, rows)))
+        // A few short places that counts could not judge are not worth a wave of their own.
+        let unsure = self.counted_places().filter(|it| it.rows == 0);
+        let is_few = |(place, number): (&Place, _)| number < UNSURE_PLACES_FEW && !is_long(place);
+        match unsure.zip(0..).all(is_few) {
+            true => Spread::horizon(&spreads, rows),
+            false => last.map_or(i64::MAX, |last| last.max(Spread::horizon(&spreads, rows))),
+        }
     }
 
     /// Says more closely where the first of the `unknown` rows are. `None` if summaries cannot.
@@ -216,7 +222,7 @@ impl<'a> Locator<'a> {
         let times = (self.scan.request.times)
             .intersection(hours)
             .intersection(top.up_to(unread));
-        if self.plan(self.question(times, HOUR)).is_none() {
+        if times.is_empty() || self.plan(self.question(hours, HOUR)).is_none() {
             return Ok(None);
         }
         let places = match step {
@@ -241,52 +247,55 @@ impl<'a> Locator<'a> {
         Ok(Some(Narrowing::to(self.places.insert(places.into()))))
     }
 
-    /// The places of the first rows in `times`. Each stage is counted while the one before it is, since
-    /// its round trips cost more than its counts.
-    async fn nearest(&self, times: TimeRange, expected: i64) -> Result<Option<Vec<Counted>>> {
-        let searched = self.scan.query.coverage().rows_searched;
-        let is_absent = self.top_k.len() == 0 && searched >= ABSENT_AFTER_ROWS;
-        let (top, length) = (self.top_k.top, times.max.saturating_sub(times.min));
-        let mut stage = if self.scan.filter.services().is_some() {
-            if length <= SHORT {
-                (SHORT, FINEST)
-            } else {
-                (DAY, HOUR)
-            }
-        } else {
-            let expected = top.promise(times).saturating_sub(expected);
-            (expected.clamp(SHORT_IN_ANY_SERVICE, SHORT), FINEST)
-        };
-        let (mut left, mut questions) = (times, Vec::new());
-        while !left.is_empty() {
-            let (length, width) = stage;
-            let end = TimeRange::window(top.score(top.promise(left).saturating_sub(length)), width);
-            let reach = top.window(top.promise(end)).hull(end);
-            questions.push(self.question(left.intersection(reach), width));
-            left = left.without(reach)[usize::from(top.first == First::Oldest)];
-            stage = (
-                if width == FINEST {
-                    DAY
-                } else {
-                    length.saturating_mul(GROWTH)
-                },
-                HOUR,
+    /// The places of the first rows in `times`. Enough are `expected` to reach that score.
+    async fn nearest(&self, mut times: TimeRange, expected: i64) -> Result<Option<Vec<Counted>>> {
+        let (mut places, mut at_once) = (Vec::new(), 2);
+        let length_of = |it: TimeRange| it.max.saturating_sub(it.min);
+        let mut fine = Some(length_of(times)).filter(|&it| it <= SHORT);
+        if self.scan.filter.services().is_none() {
+            // The nearest periods tell how common it is, and so how much more to count.
+            let expected = self.top_k.top.promise(times).saturating_sub(expected);
+            let first = self.stage(
+                &mut times,
+                expected.clamp(SHORT_IN_ANY_SERVICE, SHORT),
+                FINEST,
+            );
+            let length = length_of(first.times);
+            places = self.places(first).await?;
+            let rows: u64 = places.iter().map(|it| it.0.rows).sum();
+            let needed = length
+                .saturating_mul(2 * self.missing as Nanos)
+                .checked_div(rows as Nanos);
+            (fine, at_once) = (
+                needed.filter(|&it| it <= SHORT),
+                if rows == 0 { 3 } else { 1 },
             );
         }
-        let stages = Vec::from_iter(questions.into_iter().map(|it| self.places(it)));
-        let mut stages = stream::iter(stages).buffered(if is_absent { 4 } else { 2 });
-        let mut places = Vec::new();
-        while let Some(mut more) = stages.try_next().await? {
-            places.append(&mut more);
-            let is_enough = self.keep_leading(&mut places);
-            if !self.has_room_for(&places) {
-                return Ok(None);
-            }
-            if is_enough {
-                break;
-            }
+        let mut stages = Vec::from_iter(fine.map(|length| self.stage(&mut times, length, FINEST)));
+        let mut length = DAY;
+        while !times.is_empty() {
+            stages.push(self.stage(&mut times, length, HOUR));
+            length = length.saturating_mul(GROWTH);
         }
-        Ok(Some(places))
+        stages.retain(|it| !it.times.is_empty());
+        let stages = Vec::from_iter(stages.into_iter().map(|it| self.places(it)));
+        let mut stages = stream::iter(stages).buffered(at_once);
+        while !self.keep_leading(&mut places)
+            && self.has_room_for(&places)
+            && let Some(mut more) = stages.try_next().await?
+        {
+            places.append(&mut more);
+        }
+        Ok(self.has_room_for(&places).then_some(places))
+    }
+
+    /// For the nearest of the times that are `left`, which it takes: at least this `length`, in whole periods.
+    fn stage(&self, left: &mut TimeRange, length: Nanos, width: Nanos) -> Question {
+        let top = self.top_k.top;
+        let end = TimeRange::window(top.score(top.promise(*left).saturating_sub(length)), width);
+        let reach = top.window(top.promise(end)).hull(end);
+        let rest = left.without(reach)[usize::from(top.first == First::Oldest)];
+        self.question(mem::replace(left, rest).intersection(reach), width)
     }
 
     /// Counts only save work, so a lack of memory for them is no failure.
@@ -337,7 +346,43 @@ impl<'a> Locator<'a> {
     }
 
     /// Every place where summarized files may have a row that passes.
+    ///
+    /// A period that a bound cuts has millions of rows of all services, so it is counted whole. Its places
+    /// are not [sure](Self::is_sure).
     async fn places(&self, question: Question) -> Result<Vec<Counted>> {
+        let whole = question.times.whole_windows(FINEST);
+        if self.scan.filter.services().is_some() {
+            return self.places_within(question).await;
+        }
+        let period = |time| TimeRange::window(time, FINEST);
+        let edges = question
+            .times
+            .without(whole)
+            .into_iter()
+            .filter(|it| !it.is_empty());
+        let edges = edges.map(|it| (period(it.min).hull(period(it.max)), FINEST));
+        let parts = edges
+            .chain([(whole, question.width)])
+            .filter(|it| !it.0.is_empty());
+        let count = |(times, width)| {
+            self.places_within(Question {
+                times,
+                width,
+                ..question.clone()
+            })
+        };
+        Ok(try_join_all(parts.map(count).collect_vec())
+            .await?
+            .into_iter()
+            .concat())
+    }
+
+    /// Whether all the rows that were counted there are within the scan's times.
+    fn is_sure(&self, place: &Place) -> bool {
+        self.scan.request.times.covers(place.times)
+    }
+
+    async fn places_within(&self, question: Question) -> Result<Vec<Counted>> {
         let Question {
             times,
             width,
@@ -456,15 +501,21 @@ impl<'a> Locator<'a> {
     fn keep_leading(&self, places: &mut Vec<Counted>) -> bool {
         let (first, rows) = (self.top_k.top.first, self.missing);
         if first != First::Slowest {
-            let mut by_time = places.drain(..).map(|it| it.0).collect();
-            let is_cut = keep_first(&mut by_time, rows, first == First::Newest);
-            places.extend(by_time.into_iter().map(|place| (place, None)));
+            let (mut sure, mut edges): (Vec<_>, Vec<_>) = places
+                .drain(..)
+                .map(|it| it.0)
+                .partition(|it| self.is_sure(it));
+            let is_cut = keep_first(&mut sure, rows, first == First::Newest);
+            let promise = |place: &Place| self.top_k.top.promise(place.times);
+            let last = sure.iter().map(promise).min().filter(|_| is_cut);
+            edges.retain(|it| Some(promise(it)) >= last);
+            places.extend(sure.into_iter().chain(edges).map(|place| (place, None)));
             return is_cut;
         }
         places.sort_unstable_by_key(|(_, least)| std::cmp::Reverse(*least));
         let mut sure = 0;
         let is_enough = |(place, _): &&Counted| {
-            sure += place.rows;
+            sure += if self.is_sure(place) { place.rows } else { 0 };
             sure >= rows as u64
         };
         let Some(&(_, Some(bar))) = places.iter().find(is_enough) else {
@@ -492,5 +543,9 @@ fn bucket_start(duration: i64) -> i64 {
 
 /// Whether finer counts would say more of it.
 fn is_coarse(place: &Place) -> bool {
-    place.rows > 0 && place.times.max.abs_diff(place.times.min) >= FINEST as u64
+    place.rows > 0 && is_long(place)
+}
+
+fn is_long(place: &Place) -> bool {
+    place.times.max.abs_diff(place.times.min) >= FINEST as u64
 }

@@ -31,6 +31,7 @@ impl Size {
 
     pub fn first(top: Top, pruner: &Pruner) -> Self {
         let tests_more = pruner.scan.filter.tests_more();
+        let is_narrow = tests_more && pruner.names_services() && !pruner.scan.filter.reads_bodies();
         let (groups, rows, files) = match top.first {
             // An id's row groups are few, and each has a hit or two.
             _ if pruner.has_found_ids => (top.rows.clamp(8, 64), 0, OPENS_MAX),
@@ -38,6 +39,8 @@ impl Size {
             First::Slowest if pruner.names_services() => (top.rows.clamp(4, 256), 0, OPENS_MAX),
             // Among many files, it only gives a bar to count above.
             First::Slowest => (top.rows.clamp(4, 256), 0, OPENS_MAX / 2),
+            // Narrow columns are so cheap that a small service's day is read at once.
+            _ if is_narrow => (48, top.rows * 200, 96),
             // It is a guess how many rows will pass.
             _ if tests_more => (8, top.rows * 200, 32),
             _ => (4, top.rows * 3, 32),

@@ -16,6 +16,8 @@ use crate::{
 
 /// Their footers are all held at once.
 const TAKEN_MAX: usize = 1024;
+/// So many take hardly longer to open than a few, and their footers say more than counts.
+const TIER_FILES_MIN: usize = 192;
 
 pub(super) struct Unopened {
     top: Top,
@@ -111,7 +113,10 @@ impl Unopened {
         if !self.tiers.is_empty() {
             let (best, seen) = (self.promise(pruner), self.peek(pruner, TAKEN_MAX).len());
             let count = self.files[..seen].partition_point(|it| Some(self.rank_of(it).0) == best);
-            return self.files.drain(..count).collect();
+            return self
+                .files
+                .drain(..count.max(TIER_FILES_MIN.min(seen)))
+                .collect();
         }
         let (top, bounds, mut seen) = (self.top, self.bounds, count.max(1));
         loop {

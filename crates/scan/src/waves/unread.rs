@@ -20,13 +20,16 @@ use crate::{
 /// Bloom filters are small, and their round trip is not. So they are read for several waves at once.
 const FILTERED_WAVES: usize = 8;
 const FILTERED_GROUPS_MIN: usize = 32;
-/// Fewer row groups are read sooner than counted. Counts by duration are the larger.
+/// Fewer row groups are read sooner than counted. Bodies are the dearest to read, and durations to count.
+const COUNTED_BODY_GROUPS_MIN: usize = 48;
 const COUNTED_GROUPS_MIN: usize = 128;
 const COUNTED_SPAN_GROUPS_MIN: usize = 192;
 /// Opening a file and reading its filters costs about as much as this many row groups.
 const GROUPS_PER_OPEN: usize = 4;
 /// A wave takes no more than this for the sake of its horizon, which is a guess.
 const HORIZON_GROUPS_MAX: usize = 2048;
+/// Of footers that may turn out not to be needed. They take 20 ms to decode.
+const AHEAD_BYTES_MAX: u64 = 2 << 20;
 /// Footers say which row groups have slow spans, so finer counts can only save opening so many files.
 const RECOUNTED_SPAN_FILES_MIN: usize = 512;
 /// A wave takes all that is left if that is no more than half as much again. A small one never does.
@@ -110,19 +113,22 @@ impl Unread {
         self.open(lacking).await
     }
 
-    /// Fetches the footers of the next so many `files` until it is known whether they `are_needed`.
+    /// Fetches the footers of up to so many `files` until it is known whether they `are_needed`.
     pub async fn open_ahead(
         &mut self,
         files: usize,
         are_needed: impl Future<Output = Result<bool>>,
     ) -> Result<()> {
-        let (query, next) = (
-            self.pruner.scan.query.clone(),
-            self.files.peek(&self.pruner, files).to_vec(),
-        );
+        let (next, mut bytes) = (self.files.peek(&self.pruner, files).iter(), 0);
+        let fits = |file: &&Arc<Entry>| {
+            bytes += u64::from(file.footer.length);
+            bytes <= AHEAD_BYTES_MAX
+        };
+        let next = Vec::from_iter(next.take_while(fits).cloned());
+        let files = next.len();
         // Whoever needs a footer will meet any error again.
-        let fetch = |file| query.resources.footers.data(file, &query.reads).map(drop);
-        let fetching = join_all(Vec::from_iter(next.iter().map(|file| fetch(file))));
+        let fetching = Vec::from_iter(next.iter().map(|it| self.pruner.footer_of(it).map(drop)));
+        let fetching = join_all(fetching);
         let are_needed = match select(pin!(are_needed), fetching).await {
             Either::Left((Ok(true), fetching)) => fetching.map(|_| true).await,
             Either::Left((are_needed, _)) => are_needed?,
@@ -153,9 +159,9 @@ impl Unread {
         Ok(())
     }
 
-    /// Unless counts have said where a word is, bloom filters are worth their round trip if it `is_rare`, or
-    /// the wave is large and of any services: what is common in one may never occur in another. Also returns
-    /// whether they ruled out most row groups.
+    /// Bloom filters are worth their round trip if a word `is_rare` where it has been sought. Unless counts have
+    /// said where it is, they also are if the wave is large and of any services: what is common in one may never
+    /// occur in another. Also returns whether they ruled out most row groups.
     pub async fn next_wave(
         &mut self,
         size: Size,
@@ -169,7 +175,7 @@ impl Unread {
         sort(&mut self.groups);
         let name = |it: &Candidate| (it.file.object.unique, it.group);
         let (mut count, mut is_mostly_absent) = (self.count(size, &self.groups), false);
-        let is_located = self.pruner.scan.located.is_some();
+        let is_located = self.pruner.scan.located.is_some() && !is_rare;
         let is_judged =
             |it: &Candidate| is_located && it.file.summarized || self.filtered.contains(&name(it));
         let is_wide = count >= FILTERED_GROUPS_MIN && !self.pruner.names_services();
@@ -234,6 +240,7 @@ impl Unread {
                 );
             }
             First::Slowest => COUNTED_SPAN_GROUPS_MIN,
+            _ if self.pruner.scan.filter.reads_bodies() => COUNTED_BODY_GROUPS_MIN,
             _ => COUNTED_GROUPS_MIN,
         };
         let opened = self.groups.iter().filter(|it| it.file.summarized).count();
