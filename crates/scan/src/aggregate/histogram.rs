@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Most values are durations, and those buckets are the ones that summaries count by. So whole
-//! numbers are known by their [`DurationBucket`], and are counted in an array once they are many.
+//! numbers are known by their [`DurationBucket`], and are counted in pages of neighbouring buckets once they are many.
 //!
 //! As bytes, a state is pairs of varints, in no order. The first is one more than the step from the last
 //! bucket, or 0 and then the eight bytes of a float. The second is the count.
@@ -23,10 +23,13 @@ const WIDTHS: [(f64, f64); 4] = [(5000.0, 100.0), (2500.0, 50.0), (2000.0, 25.0)
 /// Such as a status or a count of retries.
 const EXACT_INTEGERS_BELOW: f64 = 1000.0;
 
-/// The array may have so many places for each count that is moved into it.
-const PLACES_PER_COUNT_MAX: usize = 8;
-/// Fewer counts are not worth sorting.
-const UNSORTED_MIN: usize = 48;
+/// Fewer counts take less room in a list than in pages, and are not worth sorting.
+const LISTED_MIN: usize = 32;
+/// Edges and the buckets between them alternate, and most clocks hit only one of the two kinds. So a page
+/// has every other bucket.
+const PAGE_BUCKETS: usize = 32;
+/// For all the buckets that there are.
+const PAGES_MAX: usize = 202;
 
 /// A rounded value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,12 +41,71 @@ pub(super) enum Rounded {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Histogram {
-    /// The counts of consecutive buckets, and the number of the first.
-    array: Vec<u64>,
-    first: u16,
+    pages: Option<Box<Pages>>,
     /// All other counts. A value may come several times, unless it is among the first `sorted`.
     listed: Vec<(Rounded, u64)>,
     sorted: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Pages {
+    /// For each page that there could be, its place in `counts`, or one beyond them.
+    places: [u8; PAGES_MAX],
+    counts: Vec<[u64; PAGE_BUCKETS]>,
+}
+
+impl Pages {
+    /// A bucket's page, and its place there.
+    #[inline]
+    fn locate(DurationBucket(number): DurationBucket) -> (usize, usize) {
+        let (pair, side) = (usize::from(number / 2), usize::from(number % 2));
+        (pair / PAGE_BUCKETS * 2 + side, pair % PAGE_BUCKETS)
+    }
+
+    #[inline]
+    fn get_mut(&mut self, bucket: DurationBucket) -> Option<&mut u64> {
+        let (page, at) = Self::locate(bucket);
+        let place = usize::from(*self.places.get(page)?);
+        Some(&mut self.counts.get_mut(place)?[at])
+    }
+
+    fn add(&mut self, bucket: DurationBucket, rows: u64) {
+        if self.get_mut(bucket).is_none() {
+            self.places[Self::locate(bucket).0] = self.counts.len() as u8;
+            self.counts.push([0; PAGE_BUCKETS]);
+        }
+        *self.get_mut(bucket).expect("it has a page") += rows;
+    }
+
+    /// Those that have rows, in order.
+    fn counts(&self) -> Vec<(Rounded, u64)> {
+        let mut all = vec![(Rounded::Float(0), 0); self.counts.len() * PAGE_BUCKETS + 1];
+        let (pairs, mut length) = (self.places.as_chunks::<2>().0.iter(), 0);
+        for (first, pair) in (0..).step_by(2 * PAGE_BUCKETS).zip(pairs) {
+            let pages = pair.map(|it| self.counts.get(usize::from(it)));
+            for at in (0..2 * PAGE_BUCKETS).take_while(|_| pages.iter().any(Option::is_some)) {
+                if let Some(page) = pages[at % 2] {
+                    // Without a branch, which would be mispredicted for half of them.
+                    all[length] = (
+                        Rounded::Bucket(DurationBucket((first + at) as u16)),
+                        page[at / 2],
+                    );
+                    length += usize::from(page[at / 2] > 0);
+                }
+            }
+        }
+        all.truncate(length);
+        all
+    }
+}
+
+impl Default for Pages {
+    fn default() -> Self {
+        Self {
+            places: [u8::MAX; PAGES_MAX],
+            counts: Vec::new(),
+        }
+    }
 }
 
 impl Rounded {
@@ -120,17 +182,11 @@ impl Histogram {
     #[inline(never)]
     fn add_elsewhere(&mut self, value: Rounded, rows: u64, heap_bytes: &mut usize) {
         *heap_bytes -= self.heap_bytes();
-        let (length, end) = (self.array.len(), usize::from(self.first) + self.array.len());
-        match value {
-            // Buckets mostly come in order, so more are about to follow.
-            Rounded::Bucket(it) if (end..end + length / 2).contains(&it.number()) => {
-                self.array.reserve_exact(length / 2);
-                self.array.resize(length + length / 2, 0);
-                self.array[it.number() - usize::from(self.first)] = rows;
-            }
+        match (value, &mut self.pages) {
+            (Rounded::Bucket(bucket), Some(pages)) => pages.add(bucket, rows),
             _ => self.listed.push((value, rows)),
         }
-        if self.listed.len() >= 2 * self.sorted + UNSORTED_MIN {
+        if self.listed.len() >= 2 * self.sorted + LISTED_MIN {
             self.tidy();
         }
         *heap_bytes += self.heap_bytes();
@@ -141,57 +197,46 @@ impl Histogram {
         let Rounded::Bucket(bucket) = value else {
             return None;
         };
-        (self.array).get_mut(usize::from(bucket.0.wrapping_sub(self.first)))
+        self.pages.as_mut()?.get_mut(bucket)
     }
 
-    /// Leaves each value once: in the array if that would be dense enough, and else in order.
+    /// Leaves each value once: a bucket in its page, and a float in order.
     fn tidy(&mut self) {
-        let (mut first, mut end, mut buckets) = (usize::MAX, 0, 0);
-        for (value, _) in &self.listed {
-            if let Rounded::Bucket(DurationBucket(number)) = *value {
-                let number = usize::from(number);
-                (first, end, buckets) = (first.min(number), end.max(number + 1), buckets + 1);
-            }
-        }
-        let (old_first, old_length) = match self.array.len() {
-            0 => (first, 0),
-            length => (usize::from(self.first), length),
-        };
-        (first, end) = (first.min(old_first), end.max(old_first + old_length));
-        let mut listed = std::mem::take(&mut self.listed);
-        if buckets > 0 && end - first <= 2 * old_length + buckets * PLACES_PER_COUNT_MAX {
-            let old = std::mem::replace(&mut self.array, vec![0; end - first]);
-            self.array[old_first - first..][..old_length].copy_from_slice(&old);
-            self.first = first as u16;
-            listed.retain(|&(value, rows)| self.place_of(value).map(|it| *it += rows).is_none());
-        }
-        listed.sort_unstable_by_key(|it| it.0);
-        listed.dedup_by(|next, last| {
+        self.listed.retain(|&(value, rows)| {
+            let Rounded::Bucket(bucket) = value else {
+                return true;
+            };
+            self.pages.get_or_insert_default().add(bucket, rows);
+            false
+        });
+        self.listed.sort_unstable_by_key(|it| it.0);
+        self.listed.dedup_by(|next, last| {
             last.1 += if next.0 == last.0 { next.1 } else { 0 };
             next.0 == last.0
         });
-        (self.sorted, self.listed) = (listed.len(), listed);
+        self.sorted = self.listed.len();
     }
 
     pub fn heap_bytes(&self) -> usize {
-        size_of_val(&self.array[..]) + self.listed.capacity() * size_of::<(Rounded, u64)>()
+        let of_pages = |it: &Pages| size_of::<Pages>() + it.counts.capacity() * PAGE_BUCKETS * 8;
+        self.pages.as_deref().map_or(0, of_pages)
+            + self.listed.capacity() * size_of::<(Rounded, u64)>()
     }
 
     /// In no order. A value may come several times.
-    pub fn counts(&self) -> impl Iterator<Item = (Rounded, u64)> {
-        let buckets = (self.first..).map(|number| Rounded::Bucket(DurationBucket(number)));
-        let all = buckets.zip(self.array.iter().copied());
-        all.filter(|it| it.1 > 0).chain(self.listed.iter().copied())
+    pub fn counts(&self) -> Vec<(Rounded, u64)> {
+        let mut counts = self.pages.as_deref().map_or(Vec::new(), Pages::counts);
+        counts.extend(&self.listed);
+        counts
     }
 
     /// For each rank, the first value at which the count reaches it, and that count. `None` if there
     /// are no rows.
     pub fn at_ranks(&self, ranks: &[f64], is_descending: bool) -> Option<Vec<(Rounded, u64)>> {
-        let mut counts = Vec::with_capacity(self.array.len() / 2 + self.listed.len());
-        self.counts()
-            .for_each(|(it, rows)| counts.push((it.value(), it, rows)));
-        // Stable, which is quick since the array is in order.
-        counts.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut counts = self.counts();
+        if !self.listed.is_empty() {
+            counts.sort_by(|a, b| a.0.value().total_cmp(&b.0.value()));
+        }
         if is_descending {
             counts.reverse();
         }
@@ -203,8 +248,9 @@ impl Histogram {
         let at_rank = |rank: &f64| {
             // A hair less, since 0.07 × 100 is a hair over 7.
             let rows = rank * total as f64 * (1.0 - 2.0 * f64::EPSILON);
-            let found = counts.get(counts.partition_point(|it| (it.2 as f64) < rows))?;
-            Some((found.1, found.2))
+            counts
+                .get(counts.partition_point(|it| (it.1 as f64) < rows))
+                .copied()
         };
         ranks.iter().map(at_rank).collect()
     }
@@ -228,7 +274,7 @@ pub(super) fn write_state(counts: impl Iterator<Item = (Rounded, u64)>, state: &
     });
 }
 
-#[inline]
+#[inline(always)]
 fn write_varint(number: u64, state: &mut Vec<u8>) {
     match number {
         0..0x80 => state.push(number as u8),
@@ -240,6 +286,10 @@ fn write_varint(number: u64, state: &mut Vec<u8>) {
 pub(super) fn read_state(mut state: &[u8]) -> impl Iterator<Item = (Rounded, u64)> {
     let mut last = 0u16;
     std::iter::from_fn(move || {
+        if let [step @ 1..0x80, rows @ ..0x80, rest @ ..] = state {
+            (last, state) = (last.wrapping_add(u16::from(step - 1)), rest);
+            return Some((Rounded::Bucket(DurationBucket(last)), u64::from(*rows)));
+        }
         let value = match *state.first()? {
             0 => {
                 let bits = state.split_off(..9)?.last_chunk()?;
@@ -272,6 +322,15 @@ mod tests {
         ] {
             assert_eq!(Rounded::of(value).value(), expected, "{value}");
         }
+    }
+
+    #[test]
+    fn pages_hold_every_bucket_and_give_them_back_in_order() {
+        let expected = Vec::from_iter(DurationBucket::all().map(Rounded::Bucket).zip(1..));
+        let mut histogram = Histogram::default();
+        (expected.iter().rev())
+            .for_each(|&(value, rows)| histogram.add(value, rows, &mut (1 << 30)));
+        assert_eq!(histogram.counts(), expected);
     }
 
     #[test]

@@ -204,6 +204,7 @@ impl<'a> Reading<'a> {
                 .zip(&rows)
                 .map(|(&place, &rows)| (place, sign * i64::from(rows)));
             if self.dense.is_empty() {
+                self.sparse.reserve(rows.len());
                 self.sparse.extend(cells.filter(|it| it.0 < NOWHERE));
             } else {
                 for (place, rows) in cells {

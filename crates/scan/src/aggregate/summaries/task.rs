@@ -190,7 +190,9 @@ impl SummaryScan {
         let reads_templates = self.plan.search_count() > 0 || self.plan.reads_patterns();
         let mut extents = Vec::from_iter(entries.iter().filter_map(|&entry| match entry.bytes() {
             ..=SMALL_SEGMENT_BYTES_MAX => Some(entry.body()),
-            ..LARGE_SEGMENT_BYTES_MIN if reads_templates => Some(entry.body()),
+            ..LARGE_SEGMENT_BYTES_MIN if reads_templates || entry.name().service().is_none() => {
+                Some(entry.body())
+            }
             _ => entry.templates().filter(|_| needs_templates(entry)),
         }));
         extents.sort_unstable_by_key(|it| it.offset);
