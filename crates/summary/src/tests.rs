@@ -324,10 +324,16 @@ fn a_dense_term_is_promoted_and_then_read_from_few_cells() {
         }
     }
     let term = Phrase::new("timed out").unwrap().term().unwrap().clone();
+    let cells = cells_by_hour(&summaries[0], &term);
+    assert!(cells < 6 * 720 * 2 / 3, "{cells}");
+}
+
+/// How many a query by the hour reads.
+fn cells_by_hour(summary: &Stored, term: &Term) -> usize {
     let tile = Tile::cut(HOURS, Resolution::Hour)[0];
     let cells = term.lookups(tile).map(|lookup| {
         let mut cells = 0;
-        for block in blocks(&summaries[0], &lookup) {
+        for block in blocks(summary, &lookup) {
             let unpacked = block.unpack().unwrap();
             let found = block
                 .find(&lookup)
@@ -336,8 +342,20 @@ fn a_dense_term_is_promoted_and_then_read_from_few_cells() {
         }
         cells
     });
-    let cells: usize = cells.sum();
-    assert!(cells < 6 * 720 * 2 / 3, "{cells}");
+    cells.sum()
+}
+
+#[test]
+fn a_word_of_many_quiet_services_is_promoted_in_the_busy_ones() {
+    let bodies = vec!["up".to_owned(); 12_000];
+    let times = TimeRange::window(START, 40 * MINUTE);
+    let service = |row| format!("s{}", if row % 8 == 0 { row } else { row % 23 });
+    let summary = [summarize_services(1e6, &bodies, times, service)];
+    let term = Phrase::new("up").unwrap().term().unwrap().clone();
+    for resolution in Resolution::ALL {
+        assert_eq!(count(&summary, &term, resolution), (12_000, false));
+    }
+    assert!(cells_by_hour(&summary[0], &term) < 1_600);
 }
 
 #[test]

@@ -21,6 +21,9 @@ use crate::{
 const SPARSE_CELLS_MAX: usize = 768;
 /// With fewer for each label, a long period would have hardly fewer cells than the short ones.
 const CELLS_PER_LABEL_MIN: usize = 8;
+/// A word of thousands of services has most of its cells in a few busy ones. With so many, those labels are
+/// promoted without the others.
+const DIVIDED_CELLS_MIN: usize = 2_048;
 
 pub(super) struct Promoter {
     /// By resolution: the ticks at which no query reads it.
@@ -86,12 +89,27 @@ impl Promoter {
                 return Some(());
             }
         }
-        if is_sparse && self.sparse_cells + row.cells.len() > SPARSE_CELLS_MAX && repeats(row.cells)
-        {
+        if !is_sparse || self.sparse_cells + row.cells.len() <= SPARSE_CELLS_MAX {
+            self.keep(row, write);
+        } else if repeats(row.cells) {
             self.promote(row);
+        } else if row.cells.len() < DIVIDED_CELLS_MIN {
+            self.keep(row, write);
         } else {
-            self.sparse_cells += row.cells.len();
-            write(row);
+            let series = row.cells.chunk_by(|a, b| a.label == b.label);
+            let (busy, quiet): (Vec<_>, Vec<_>) = series.partition(|it| repeats(it));
+            let [busy, quiet] = [busy, quiet].map(|it| it.concat());
+            self.promote(Row {
+                cells: &busy,
+                ..row
+            });
+            self.keep(
+                Row {
+                    cells: &quiet,
+                    ..row
+                },
+                write,
+            );
         }
         Some(())
     }
@@ -99,6 +117,11 @@ impl Promoter {
     /// Writes all that waits.
     pub fn finish(&mut self, write: &mut impl FnMut(Row)) {
         self.write_before(None, write);
+    }
+
+    fn keep(&mut self, row: Row, write: &mut impl FnMut(Row)) {
+        self.sparse_cells += row.cells.len();
+        write(row);
     }
 
     fn promote(&mut self, row: Row) {
