@@ -119,6 +119,21 @@ impl Morsel {
         }
     }
 
+    /// One with other rows in their place, which is as urgent.
+    pub(crate) fn with(&self, candidates: Vec<Candidate>) -> Self {
+        Self {
+            account: self.account.clone(),
+            reads: self.reads.clone(),
+            ..Self::new(
+                &self.scan,
+                self.top_k.clone(),
+                candidates,
+                self.step,
+                self.bytes,
+            )
+        }
+    }
+
     /// How many row groups it has.
     pub fn group_count(&self) -> usize {
         self.candidates.len()

@@ -38,15 +38,16 @@ async fn a_dense_edge_is_counted_exactly_and_read_only_where_its_period_has_a_ma
     let rows = (0..ROWS).map(|number| log(start, number));
     let flushed = fixture.commit(Signal::Logs, rows.collect()).await;
     fixture.merge(vec![flushed.into()], false).await;
-    let bound = fixture.time(10 * MINUTE + 3 * SECOND + 7);
-    let count = |side: &str, test: &str| {
+    // The second finds the rows that the first has searched.
+    let bounds = [7, 9_000_000].map(|it| fixture.time(10 * MINUTE + 3 * SECOND + it));
+    let count = |side: &str, bound: &str, test: &str| {
         format!(
             "SELECT service, level, count(*) FROM logs WHERE time {side} {bound} AND {test}
              GROUP BY 1, 2 ORDER BY 1, 2"
         )
     };
     // Each of its words is there, so no bloom filter could rule it out.
-    let absent = count(">=", "has_token(body, 'call timeout')");
+    let absent = count(">=", &bounds[0], "has_token(body, 'call timeout')");
     assert_eq!(fixture.sql(&absent).await.unwrap().stats.files_read, 0);
 
     let late = (0..ROWS).step_by(997).map(|number| log(start, number));
@@ -60,7 +61,8 @@ async fn a_dense_edge_is_counted_exactly_and_read_only_where_its_period_has_a_ma
         "has_token(body, 'after 10.2') IS NOT TRUE",
         "(has_token(body, 'well') OR level = 'ERROR')",
     ] {
-        for sql in [">=", "<"].map(|side| count(side, test)) {
+        for (side, bound) in itertools::iproduct!([">=", "<"], &bounds) {
+            let sql = count(side, bound, test);
             let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
             assert_eq!(fixture.lines(&sql).await, expected, "{sql}");
         }
