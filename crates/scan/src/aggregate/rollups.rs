@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::take,
     sync::Arc,
 };
 
@@ -33,10 +34,13 @@ const THIN_BLOCKS_MAX: usize = 128;
 const HELD_BYTES_MAX: usize = 2 << 20;
 /// A piece with more sums is passed on in parts, and is not cached.
 const SUMS_BYTES_MAX: usize = 2 << 20;
+/// One with fewer is added up as soon as it is fetched, beside those of other objects.
+const SMALL_SUMS_BYTES_MAX: usize = 512 << 10;
 /// About two milliseconds' work.
 const BLOCKS_PER_PERMIT: usize = 32;
 
 /// Reads the periods that a plan gives to rollups.
+#[derive(Clone)]
 pub(crate) struct RollupScan {
     scan: Scan,
     aggregation: Arc<Aggregation>,
@@ -49,8 +53,9 @@ type Opened = (Arc<Entry>, Arc<RollupFooter>);
 struct Piece {
     times: TimeRange,
     key: Digest,
-    cached: Option<RecordBatch>,
-    /// If it is not cached: the wanted blocks, by their places in the footer.
+    /// If they were cached, or have been added up.
+    states: Option<RecordBatch>,
+    /// Until then: the wanted blocks, by their places in the footer.
     blocks: Vec<usize>,
 }
 
@@ -202,7 +207,7 @@ impl RollupScan {
             times,
             key,
             blocks: if cached.is_some() { Vec::new() } else { blocks },
-            cached,
+            states: cached,
         })
     }
 
@@ -226,11 +231,43 @@ impl RollupScan {
             .map_err(QueryError::from);
         let bytes = bytes.inspect_err(|error| self.report(entry, error))?;
         self.scan.counters.rollup_blocks_read.add(places.len());
-        Ok(Fetched {
+        let cached = pieces.iter().filter(|it| it.states.is_some());
+        (self.scan.counters.rollup_tiles_from_cache).add(cached.count());
+        let fetched = Fetched {
             object,
             pieces,
             bytes: places.into_iter().zip(bytes).collect(),
-        })
+        };
+        if fetched.bytes.len() < BLOCKS_PER_PERMIT / 4 {
+            return Ok(fetched);
+        }
+        let this = self.clone();
+        let add_up = async move { this.add_up_small_pieces(fetched).await };
+        let (fetched, bytes) = query.account.run(add_up).await?;
+        memory.try_grow(bytes)?;
+        Ok(fetched)
+    }
+
+    /// Also gives the bytes of their states.
+    async fn add_up_small_pieces(&self, mut fetched: Fetched) -> Result<(Fetched, usize)> {
+        let (query, mut pieces, mut bytes) = (&self.scan.query, take(&mut fetched.pieces), 0);
+        for piece in pieces.iter_mut().filter(|it| it.states.is_none()) {
+            let (mut totals, mut rest) = (RollupTotals::default(), &piece.blocks[..]);
+            let mut permit = query.cpu_permit().await;
+            while !rest.is_empty() && totals.memory_bytes() < SMALL_SUMS_BYTES_MAX {
+                self.add_some(&fetched, piece.times, &mut rest, &mut totals)?;
+                permit.pause().await;
+            }
+            if totals.memory_bytes() < SMALL_SUMS_BYTES_MAX {
+                let mut states = self.states(totals)?;
+                if let Some(cache) = &query.resources.aggregate_cache {
+                    states = cache.insert(piece.key, states)?;
+                }
+                bytes += states.get_array_memory_size();
+                (piece.states, piece.blocks) = (Some(states), Vec::new());
+            }
+        }
+        Ok((Fetched { pieces, ..fetched }, bytes))
     }
 
     fn report(&self, entry: &Arc<Entry>, error: &QueryError) {
@@ -263,8 +300,7 @@ impl RollupScan {
         };
         for of_object in &fetched {
             for piece in &of_object.pieces {
-                (counters.rollup_tiles_from_cache).add(piece.cached.is_some().into());
-                held.extend(piece.cached.clone());
+                held.extend(piece.states.clone());
                 let (mut totals, mut rest) = (RollupTotals::default(), &piece.blocks[..]);
                 let mut cache = query.resources.aggregate_cache.as_ref();
                 while !rest.is_empty() {
@@ -273,7 +309,7 @@ impl RollupScan {
                     if !rest.is_empty() && totals.memory_bytes() < SUMS_BYTES_MAX {
                         continue;
                     }
-                    let mut states = self.states(std::mem::take(&mut totals))?;
+                    let mut states = self.states(take(&mut totals))?;
                     if let Some(cache) = cache.take().filter(|_| rest.is_empty()) {
                         states = cache.insert(piece.key, states)?;
                     }
@@ -284,7 +320,7 @@ impl RollupScan {
                         if !std::mem::replace(&mut are_sound, true) {
                             self.check(&fetched).await?;
                         }
-                        send(std::mem::take(&mut held)).await;
+                        send(take(&mut held)).await;
                     }
                 }
             }
