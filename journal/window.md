@@ -1,13 +1,11 @@
 # The window: the newest files, indexed in memory
 
-**It is off by default:** at full size the crowd [collapsed with it, and was answered without it](true-rate.md#after-the-first-work-on-queries).
-
 **The problem.** Rows get their summaries after 20 to 40 s. At the true rate that is about 60M rows, and every query that ends now scanned them on whichever node was asked:
 4 to 7 CPU-seconds for a word. Rounded searches end before those rows ([newest-minutes.md](newest-minutes.md)), and yet a rounded count opened 200 files and read 117 MB
 ([true-rate.md](true-rate.md)). One record in 200 is up to an hour late, so every row group of every flushed file has a few rows that any query about the last hour must see.
 
-**The design.** Each such file has a home among the query nodes, which turns it once into *blocks* in memory (`crates/window`). A scan sends its request to each home, in one call,
-and scans only the files that the homes leave (`scan/src/window`).
+**The design.** Each flushed file has a home among the query nodes, which turns it once into *blocks* in memory (`crates/window`), and keeps them for a minute. A scan sends its request to each home, in one call,
+and scans only the files that the homes leave (`scan/src/window`). The late rows are [on every node](late-rows.md). The first version [collapsed under a crowd](#the-collapse), and was off by default.
 
 All figures are from a virtual machine of 32 cores (Xeon) that compilers kept full, so the same code varied by up to a factor of two. The data is the main benchmark's recording of a fifth
 of the services. Costs for each row are from one thread that built blocks of 2M recorded logs and then searched each once, with cold caches.
@@ -27,16 +25,21 @@ of the services. Costs for each row are from one thread that built blocks of 2M 
 
 | option | |
 |---|---|
-| Flushed files only: the rows at an older version, plus the arrivals since | Each row is built once. But it needs a second snapshot, rules for expiry, purges and changes of leader, and another path for late rows. One service's query visits all 2,000 files, and its newest rows lie in as many row groups. Not built |
-| **The files of the query's own snapshot** | **Chosen.** It is exact by construction: a file is answered whole, or scanned. Merged files are divided by service, so the catalog prunes them, and rows that are found lie together. The price is that a row is built up to three times: flushed, merged, and merged again |
+| The files of the query's own snapshot (1f0f46c9) | Chosen first, since it is exact by construction. But a row is built up to three times: flushed, merged, and merged again. And a merge brings a million rows at once, for which every exact query then waits |
+| The rows at a fixed older version, plus the arrivals since | Each row is built once. But it needs a second snapshot, and rules for expiry, purges and changes of leader. A node that has just started does not know which version was current a minute ago. Not built |
+| **Undo merges until only flushed files have the wanted times** | **Chosen.** `Catalog::before_merges` walks back through the snapshot's own history. It keeps no state, and stops at a version that changed the number of rows, so it need not know why one did |
 
-The recording then showed something that neither plan knew: a first merge puts the late rows in a small file of their own. So a rounded query needs only the flushed files and those,
-and they have the first claim on memory and on the processor (`window/priority.rs`).
+Those flushed files *stand in* for the merged ones, for a range of times. So a request is cut by time (`window/recent.rs`): its unsummarized end and a recent start come from blocks, and the middle is an ordinary scan with round bounds.
+If too many blocks are missing, that range is read from the snapshot after all.
+
+Stand-ins are worse in two ways. One service's count visits all 2,000 files, where the catalog would have left 30. And the rows of one service lie one or two to a flushed file, so reading 300 of them whole would take 300 row groups.
+So the first rows of named services still come from merged files. For all services it is the other way round: hundreds of merged row groups overlap any one instant (`window/first_rows.rs`).
 
 ## What is in a block?
 
 Up to 65,535 rows, **sorted by time**. The file's own order would make a service a range of rows, but in a flushed file those ranges are short. In order of time the bounds,
-the buckets, the late rows and the newest rows are all ranges. A part is built once a query has needed it, and then for every new file for five minutes, so an idle node spends nothing.
+the buckets, the late rows and the newest rows are all ranges. Building costs about ten scans, so a part is built only once it has been asked for twice, a second apart.
+It is then built for every new file, for as long again as it has been in demand and at most two minutes. So an idle node spends nothing.
 
 | part | flushed: ns a row | bytes a row | merged once: ns | bytes |
 |---|--:|--:|--:|--:|
@@ -61,7 +64,15 @@ Each line below adds one change to the line above. Searches are of flushed files
 
 The third line did not touch the search for one word, nor the fourth the build: those differences are the noise. Building is still five times its roofline, and 38% of it is cutting tokens.
 
-## What it gained, and what it cost
+Later a word was looked up together with its separator, to spare a branch that cannot be predicted. Cutting fell from 34% of the profile to 29%, but the build hardly moved: 1,589, 1,607 and 1,562 ns before, and 1,559, 1,490 and 1,589 after.
+Blocks of a whole file, in place of 20,000 rows, did not shrink the index either. It is still 93 bytes a row.
+
+**Numbers.** The same index, with every token of up to six bytes, answers `503` and `"len: 750"`. Hardly two bodies are then alike, so it takes 2,224 ns and 189 bytes a row. It is a part of its own, and only counts over all services have it built ahead.
+Substrings, regexes and `*:word` still scan.
+
+## The collapse
+
+This is of the first version.
 
 **It makes each query cheaper, but no run has yet shown it to shorten waits.** These are single runs of one binary at a fifth of the services, on two nodes of three cores, with exact bounds, asking for counts
 and the newest rows. The machine's load was 110 to 190, and the nodes got under three of their six cores. `--window-above` turned it off.
@@ -81,12 +92,24 @@ and the newest rows. The machine's load was 110 to 190, and the nodes got under 
 
 Building takes about one core for 300,000 records a second, however few ask. At three queries a second that is more than it saves. And where the cores did not suffice, **every query waited behind the backlog of builds**,
 while without the window small queries went first. A run at full size (b0256928, with the first index of words) never recovered from its cold start either, presumably for that reason.
-So a merged file's build is now waited for during its first second only. That change has not been timed. Nor have a single node, `dense`, `busiest`, or the loss of nodes.
+At full size [half the cores were idle, and nearly every query failed](true-rate.md#after-the-first-work-on-queries). The code showed four causes. They were removed together, so I cannot say which mattered most.
+
+| cause | now |
+|---|---|
+| Every query, rounded or not, waited for the whole build of the newest flushed file | A rounded one needs [only its late rows](late-rows.md), on its own node |
+| Builds queued first in, first out, and those of flushed files were never given up. So once a node was six seconds behind, it built only files that had been merged away | There is no queue. A follower that is behind goes on with the newest files, and a build is of use for a minute |
+| A build had a fixed rank, and the queries that waited for it gained ranks as they aged | A build is one future that its waiters share, and whichever gets a core takes the next step (`window/build.rs`). That is priority inheritance with no help from the scheduler |
+| A scan's late task made its peer count as lost for every query, so that blocks were built again elsewhere | Only a failed probe does |
+
+## What the second version gained
+
+GAINS
 
 ## Faults
 
-A lost home's files go to their next homes, which every node picks alike, so each block is rebuilt once. A slow home is waited for as long as it answers an empty task, since asking another would double the building.
-**There is no second copy.** One copy of the last minute, with words, is about 11 GB at the true rate (computed from the table above), and six nodes of 8 GiB give it 12.7.
+A lost home's files go to their next homes, which every node picks alike. Those build them again, once, for the first query over all services that needs them. Queries of named services read merged files meanwhile.
+A slow home is waited for as long as it answers probes, since asking another would double the building.
+**There is no second copy.** The last minute, with words, is about 12 GB at the true rate (computed from the table above), which is all that six nodes of 8 GiB give it. Four hold about 43 s of it. The oldest files give way, and are scanned.
 
 ## Wrong guesses
 
@@ -95,3 +118,6 @@ A lost home's files go to their next homes, which every node picks alike, so eac
 - An inverted index was to cost 5 ns a match. It cost 37 to 240, in three dependent loads that each missed the cache.
 - A pod's name passes for an id, so it was left to the index, which does not know flushed files. They were all scanned for it.
 - A home that fails leaves its files to be scanned, so a panic in every percentile gave right answers. Only the assertion that a sound home refuses nothing caught it.
+- I cut a page's range two seconds before its end, and left the rest to summaries. They cannot rule out part of a period, so an absent word scanned eight seconds of all services: 717 row groups and 1.2 CPU-seconds. Cuts are now at periods.
+- One search for a number every ten seconds kept the larger index built, which more than doubled the time spent cutting tokens.
+- A node's first rounded searches ended now, because their end was worked out only for tenants that had already asked. So the first burst of dashboards had every new row indexed.
