@@ -7,7 +7,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use ahash::AHashMap;
 use stratum_catalog::Snapshot;
-use stratum_model::{Entry, TimeRange};
+use stratum_model::{Entry, Nanos, TimeRange};
 use stratum_store::Reads;
 use tokio::{
     task::JoinSet,
@@ -77,7 +77,10 @@ fn look(
     table: &Table,
     [of_late, of_flushed]: &mut [Follower; 2],
 ) {
+    // A first merge leaves small files of timely rows too, and those have stand-ins.
+    let now = (resources.window.catalog.clock()).map_or(Nanos::MAX, |clock| clock.now);
     let files = snapshot.unsummarized(&name.0, name.1, TimeRange::ALL);
+    let files = files.filter(|it| !it.covered || it.times.hull().min < now - RECENT);
     let with_late = files.filter_map(|file| Some((few_rows(&file, &[])?, file)));
     let (late_rows, mut with_late): (Vec<_>, Vec<_>) = with_late.unzip();
     // With some hysteresis, since each change has them built anew.
