@@ -9,7 +9,7 @@
 //! |---|---|--:|
 //! | [`Order`] | each row's time, and its place in the file | 10 |
 //! | a [`Field`] | codes into a [`Dictionary`] that many blocks share | 2 |
-//! | [`Words`] | an inverted index of the bodies, with positions | 10 to 80 |
+//! | [`Words`] | an inverted index of the bodies, with positions | 10 to 60 |
 //! | [`Durations`] | those of spans, exact and in buckets | 10 |
 //! | id filters | a flushed file's bloom filters | 3 |
 //!
@@ -24,6 +24,7 @@ mod dictionary;
 mod field;
 mod lists;
 mod order;
+mod postings;
 mod selection;
 mod sentences;
 mod usage;

@@ -38,10 +38,6 @@ impl<T: Copy + Default> Lists<T> {
     pub fn into_items(self) -> Vec<T> {
         self.items
     }
-
-    pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.items[..]) + size_of_val(&self.starts[..])
-    }
 }
 
 /// As `partition_point`, by exponential search: its cost follows the answer, not the length.

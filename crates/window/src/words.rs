@@ -22,21 +22,20 @@ use crate::{
     Order, Selection,
     dictionary::NULL,
     lists::Lists,
+    postings::{Postings, SEPARATOR_MASK},
     sentences::{OTHER_SEPARATOR, SEPARATOR_BITS, Sentences, for_each_word, separator_code},
 };
 
 const PAGE_BITS: u32 = 5;
-/// A posting is a position above a separator's code. Half the positions are left for a phrase to run on.
+/// Half the positions are left for a phrase to run on.
 const PAGES_MAX: usize = 1 << (u32::BITS - SEPARATOR_BITS - PAGE_BITS - 1);
-const SEPARATOR_MASK: u32 = (1 << SEPARATOR_BITS) - 1;
 
 /// Tells which rows have a phrase.
 pub struct Words {
     /// In lower case.
     vocabulary: Interner<u8>,
     long_separators: Interner<u8>,
-    /// By word, in order.
-    postings: Lists<u32>,
+    postings: Postings,
     /// By page: the part of `rows` that has its sentence.
     pages: Vec<Range<u16>>,
     /// By sentence. The first list is of the rows that have no body.
@@ -69,8 +68,9 @@ impl Words {
                     (word >> SEPARATOR_BITS, posting)
                 })
             });
+        let words = vocabulary.len() as usize;
         (pages.len() <= PAGES_MAX).then(|| Self {
-            postings: Lists::new(vocabulary.len() as usize, postings),
+            postings: Postings::new(words, &Lists::new(words, postings)),
             rows_without_body: rows.get(NULL.into()).len(),
             rows: rows.into_items(),
             vocabulary,
@@ -95,16 +95,14 @@ impl Words {
             let code = separator_code(separator, || self.long_separators.find(separator));
             let number = (code.filter(|_| !is_absent)).and_then(|_| self.vocabulary.find(word));
             is_absent = number.is_none();
-            let place = words.len() as u32;
-            words.extend(number.zip(code).map(|(number, separator)| Sought {
-                place,
-                postings: self.postings.get(number as usize),
-                separator,
-            }));
+            words.extend(number.zip(code));
         });
         if is_absent {
             return Some(Selection::None);
-        } else if words.iter().any(|word| word.separator == OTHER_SEPARATOR) {
+        } else if words
+            .iter()
+            .any(|&(_, separator)| separator == OTHER_SEPARATOR)
+        {
             return None;
         }
 
@@ -112,6 +110,12 @@ impl Words {
             let Range { start, end } = self.pages[(position >> PAGE_BITS) as usize];
             &self.rows[start.into()..end.into()]
         };
+        let sought = |(place, (number, separator))| Sought {
+            place,
+            postings: self.postings.of(number as usize),
+            separator,
+        };
+        let mut words = Vec::from_iter((0..).zip(words).map(sought));
         words.sort_by_key(|word| word.postings.len());
         let (rarest, others) = words.split_first()?;
         if others.is_empty() {
@@ -141,15 +145,15 @@ impl Words {
 }
 
 /// A word of a phrase.
-struct Sought<'a> {
+struct Sought {
     /// How many words come before it.
     place: u32,
-    postings: &'a [u32],
+    postings: Vec<u32>,
     /// The code of the one before it. The first word may come after any.
     separator: u32,
 }
 
-impl Sought<'_> {
+impl Sought {
     /// The positions at which the phrase would start, if this word were all that mattered.
     fn starts(&self) -> impl Iterator<Item = u32> {
         let fits = |it: &&u32| self.place == 0 || *it & SEPARATOR_MASK == self.separator;
