@@ -37,4 +37,11 @@ The large merged files of a backlog go to homes too, and are built only once que
 
 ## What it gained
 
-GAINS
+It was not timed alone. With the window off, at a fifth of the services, the median count of a word in all services read 256 row groups from a store that was recorded before, and 58 from one recorded after.
+A count without a word read 119 and 32. Those are single runs, whose servers differed in other ways too. With the window on, the median count in one service takes 2 to 5 CPU-ms in all.
+[window.md](window.md#what-the-second-version-gained) has the waits.
+
+## Wrong guess
+
+I took every small merged file for one of late rows. But some of a first merge's ranges of services are small too. Every node built those, and they counted towards the 600,000. Now only files that start over a minute ago are built ahead.
+That was found by reading, and its effect was not measured.

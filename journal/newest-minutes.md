@@ -41,7 +41,7 @@ Summaries come 20 to 40 s after their rows. On `busiest` that is five million ro
 | Search an older snapshot | Every snapshot has such rows, unless builds are cut at versions, which they are not |
 | **End a rounded search before them** | **Chosen** (`query/src/newest.rs`). The snapshot stays the newest, so late rows are counted. It applies only above 400,000 rows, and not to ids |
 
-The end is worked out where files are prefetched, so it costs a search no call to the leader.
+The end is worked out from the node's own copy of the catalog, so it costs a search no call to the leader.
 
 ## Wrong guess
 

@@ -65,9 +65,19 @@ Each line below adds one change to the line above. Searches are of flushed files
 The third line did not touch the search for one word, nor the fourth the build: those differences are the noise. Building is still five times its roofline, and 38% of it is cutting tokens.
 
 Later a word was looked up together with its separator, to spare a branch that cannot be predicted. Cutting fell from 34% of the profile to 29%, but the build hardly moved: 1,589, 1,607 and 1,562 ns before, and 1,559, 1,490 and 1,589 after.
-Blocks of a whole file, in place of 20,000 rows, did not shrink the index either. It is still 93 bytes a row.
+Blocks of a whole file, in place of 20,000 rows, did not shrink the index either.
 
-**Numbers.** The same index, with every token of up to six bytes, answers `503` and `"len: 750"`. Hardly two bodies are then alike, so it takes 2,224 ns and 189 bytes a row. It is a part of its own, and only counts over all services have it built ahead.
+**Postings.** At 93 bytes a row the last minute only just fitted six nodes of 8 GiB, and every second that does not fit is scanned. Three runs of each, in turn, on 3M logs. Times are the medians, in ns a row.
+
+| | bytes a row | build | `timeout` | `status` | `"status 200"` | `"connection refused"` |
+|---|--:|--:|--:|--:|--:|--:|
+| four bytes each | 93 | 1,416 | 1.3 | 1.4 | 2.1 | 0.8 |
+| gaps as varints (b704e5b5) | 58 | 1,550 | 1.3 | 3.7 | 7.0 | 4.6 |
+| **gaps in one of four lengths, without a branch** | 61 | 1,519 | 1.4 | 2.1 | 4.3 | 2.0 |
+
+The last was chosen for the slack, though it doubles the cost of a phrase. It has not been timed under a crowd.
+
+**Numbers.** The same index, with every token of up to six bytes, answers `503` and `"len: 750"`. Hardly two bodies are then alike, so it took 2,224 ns and 189 bytes a row, where words took 1,477 and 93. It is a part of its own, and only counts over all services have it built ahead.
 Substrings, regexes and `*:word` still scan.
 
 ## The collapse
@@ -103,13 +113,33 @@ At full size [half the cores were idle, and nearly every query failed](true-rate
 
 ## What the second version gained
 
-GAINS
+The main benchmark at a fifth of the services, on two nodes of three cores that nothing else used, though compilers filled the rest of the machine. 100 people and 100 dashboards ask with round bounds, which overloads them.
+Each pair is one binary, with and without `--window-above 1000000000000`. **Each row is a single run,** and a p99 is about the second worst of its class. No checked answer was wrong, and no everyday query failed.
+
+| p50, p99 ms | window | one term | rows | the last minute | a panel | main number | largest node, GB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| ec6093ad, late rows not yet apart | off | 651, 4,593 | 1,524, 9,407 | 822, 20,473 | 1,974, 5,585 | 9,407 | 5.3 |
+| | on | 264, 2,351 | 796, 5,270 | 413, 2,484 | 1,153, 3,219 | 5,270 | 6.4 |
+| bf2c0978: late rows apart, the newest rows from stand-ins, numbers | on | 259, 2,968 | 787, 4,241 | 480, 3,627 | 1,267, 4,444 | 7,061 | 6.5 |
+| the last three wrong guesses below mended, and other work on counts and scheduling | off | 181, 1,365 | 585, 6,042 | 283, 11,652 | 812, 2,754 | 6,042 | 3.6 |
+| | on | 145, 1,053 | 419, 2,213 | 232, 2,407 | 417, 1,877 | 2,213 | 5.3 |
+
+In the last pair, a word's count over all services took 155 CPU-ms on average without the window, and 65 with it. In a profile of the third row, searching blocks was under 1% of the time. Building them is the whole cost.
+
+**At full size it no longer collapses, but that is not enough.** With the third row's window (aa82aa98) all 24 cores were busy, and the main number was still 48 s. The later steps have not been timed there.
+
+With exact bounds, 30 people and 15 dashboards, the main number was 1,354 ms, and the last minute had a p50 of 127 ms and a p99 of 1,414. The target is 300. That run has no twin without the window.
+
+**Empty nodes are slow for the last minute:** a p99 of 7.6 s in that run, and 15 s under the crowd, with or without the window. The first counts of a word build up to a minute of rows between them, and are ranked by what that takes.
+A single node, `dense` and `busiest` have not been timed.
 
 ## Faults
 
 A lost home's files go to their next homes, which every node picks alike. Those build them again, once, for the first query over all services that needs them. Queries of named services read merged files meanwhile.
 A slow home is waited for as long as it answers probes, since asking another would double the building.
-**There is no second copy.** The last minute, with words, is about 12 GB at the true rate (computed from the table above), which is all that six nodes of 8 GiB give it. Four hold about 43 s of it. The oldest files give way, and are scanned.
+**There is no second copy.** The last minute, with words, is about 10 GB at the true rate (computed from the tables above). Six nodes of 8 GiB give it 12, and four hold about 50 s of it. The oldest files give way, and are scanned.
+
+In one run with exact bounds, 30 people and 15 dashboards, one of three nodes of two cores was killed half-way. No everyday query failed, and none of 144 checked answers was wrong. The main number was 3,011 ms, and the last minute's p99 1,217.
 
 ## Wrong guesses
 
