@@ -308,7 +308,26 @@ fn open(envelope: Envelope, is_filtered: bool) -> Option<Request> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{routes, tests::ready_node};
+    use crate::{
+        routes,
+        tests::{PROTOBUF, ready_node, send, two_spans},
+    };
+
+    fn of_sql(sql: &str) -> Envelope {
+        let body = serde_json::json!({ "sql": sql, "timeout_ms": 200_000 });
+        Envelope {
+            method: "POST".to_owned(),
+            uri: "/api/v1/sql".to_owned(),
+            headers: Vec::new(),
+            body: body.to_string().into(),
+            tenant: Tenant::default(),
+            person: String::new(),
+            is_admin: false,
+            has_key: false,
+            services: Vec::new(),
+            spent: Duration::ZERO,
+        }
+    }
 
     #[tokio::test]
     async fn a_peer_is_awaited_for_a_tails_own_wait_and_timeout() {
@@ -320,22 +339,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_query_that_is_passed_on_keeps_to_its_services() {
+        let node = ready_node().await;
+        send(&node, "POST /v1/traces", &[PROTOBUF], two_spans(&node)).await;
+        let routes = peer_routes(routes(node, Router::new()));
+        for (services, count) in [(&["unknown_*"][..], 1), (&["cart"], 0), (&[], 0)] {
+            let envelope = Envelope {
+                services: services.iter().map(ToString::to_string).collect(),
+                ..of_sql("SELECT count(*) FROM spans")
+            };
+            let request =
+                Request::post(FILTERED_PATH).body(Body::from(stratum_wire::encode(&envelope)));
+            let reply = routes.clone().oneshot(request.unwrap()).await.unwrap();
+            assert!(reply.headers().contains_key(FILTERED));
+            let answer: serde_json::Value =
+                crate::body::read_json(reply.into_body()).await.unwrap();
+            assert_eq!(answer["rows"][0][0], count, "{services:?}");
+        }
+    }
+
+    #[tokio::test]
     async fn a_peer_gives_a_query_only_the_time_that_it_has_left() {
         let routes = peer_routes(routes(ready_node().await, Router::new()));
         for (spent_seconds, status) in [(0, 200), (200, 504)] {
-            let sql = "SELECT count(*) FROM range(20000000) WHERE value % 7 = 0";
-            let body = serde_json::json!({ "sql": sql, "timeout_ms": 200_000 });
             let envelope = Envelope {
-                method: "POST".to_owned(),
-                uri: "/api/v1/sql".to_owned(),
-                headers: Vec::new(),
-                body: body.to_string().into(),
-                tenant: Tenant::default(),
-                person: String::new(),
-                is_admin: false,
-                has_key: false,
-                services: Vec::new(),
                 spent: Duration::from_secs(spent_seconds),
+                ..of_sql("SELECT count(*) FROM range(20000000) WHERE value % 7 = 0")
             };
             let request = Request::post(PATH).body(Body::from(stratum_wire::encode(&envelope)));
             let reply = routes.clone().oneshot(request.unwrap()).await.unwrap();

@@ -36,7 +36,9 @@ impl Stats {
 
     /// Whether the column that is shown at this place counts every row.
     pub fn counts_all_rows(&self, place: usize) -> bool {
-        matches!(self.measure_in(self.shown[place]), Some(Measure::CountRows))
+        let column = self.shown[place];
+        matches!(self.measure_in(column), Some(Measure::CountRows))
+            && !self.computed.contains_key(&column)
     }
 
     /// Of the column whose role is [`Role::Time`].

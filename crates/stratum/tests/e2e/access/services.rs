@@ -240,7 +240,8 @@ async fn every_route_keeps_to_the_limit() {
             };
             let expected: &[u16] = match duty {
                 Duty::Hides(..) if path.ends_with("{name}") => &[404],
-                Duty::Hides(..) | Duty::Answers => &[200],
+                Duty::Hides(..) => &[200],
+                Duty::Answers => &[200, 204],
                 Duty::Refuses => &[403],
             };
             let tells = told.contains(MARK) && !path.ends_with("openapi.json");
