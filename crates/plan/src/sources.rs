@@ -14,17 +14,15 @@
 //! and rows are read for all else: the edges, and the files that it does not have.
 
 use stratum_format::{Column, Counts, Fixed, Grain, Severities};
-use stratum_model::{Entry, SECOND, TimeRange};
+use stratum_model::{Entry, TimeRange};
 
-use crate::{Condition, Measure, Output, Postings, Scalar, ScanRequest, summaries::SummaryPlan};
+use crate::{Measure, Output, Scalar, ScanRequest, summaries::SummaryPlan};
 
 /// This many cells are less to read than one more request.
 const THIN_CELLS_MAX: f64 = 50_000.0;
 /// A chart of more takes a twentieth of a second.
 const CHART_CELLS_MAX: f64 = 300_000.0;
 const CELLS_PER_MINUTE_CELL: f64 = 12.0;
-/// Twenty times the rate at which summaries keep ten seconds, so that its nights do too.
-const DENSE_ROWS_PER_SECOND: u64 = 20_000;
 /// Errors are seldom more than one cell in this many.
 const CELLS_PER_ERROR: f64 = 20.0;
 
@@ -81,24 +79,17 @@ impl Counter {
 
 impl Sources {
     /// Only rows with one of `severities` pass the predicate. `cells_in` guesses how many cells, of
-    /// all grains, the rollups have in a range, and `rows` how many rows there are in the request's.
+    /// all grains, the rollups have in a range.
     pub fn choose(
         request: &ScanRequest,
         severities: Severities,
         cells_in: impl Fn(TimeRange) -> f64,
-        rows: impl Fn() -> u64,
     ) -> Self {
         let rollups = RollupPlan::new(request, severities, &cells_in);
         let summaries = match rollups {
             None => SummaryPlan::new(request),
-            Some(_)
-                if charts_many_cells(request, &cells_in)
-                    || is_dense_and_wide(request, cells_in, rows) =>
-            {
-                SummaryPlan::new(request).filter(|it| {
-                    it.counted == request.times && (it.fields.is_empty() || it.has_one_exact_term())
-                })
-            }
+            Some(_) if charts_many_cells(request, cells_in) => SummaryPlan::new(request)
+                .filter(|it| it.counted == request.times && it.fields.is_empty()),
             Some(_) => None,
         };
         let rollups = rollups.filter(|_| summaries.is_none());
@@ -171,20 +162,6 @@ fn charts_many_cells(request: &ScanRequest, cells_in: impl Fn(TimeRange) -> f64)
     }
 }
 
-/// Whether it is of all services, in a store so busy that summaries keep every resolution. Their totals are
-/// then fewer than a rollup's cells, and are cached for all such requests together.
-fn is_dense_and_wide(
-    request: &ScanRequest,
-    cells_in: impl Fn(TimeRange) -> f64,
-    rows: impl Fn() -> u64,
-) -> bool {
-    let (times, condition) = (request.times, Condition::of(&request.predicate));
-    let seconds = times.max.abs_diff(times.min) / SECOND as u64;
-    matches!(condition.postings(&Default::default()), Postings::Anywhere)
-        && cells_in(times) > THIN_CELLS_MAX
-        && rows() / DENSE_ROWS_PER_SECOND > seconds
-}
-
 /// The coarsest grain whose periods the request cannot see inside. `None` if it needs what rollups
 /// lack.
 fn coarsest_grain(request: &ScanRequest) -> Option<Grain> {
@@ -209,7 +186,7 @@ fn coarsest_grain(request: &ScanRequest) -> Option<Grain> {
 
 #[cfg(test)]
 mod tests {
-    use stratum_model::{DAY, HOUR, MINUTE, Signal};
+    use stratum_model::{DAY, HOUR, MINUTE, SECOND, Signal};
 
     use super::*;
     use crate::Predicate;

@@ -101,9 +101,7 @@ impl Scan {
 
     fn sources(&self) -> Sources {
         let cells_in = |times| cells_in(self, times);
-        let (query, request) = (&self.query, &self.request);
-        let rows = || (query.snapshot).rows_in(&query.tenant, request.signal, request.times);
-        Sources::choose(request, self.filter.severities, cells_in, rows)
+        Sources::choose(&self.request, self.filter.severities, cells_in)
     }
 
     fn read_from(&self, sources: Sources) -> BoxStream<'static, Result<RecordBatch>> {
