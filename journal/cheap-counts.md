@@ -33,7 +33,7 @@ period by period only otherwise. Verdicts are remembered, since most labels are 
 | a segment's sums | its object, its place and the ticks wanted | bounds that move, and late rows, which come in other objects |
 | what a rollup has of one tile | the object, and the tile cut to its blocks | the same |
 
-Equal tiles that are asked at once are counted once. I did not build the other design, a merged answer that is topped up from the change feed. It has five ways to be wrong (expiry, a slower snapshot, partial states and more), and once the
+Terms have since been [cached by object](counts-by-object.md) too. Equal tiles that are asked at once are counted once. I did not build the other design, a merged answer that is topped up from the change feed. It has five ways to be wrong (expiry, a slower snapshot, partial states and more), and once the
 newest files are in memory it would save only the ends of a range.
 
 **Rounds.** A segment of up to 256 KiB is fetched whole beside its header. Where terms could only narrow what is put to shapes, the footers of both are opened together, and terms are skipped if the segments have under 2 MiB.
@@ -82,8 +82,19 @@ With three people who ask only for terms, once each way, these are the searches 
 
 So the usual edge seems a third cheaper, which is near the noise of such runs. **The worst is unchanged**, since a common word is in every busy service, and the target for exact bounds is missed.
 
+### Later: caching which rows match
+
+The viewers of one dashboard ask the same thing, with bounds a few seconds apart. Which rows of a row group match does not depend on the bound. So the whole ten seconds around it are searched once, and the matching rows are cached
+(`scan/src/aggregate/cut.rs`). Any bound in those ten seconds then reads only their times, so it works for edges that move.
+
+With `--bounds exact --engineers 30 --dashboards 40` and four counting kinds, once each way, a term's chart in all services went from 150 CPU-ms to 119, and a term by service stayed at 117. The p99 went from 1,085 ms to 477, but the binaries
+differed in other ways too, and one run's p99 says little. **A first asker's edge is unchanged:** 320 CPU-ms, 24 MB and 284 row groups, at a fifth of the services.
+
+Counts by the second were worked out, and not built. They would gain five or six times on the benchmark's files, which are a second long. But in a real layout a quiet service's row group spans minutes, and each of some 2,900 of them must be
+read however short the edge is. That leaves a gain of about 1.5, for 2 µs a record in the writer (all computed).
+
 ## Wrong guesses
 
 - I expected decoding to dominate. Once the walks were gone, all of `summary`'s reading code had under 2% of the profile, and the rest was rows.
 - I meant to decide regexes on the templates that are stored today. A template is normalized text: colour codes vanish from it without a trace, and `K` (the Kelvin sign) becomes `k`. So it can say neither yes nor no for sure until
-  the writer marks the templates of bodies that normalizing changed. That is not built.
+  the writer marks the templates of bodies that normalizing changed. [That came later](regexes-on-templates.md).
