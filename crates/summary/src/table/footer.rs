@@ -132,7 +132,8 @@ impl SummaryFooter {
         let part = |extent| derived::verified(&entry.object, whole, extent);
         let footer = Self::decode(entry, &part(entry.footer)?)?;
         for block in 0..footer.block_count() {
-            footer.rows(&part(footer.extent(block)?)?)?;
+            let block = footer.block(&part(footer.extent(block)?)?)?;
+            block.unpack().map_err(|damage| footer.damaged(damage))?;
         }
         footer.all_segments()?.iter().try_for_each(|segment| {
             let (header, body) = (part(segment.header)?, part(segment.body)?);
