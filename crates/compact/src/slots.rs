@@ -115,8 +115,7 @@ pub(crate) fn admit(
             continue;
         }
         first_in_line = is_next.then_some(slot).or(first_in_line);
-        queue.rows += u64::from(job.is_awaited_by_queries()) * job.rows();
-        queue.live_rows += u64::from(slot.lane == Lane::Live) * job.rows();
+        queue.add(&job, slot.lane);
     }
     (admitted, queue)
 }
