@@ -36,3 +36,27 @@ That is about a tenth more processor, for perhaps 10 of the 29 s by which summar
 
 About as long goes to the job itself, which takes a range of services for 20 s on one core. It already builds several summaries one after another, of different services. Building those side by side on idle cores
 would cost only memory, and is the next thing to try.
+
+## A second attempt
+
+Summaries [now come sooner](summary-lag.md), for 5% more of a record's CPU. **The aim of 0.6 was missed again.** Each way to drop a pass was costed from new profiles of the same jobs, in which a record takes 16 µs:
+
+| | saves (computed) | against it |
+|---|--:|---|
+| Summarize in the second merge, which reads the same files | 4% | The summary then waits for the merge |
+| Build summaries already cut into 16 parts | 0.4 of their 8.5 rewrites | 16 times the PUTs |
+| Merge derived objects four at a time, and not three | 14% of those merges | 15% more objects for every count and look-up |
+| Put the inputs' blocks side by side without decoding them | most of those merges | A look-up decodes a block of each input |
+| Do not read derived objects back | 6% | It is the only guard against writing what no reader accepts |
+
+A merge of summaries or indexes makes them only 3 to 8% smaller, since most keys are rare. It is an interleaving, and all that it buys is fewer objects. So nearly every pass is there for queries, and they come first.
+A wide log leaves eight units of weight in its summary, and each rewrite of those takes 1.6 µs. A recording of two minutes sees two rewrites, and a day has 8.5, so **a long run should cost about 10 µs a log more than any that was measured** (computed).
+The real lever is to keep fewer rare phrases, which trades against searches for them.
+
+| tuning, on the median job: s; MB | index merge | summary merge | first merge |
+|---|--:|--:|--:|
+| as it was | 4.0; 57.9 | 2.4; 37.1 | 2.8; 35.4 |
+| no zstd match under 7 bytes in planes of numbers, and keys compared by their first 16 bytes | 3.9; 57.4 | 2.3; 36.9 | 2.7; 35.4 |
+| smaller zstd tables for bodies | | | 2.7; 36.3 |
+
+Those were within the noise, and were not committed. Reading a summary back without building its rows was kept: 0.51 s to 0.43.

@@ -18,4 +18,3 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 This was read, not run, and is not mended yet.
 
-- `compact/src/policy/simulation.rs` changed its sampling after a query met 25 files, against a limit of 4. Such queries remain, and the new reserve for live merges may be their cause. It should also sample by rows.

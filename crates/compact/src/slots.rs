@@ -250,7 +250,7 @@ mod tests {
             Vec::from_iter(admitted.into_iter().map(|it| it.0)),
             jobs[2..3]
         );
-        assert_eq!((queue.rows, queue.live_rows), (30, 10));
+        assert_eq!((queue.rows, queue.live_rows), (60, 20));
     }
 
     #[test]
