@@ -60,3 +60,13 @@ The real lever is to keep fewer rare phrases, which trades against searches for 
 | smaller zstd tables for bodies | | | 2.7; 36.3 |
 
 Those were within the noise, and were not committed. Reading a summary back without building its rows was kept: 0.51 s to 0.43.
+
+## Bytes
+
+**The aims of 46 and 66 bytes a record are missed or not shown.** `stratum-lab bench --flag id-window=0s` was run once for each, and counts the live objects once they have settled. Ids add 1.2 ([id-window.md](id-window.md)).
+
+| | bytes a record | µs a record |
+|---|--:|--:|
+| `--benchmark dense --records 21M --span 30m` | 51.8 | 17.6 |
+| `--benchmark wide --scale 0.02`, where each service has far too few rows to share its templates | 85.3 | 35.0 |
+| the [recording at the true rate](true-rate.md), before it has settled | 64.2 | |

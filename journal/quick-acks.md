@@ -99,7 +99,9 @@ A batch's own times say how fast it filled, with no need for the two clocks to a
 `--busy 16000` adds eleven ingesters, and traffic that makes about 46 files a second, where the true rate makes 38. Several runs shared eight cores, and the new server was built with less optimisation.
 The three changes were not timed apart.
 
-**Other senders.** Any file with a request of 100 records is now logged, while the cluster commits under 20 files a second.
+**Other senders.** Any file with a request of 100 records is now logged, while the cluster commits 2 to 20 files a second, unless a retry could double its rows.
+At first there was no lower bound and no such exception. A test that kills an ingester between its upload and its commit then found its records stored, since the commit had left with the file.
+That is allowed of a request without an ack. But one without an identity would have been doubled by a failed upload, where it used not to be.
 
 | `stratum-lab acks`, 28 s, once: p50 / p99 ms; dollars a month | aim | 1f0f46c9 | now |
 |---|--:|--:|--:|

@@ -27,6 +27,7 @@
 //! answer: whatever it repeats is then newer than its name.
 
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
@@ -64,8 +65,9 @@ pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 const ASK_PAUSE: Duration = Duration::from_millis(80);
 /// How long requests that repeat nothing wait for the retry check of others, so as to share a file with them.
 const RETRY_CHECK_WAIT_MAX: Duration = Duration::from_millis(500);
-/// Each logged file is one more PUT for its whole version to wait for. At so many commits a second a version has two.
-const LOGGING_RATE_MAX: f64 = 20.0;
+/// Commits a second at which a busy sender's file is logged. Below them no sender's rate is held back by its acks. Above
+/// them a version has over two files, each of which is one more PUT for all of it to wait for.
+const LOGGING_RATES: Range<f64> = 2.0..20.0;
 /// They take some milliseconds to encode.
 const EXPRESS_RECORDS_MAX: usize = 2048;
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
@@ -417,10 +419,12 @@ impl Flusher {
         (self.catalog.check_name(&object).await).map_err(WriteError::unavailable)?;
         let entry = file.entry(object);
         let urgency = members.iter().map(|it| it.request.urgency).max();
+        // A logged file is stored even if its upload fails, and its sender is then told to try again.
+        let gains_safely = LOGGING_RATES.contains(&self.catalog.commits_per_second())
+            && !members.iter().any(Member::could_be_doubled);
         let file = CarriedFile {
             content: file.bytes,
-            may_be_logged: urgency >= Some(Urgency::Fast)
-                || self.catalog.commits_per_second() < LOGGING_RATE_MAX,
+            may_be_logged: urgency >= Some(Urgency::Fast) || gains_safely,
             is_hedged: urgency == Some(Urgency::Fastest),
         };
         if urgency > Some(Urgency::Idle) && self.catalog.should_carry(&file) {

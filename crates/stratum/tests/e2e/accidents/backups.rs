@@ -398,8 +398,8 @@ async fn a_file_that_only_the_last_commit_holds_is_verified_and_backed_up() {
     let mut sent = Vec::new();
     // A file goes into its commit only just after a prompt upload, which a busy machine may prevent.
     loop {
-        let first = 200 * sent.len() as u64;
-        sent.extend([first, first + 200].map(|it| numbered(now(), it..it + 200)));
+        let first = 512 * sent.len() as u64;
+        sent.extend([first, first + 512].map(|it| numbered(now(), it..it + 512)));
         bed.store(&sent[sent.len() - 2]).await;
         bed.bucket.set_faults(&no_data_files).await.unwrap();
         bed.client(0).send(&sent[sent.len() - 1]).await.unwrap_err();
@@ -420,7 +420,7 @@ async fn a_file_that_only_the_last_commit_holds_is_verified_and_backed_up() {
     let fleet = restored.fleet("ingest");
     for export in sent.iter().rev() {
         let rows = json!(fleet.sql(CENSUS).await.unwrap().rows);
-        assert_eq!(rows, census_of(200 * sent.len() as u64));
+        assert_eq!(rows, census_of(512 * sent.len() as u64));
         fleet.send(export).await.unwrap();
     }
 }
