@@ -61,3 +61,26 @@ Neither had settled 45 s after the end. The new one had no queue of first merges
 - Summaries fall due 20 s after their rows, so a sudden backlog is felt that late. The debt then overshot to 9.7 s, and for some 20 s little but quiet senders got in.
 - Requests of under about 1,000 records whose first service is quiet are never refused for the debt, however many they are.
 - Once 15% of the processor goes to requests that are read and then refused, large ones are refused unread, and so blindly.
+
+## A storm at half of the capacity
+
+    stratum-lab bench --preset storm --cores 6 --rate 55k --in-flight-max 2M --engineers 20 --dashboards 10 --duration 140s --settle-max 20s --check-each 2 --memory 3GiB
+
+That is nearly the rate at which the first version collapsed. The second column counts a first merge's rows again for their summary, and counts jobs that wait for a core. One run each, on a busy machine, by servers built with less optimisation.
+The second also had the window and other work on queries, which is presumably what helped people.
+
+| | target | with [summaries sooner](summary-lag.md) | and a larger debt |
+|---|--:|--:|--:|
+| people's p50 / p99 ms, during and after; failed | p99 1,000; none | 1,043 / **13,374**; 0 of 319 | 211 / **2,612**; 0 of 415 |
+| quiet tries refused; their worst ack p99, ms | none; 3,000 | 0 of 3,649; **3,653** | 0 of 3,609; **4,276** |
+| live data while the backlog loads | all | 97% | 98% |
+| acknowledged in the storm, of the survivors' capacity | 80% | **70%** | **62%** |
+| wrong answers | none | 0 of 121 | 0 of 141 |
+
+Neither collapsed, and the queue of first merges and summaries was empty about 45 s after the end. With 8M records in flight for each sender, a run had not ended after 330 s, and was cut off.
+
+**The larger debt did not cure the overshoot, and was removed** (it is the commit "Count a first merge's summary, and jobs that await a core, in the debt"). The backlog gets in at three to five times the compactors' speed for the first 10 to 15 s, before any job has had to queue.
+Only a limit that does not wait for the debt could stop that, and it would slow a bulk load.
+
+**`check --scenario overload` failed** in its one run: 70,667 records a second, which is 64% of a peak of 111,200. Its peak is the best of three bursts of 10 s, before any debt is felt. The promise is of the rate that can be merged and summarized, which it does not measure.
+So the promise is neither shown nor refuted, and the check was left as it is.

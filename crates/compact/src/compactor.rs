@@ -148,14 +148,7 @@ impl Compactor {
             self.watchlist.note_given_up(given_up);
         }
         let running = self.running.values().map(Running::slot).collect();
-        let (admitted, mut queue) = slots::admit(plan.jobs, running, self.config, plan.live_since);
-        for running in self
-            .running
-            .values()
-            .filter(|it| it.progress.awaits_core.load(Relaxed))
-        {
-            queue.add(&running.job, running.slot.lane);
-        }
+        let (admitted, queue) = slots::admit(plan.jobs, running, self.config, plan.live_since);
         self.report(queue);
         for (job, slot) in admitted {
             self.planner.note_started(&job);

@@ -9,11 +9,6 @@ use std::time::Duration;
 use stratum_catalog::CompactorLoad;
 use tokio::time::Instant;
 
-use crate::{
-    policy::{Job, Step},
-    slots::Lane,
-};
-
 /// Several times as long as a first merge or a summary takes.
 const JOB_TIME_MAX: Duration = Duration::from_secs(30);
 /// Over about so long it must have been computing for half of the time.
@@ -34,24 +29,11 @@ pub(crate) struct DebtMeter {
     inherited_rows: u64,
 }
 
-/// The rows of the first merges and summaries that are due, and have not begun to compute.
+/// The rows of the first merges and summaries that are due, and have not begun.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Queue {
     pub rows: u64,
     pub live_rows: u64,
-}
-
-impl Queue {
-    /// The rows of a first merge count again for their summary, or that would be felt only when it fell due.
-    pub fn add(&mut self, job: &Job, lane: Lane) {
-        let rows = match job.step {
-            Step::First => 2 * job.rows(),
-            Step::Summarize => job.rows(),
-            _ => 0,
-        };
-        self.rows += rows;
-        self.live_rows += u64::from(lane == Lane::Live) * rows;
-    }
 }
 
 impl DebtMeter {

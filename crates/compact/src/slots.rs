@@ -115,7 +115,8 @@ pub(crate) fn admit(
             continue;
         }
         first_in_line = is_next.then_some(slot).or(first_in_line);
-        queue.add(&job, slot.lane);
+        queue.rows += u64::from(job.is_awaited_by_queries()) * job.rows();
+        queue.live_rows += u64::from(slot.lane == Lane::Live) * job.rows();
     }
     (admitted, queue)
 }
@@ -250,7 +251,7 @@ mod tests {
             Vec::from_iter(admitted.into_iter().map(|it| it.0)),
             jobs[2..3]
         );
-        assert_eq!((queue.rows, queue.live_rows), (60, 20));
+        assert_eq!((queue.rows, queue.live_rows), (30, 10));
     }
 
     #[test]

@@ -54,7 +54,6 @@ pub(crate) struct Progress {
     pub priority: Priority,
     /// Set when its inputs are here at the latest, and cleared when its outputs are made.
     pub wants_core: AtomicBool,
-    pub awaits_core: AtomicBool,
     pub is_computing: AtomicBool,
     /// On all its threads together.
     pub computed_in: OnceLock<Duration>,
@@ -202,9 +201,7 @@ impl Worker {
         let (limits, job) = (self.limits, job.clone());
         progress.wants_core.store(true, Relaxed);
         let cores = &self.cores[usize::from(progress.priority.is_live())];
-        progress.awaits_core.store(true, Relaxed);
         let _core = cores.acquire().await;
-        progress.awaits_core.store(false, Relaxed);
         let threads = match progress.priority.is_live() {
             true => job.threads_max().min(1 + cores.available_permits()),
             false => 1,
