@@ -13,8 +13,3 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **From reading**
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
-
-## Tests that a second reader found weaker than before
-
-This was read, not run, and is not mended yet.
-
