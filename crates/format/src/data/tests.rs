@@ -212,7 +212,7 @@ fn a_merge_leaves_no_trace_of_a_degraded_flush() {
 fn late_rows_lie_apart_beside_the_footer_and_a_merge_leaves_no_trace_of_that() {
     let (sent, batches) = random_batches(5, 30_000);
     let flush = |began| stored(&encode_flush(&batches, &Lineage::default(), false, began).unwrap());
-    let (together, apart) = (flush(None), flush(Some(HOUR + 8 * SECOND)));
+    let (together, apart) = (flush(None), flush(Some(HOUR + 3 * SECOND)));
     let again = stored(&without_repeats(&apart.0, &apart.1, &[]).unwrap());
     for (entry, bytes) in [&apart, &again] {
         let (late, footer) = (
