@@ -8,22 +8,31 @@ use std::{
     any::Any,
     collections::HashMap,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use arrow::array::{Array, RecordBatch};
 use foyer::{Cache, CacheBuilder, S3FifoConfig};
 use parking_lot::Mutex;
 use stratum_model::Digest;
-use tokio::sync::OwnedMutexGuard;
+use tokio::{sync::OwnedMutexGuard, time::timeout};
 
-use crate::{Result, Scan};
+use crate::{Account, Result, Scan};
 
 /// What a batch and its place in the cache cost, beside its buffers.
 const OVERHEAD_BYTES: usize = 256;
 const SHARDS: usize = 4;
+/// How often a query that waits for another asks whether that has turned out large.
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
 /// A key, and whether its query is large.
 type Work = (Digest, bool);
+
+/// The query that is working out a key's states, and the lock that it holds meanwhile.
+struct Worker {
+    account: Arc<Account>,
+    lock: Arc<tokio::sync::Mutex<()>>,
+}
 
 /// States, or what they are made from. It is cheap to clone.
 pub trait Cached: Any + Clone + Send + Sync {
@@ -55,7 +64,7 @@ pub struct AggregateCache {
     /// A larger batch has hardly been aggregated, and would push out many that have.
     batch_bytes_max: usize,
     /// Held by whoever is working out the states of a key, so that others of its size wait for them.
-    working: Mutex<HashMap<Work, Weak<tokio::sync::Mutex<()>>>>,
+    working: Mutex<HashMap<Work, Weak<Worker>>>,
 }
 
 impl AggregateCache {
@@ -72,15 +81,14 @@ impl AggregateCache {
         })
     }
 
-    /// Also says whether the states were cached. A small query does not wait for one that `is_large`
-    /// to work them out, since that may not get the processor for long.
+    /// Also says whether the states were cached.
     pub async fn get_or_compute<T: Cached>(
         &self,
         key: Digest,
-        is_large: bool,
+        account: &Arc<Account>,
         aggregate: impl Future<Output = Result<T>>,
     ) -> Result<(T, bool)> {
-        self.get_or_compute_if(key, is_large, async { Ok((aggregate.await?, true)) })
+        self.get_or_compute_if(key, account, async { Ok((aggregate.await?, true)) })
             .await
     }
 
@@ -88,14 +96,14 @@ impl AggregateCache {
     pub async fn get_or_compute_if<T: Cached>(
         &self,
         key: Digest,
-        is_large: bool,
+        account: &Arc<Account>,
         aggregate: impl Future<Output = Result<(T, bool)>>,
     ) -> Result<(T, bool)> {
         let recall = || Some((self.get(key)?, true));
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
-        let working = self.turn(key, is_large).await;
+        let working = self.turn(key, account).await;
         if let Some(aggregate_cache) = recall() {
             return Ok(aggregate_cache);
         }
@@ -108,13 +116,19 @@ impl AggregateCache {
     }
 
     /// Waits for whoever is working out the same key, or else has later ones wait until the result is dropped.
-    /// If the first fails, or its states are not kept, the others all go ahead at once.
-    pub(super) async fn turn(&self, key: Digest, is_large: bool) -> Option<OwnedMutexGuard<()>> {
-        let lock = self.lock_of((key, is_large));
-        let first = lock.clone().try_lock_owned().ok();
-        if first.is_none() {
-            drop(lock.lock().await);
-        }
+    /// If the first fails, or its states are not kept, the others all go ahead at once. A small query does
+    /// not wait for a large one, which may not get the processor for long.
+    pub(super) async fn turn(
+        &self,
+        key: Digest,
+        account: &Arc<Account>,
+    ) -> Option<OwnedMutexGuard<()>> {
+        let worker = self.worker_of(key, account);
+        let first = worker.lock.clone().try_lock_owned().ok();
+        while first.is_none()
+            && worker.account.is_large() <= account.is_large()
+            && timeout(LOOK_PERIOD, worker.lock.lock()).await.is_err()
+        {}
         first
     }
 
@@ -139,20 +153,23 @@ impl AggregateCache {
         Ok(states)
     }
 
-    fn lock_of(&self, key: Work) -> Arc<tokio::sync::Mutex<()>> {
-        let mut working = self.working.lock();
-        if let Some(lock) = working.get(&key).and_then(Weak::upgrade) {
-            return lock;
+    fn worker_of(&self, key: Digest, account: &Arc<Account>) -> Arc<Worker> {
+        let (key, mut working) = ((key, account.is_large()), self.working.lock());
+        if let Some(worker) = working.get(&key).and_then(Weak::upgrade) {
+            return worker;
         }
         // Sweeping only when the map is full keeps it in proportion to the work in flight.
         if working.len() == working.capacity() {
-            working.retain(|_, lock| lock.strong_count() > 0);
+            working.retain(|_, worker| worker.strong_count() > 0);
             let in_flight = working.len();
             working.reserve(in_flight);
         }
-        let lock = Arc::default();
-        working.insert(key, Arc::downgrade(&lock));
-        lock
+        let worker = Arc::new(Worker {
+            account: account.clone(),
+            lock: Arc::default(),
+        });
+        working.insert(key, Arc::downgrade(&worker));
+        worker
     }
 }
 
@@ -163,9 +180,9 @@ impl Scan {
         key: Digest,
         compute: impl Future<Output = Result<T>>,
     ) -> Result<(T, bool)> {
-        let is_large = self.query.account.is_large();
+        let account = &self.query.account;
         match &self.query.resources.aggregate_cache {
-            Some(cache) => cache.get_or_compute(key, is_large, compute).await,
+            Some(cache) => cache.get_or_compute(key, account, compute).await,
             None => Ok((compute.await?, false)),
         }
     }

@@ -122,8 +122,9 @@ impl Aggregation {
         let (mut states, was_cached) = match self.place(morsel) {
             None => (unless_bulky.await?.0, false),
             Some((cache, key)) => {
-                let is_large = morsel.account.is_large();
-                cache.get_or_compute_if(key, is_large, unless_bulky).await?
+                cache
+                    .get_or_compute_if(key, &morsel.account, unless_bulky)
+                    .await?
             }
         };
         let groups = if was_cached { morsel.group_count() } else { 0 };

@@ -119,7 +119,7 @@ impl SummaryScan {
             return (self.sum_segments(summary, &Vec::from_iter(&task.segments), room)).await;
         };
         let keys = Vec::from_iter(task.segments.iter().map(|it| self.key_of_sums(summary, it)));
-        let _turn = cache.turn(keys[0], query.account.is_large()).await;
+        let _turn = cache.turn(keys[0], &query.account).await;
         let cached = Vec::from_iter(keys.iter().map(|&key| cache.get::<Arc<Sums>>(key)));
         let unread = task
             .segments
