@@ -59,6 +59,19 @@ pub enum Step {
 stratum_wire::enumeration!(Step { 0 Whole, 1 FilterFirst, 2 Find, 3 Reread });
 
 impl Step {
+    /// Those of [`Self::extents`] that are fetched before anything is filtered.
+    pub(crate) fn first_extents(
+        self,
+        scan: &Scan,
+        candidate: &Candidate,
+        output: &[Column],
+    ) -> Vec<Extent> {
+        match self {
+            Self::FilterFirst => self.extents(scan, candidate, &[]),
+            _ => self.extents(scan, candidate, output),
+        }
+    }
+
     /// What must be fetched of a candidate to filter it, and to deliver these columns.
     pub(crate) fn extents(
         self,
@@ -300,11 +313,7 @@ impl Morsel {
                 rows: Selected::new(GroupReader::of_rows(it.footer.clone(), it.group, &it.rows)),
                 is_filtered: false,
             };
-            let output = match self.step {
-                Step::FilterFirst => &[],
-                _ => output(it),
-            };
-            (pending, self.step.extents(&self.scan, it, output))
+            (pending, self.step.first_extents(&self.scan, it, output(it)))
         };
         Reading {
             morsel: self,

@@ -6,13 +6,17 @@ use std::{hash::Hash, ops::Range, sync::Arc};
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use futures::{future::try_join_all, stream::BoxStream};
-use stratum_model::{Entry, TimeRange};
+use futures::{
+    future::{OptionFuture, try_join_all},
+    stream::BoxStream,
+};
+use stratum_format::Footer;
+use stratum_model::{Entry, Extent, TimeRange};
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Reducer, Scan, SegmentSums, SegmentTask, Step, morsel::MORSEL_GROUPS_MAX,
-    pruner::Candidate, top_k::TopK,
+    Morsel, Reducer, Resources, Scan, SegmentSums, SegmentTask, Step, footer_cache::read_data,
+    morsel::MORSEL_GROUPS_MAX, pruner::Candidate, top_k::TopK,
 };
 use crate::{QueryError, Result, WindowFile, WindowRead, reducer::Batcher};
 
@@ -60,8 +64,10 @@ pub struct Split {
     pub bytes: usize,
     /// If only the first rows are wanted, the score that they must reach.
     pub bar: Option<i64>,
+    /// What it fetches first, so that a peer need not wait for the footer to begin. A large query sends none.
+    pub extents: Vec<Extent>,
 }
-stratum_wire::message!(Split { 1 file, 2 groups, 4 bytes, 5 step, 6 bar });
+stratum_wire::message!(Split { 1 file, 2 groups, 4 bytes, 5 step, 6 bar, 7 extents });
 
 /// The rows of one row group that may match.
 pub struct GroupRows {
@@ -156,7 +162,17 @@ impl Morsel {
             step: self.step,
             bytes: self.bytes,
             bar: self.top_k.as_ref().map(|top_k| top_k.bar()),
+            extents: self.extents_to_send(),
         }
+    }
+
+    fn extents_to_send(&self) -> Vec<Extent> {
+        let Self { scan, step, .. } = self;
+        if scan.query.account.is_large() || scan.query.resources.store.is_in_tier(self.file()) {
+            return Vec::new();
+        }
+        let first = |it| step.first_extents(scan, it, scan.batcher.columns(it));
+        self.candidates.iter().flat_map(first).collect()
     }
 }
 
@@ -197,6 +213,15 @@ impl Scan {
         })
     }
 
+    /// If the footer takes a round trip, the `extents` are brought into the cache meanwhile.
+    async fn open_ahead(&self, file: &Entry, extents: &[Extent]) -> Result<Arc<Footer>> {
+        let (Resources { footers, store, .. }, reads) = (&*self.query.resources, &self.query.reads);
+        let is_worthwhile = store.has_cache() && footers.held::<Footer>(file).is_none();
+        let ahead = is_worthwhile.then(|| read_data(store, file, extents, reads));
+        // The morsel meets any error again.
+        tokio::join!(footers.data(file, reads), OptionFuture::from(ahead)).0
+    }
+
     async fn morsel_of(&self, split: Split, top_k: Option<Arc<TopK>>) -> Result<Morsel> {
         let Split {
             file,
@@ -204,6 +229,7 @@ impl Scan {
             step,
             bytes,
             bar,
+            extents,
         } = split;
         if let Some((top_k, bar)) = top_k.as_ref().zip(bar) {
             top_k.raise_bar(bar);
@@ -214,12 +240,7 @@ impl Scan {
                 file.object
             )));
         }
-        let footer = self
-            .query
-            .resources
-            .footers
-            .data(&file, &self.query.reads)
-            .await?;
+        let footer = self.open_ahead(&file, &extents).await?;
         let candidate = |GroupRows {
                              group,
                              rows,
