@@ -67,7 +67,8 @@ def requests_in(log: Path) -> Iterator[Request]:
     found: dict[str, Request] = defaultdict(Request)
     for line in log.read_text(errors="replace").splitlines():
         fields = {name: quoted or bare for name, quoted, bare in FIELD.findall(line)}
-        if "slow query" in line and "waits" in fields:
+        # A query with no steps has only asked for a snapshot.
+        if "slow query" in line and "waits" in fields and fields.get("steps") != "":
             request = found[fields["request"]]
             request.queries.append(fields)
             request.millis = int(fields["request_ms"])
