@@ -6,8 +6,9 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BinaryHeap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use async_task::Runnable;
@@ -17,6 +18,9 @@ use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cpu_scheduler::{Account, TIME_SLICE};
+
+/// Queries age at different rates while they wait, so their order is worked out again this often.
+const RANKING_PERIOD: Duration = Duration::from_millis(4);
 
 pub(crate) struct RunQueue {
     pub runtime: Handle,
@@ -28,10 +32,16 @@ pub(crate) struct RunQueue {
 pub(crate) type Worker = AbortOnDropHandle<()>;
 
 struct Ready {
-    /// By their arrival.
-    queries: Mutex<BTreeMap<u64, Query>>,
+    queries: Mutex<Queries>,
     /// A permit for each task.
     tasks: Semaphore,
+}
+
+struct Queries {
+    by_arrival: BTreeMap<u64, Query>,
+    /// The urgency of each at `ranked`, and its arrival.
+    order: BinaryHeap<(u64, Reverse<u64>)>,
+    ranked: Instant,
 }
 
 struct Query {
@@ -43,7 +53,11 @@ struct Query {
 impl RunQueue {
     pub fn new(runtime: Handle, threads: usize) -> Self {
         let ready = Ready {
-            queries: Mutex::default(),
+            queries: Mutex::new(Queries {
+                by_arrival: BTreeMap::new(),
+                order: BinaryHeap::new(),
+                ranked: Instant::now(),
+            }),
             tasks: Semaphore::new(0),
         };
         let mut queue = Self {
@@ -61,14 +75,7 @@ impl RunQueue {
     }
 
     pub fn push(&self, account: &Arc<Account>, task: Runnable) {
-        let new = || Query {
-            account: account.clone(),
-            tasks: VecDeque::new(),
-            _waiting: account.waits.begin(Wait::CpuQueue),
-        };
-        let mut queries = self.ready.queries.lock();
-        (queries.entry(account.arrival).or_insert_with(new).tasks).push_back(task);
-        drop(queries);
+        self.ready.queries.lock().push(account, task);
         self.ready.tasks.add_permits(1);
     }
 
@@ -77,6 +84,7 @@ impl RunQueue {
         let (now, queries) = (Instant::now(), self.ready.queries.lock());
         let urgency = account.urgency(now);
         let ahead = queries
+            .by_arrival
             .values()
             .filter(|it| it.account.urgency(now) > urgency);
         ahead.map(|query| query.tasks.len().min(each_max)).sum()
@@ -88,23 +96,48 @@ impl Ready {
         let mut since = Instant::now();
         while let Ok(task) = self.tasks.acquire().await {
             task.forget();
-            self.pop().expect("each permit is for a task").run();
+            let task = self.queries.lock().pop();
+            task.expect("each permit is for a task").run();
             if since.elapsed() >= TIME_SLICE {
                 tokio::task::yield_now().await;
                 since = Instant::now();
             }
         }
     }
+}
 
-    /// The next task of the most urgent query. Ranks change while tasks wait, so it looks at them all.
-    fn pop(&self) -> Option<Runnable> {
-        let (now, mut queries) = (Instant::now(), self.queries.lock());
-        let all = queries.iter_mut();
-        let (&arrival, query) = all.min_by_key(|(_, it)| Reverse(it.account.urgency(now)))?;
+impl Queries {
+    fn push(&mut self, account: &Arc<Account>, task: Runnable) {
+        let new = || {
+            self.order.push(place_of(account, self.ranked));
+            Query {
+                account: account.clone(),
+                tasks: VecDeque::new(),
+                _waiting: account.waits.begin(Wait::CpuQueue),
+            }
+        };
+        let query = self.by_arrival.entry(account.arrival).or_insert_with(new);
+        query.tasks.push_back(task);
+    }
+
+    /// The next task of the most urgent query.
+    fn pop(&mut self) -> Option<Runnable> {
+        if self.ranked.elapsed() >= RANKING_PERIOD {
+            self.ranked = Instant::now();
+            let all = self.by_arrival.values();
+            self.order = all.map(|it| place_of(&it.account, self.ranked)).collect();
+        }
+        let &(_, Reverse(arrival)) = self.order.peek()?;
+        let query = self.by_arrival.get_mut(&arrival)?;
         let task = query.tasks.pop_front();
         if query.tasks.is_empty() {
-            queries.remove(&arrival);
+            self.order.pop();
+            self.by_arrival.remove(&arrival);
         }
         task
     }
+}
+
+fn place_of(account: &Account, now: Instant) -> (u64, Reverse<u64>) {
+    (account.urgency(now), Reverse(account.arrival))
 }
