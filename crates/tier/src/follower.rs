@@ -4,7 +4,11 @@
 //! which is made from a whole snapshot every few seconds: dropping what is old or replaced, and taking
 //! over what this node lacks, because it has just started or another has left.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::RwLock;
 use stratum_catalog::Catalog;
@@ -42,6 +46,9 @@ pub(crate) struct Follower {
     remotes: HashMap<Arc<str>, Arc<Remote>>,
     /// The objects that are worth keeping, and when each was last seen.
     known: HashMap<ObjectName, (Arc<Entry>, Instant)>,
+    /// Those of them that have not fitted since the homes last changed. Room comes and goes with every merge,
+    /// so they would be fetched and dropped again and again.
+    left_out: HashSet<ObjectName>,
     /// The last whose new objects have their places. `None` before the first plan.
     version: Option<Version>,
     /// What this node has taken on since the last plan.
@@ -84,6 +91,7 @@ impl Follower {
             homes: Homes::default(),
             remotes: HashMap::new(),
             known: HashMap::new(),
+            left_out: HashSet::new(),
             version: None,
             new_bytes: 0,
         }
@@ -125,6 +133,8 @@ impl Follower {
         );
         let is_member = |address: &_| (0..homes.count()).any(|node| homes.address(node) == address);
         self.remotes.retain(|address, _| is_member(address));
+        let are_same = homes == self.homes;
+        (self.left_out).retain(|object| are_same && self.known.contains_key(object));
         self.homes = homes;
         (self.known).retain(|_, (entry, seen)| seen.elapsed() < linger_of(entry));
         self.admit_newcomers(places);
@@ -132,7 +142,8 @@ impl Follower {
             self.note(&entry);
         }
 
-        let entries = Vec::from_iter(self.known.values().map(|(entry, _)| entry.clone()));
+        let entries = self.known.values().map(|(entry, _)| entry.clone());
+        let entries = Vec::from_iter(entries.filter(|it| !self.left_out.contains(&it.object)));
         let mut planned = HashMap::new();
         for (entry, home) in self.placement(now).plan(entries.iter()) {
             let place = match places.read().get(&entry.object) {
@@ -141,6 +152,8 @@ impl Follower {
             };
             planned.insert(entry.object.clone(), place);
         }
+        let unplanned = (entries.iter()).filter(|it| !planned.contains_key(&it.object));
+        self.left_out.extend(unplanned.map(|it| it.object.clone()));
         // Files are closed outside the lock.
         let before = std::mem::replace(&mut *places.write(), planned);
         drop(before);
