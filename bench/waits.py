@@ -4,7 +4,7 @@
 To have every query logged, run a benchmark with `--logs FOLDER --flag slow-query=1ms`.
 
 The log has no literals, so shapes are told by their SQL. `1` means that one service is named, and `*` any.
-A `scan` has a pattern for bodies, or was given up by its client. Columns: requests; p50/p99 in ms; the means of CPU-ms
+A `scan` has a pattern for bodies, or was large and given up. Columns: requests; p50/p99 in ms; the means of CPU-ms
 on all nodes, of GETs and of their dependent rounds; the largest waits of the slowest, in percent.
 """
 
@@ -37,8 +37,10 @@ class Request:
         text = query.get("text", "")
         if not text:
             return query["kind"]
-        if re.search(r"regexp_like\(body|body I?LIKE", text) or query["outcome"] == "abandoned":
+        if re.search(r"regexp_like\(body|body I?LIKE", text):
             return "scan"
+        if query["outcome"] == "abandoned":
+            return "scan" if "large" in query else "abandoned"
         views = {"percentile": "pct", "ORDER BY duration": "slow", "date_bin": "hist", "GROUP BY": "by"}
         view = next((name for words, name in views.items() if words in text), "rows")
         return view + ("1" if "service = ?" in text else "*") + ("sql" if query["kind"] != "search" else "")
