@@ -4,8 +4,7 @@
 //!    expected to take, whichever is more. Its *rank* is the number of times that has doubled.
 //! 2. Whenever a thread is free, it polls a task of the lowest rank, and within it of the oldest query:
 //!    finishing one by one beats all finishing last (`run_queue`). A query gains a rank each time its
-//!    age doubles (highest response ratio next), so a stream of small ones cannot starve it. In a
-//!    backlog, one that is not large falls behind the smallest by at most the time that it would take alone.
+//!    age doubles (highest response ratio next), so a stream of small ones cannot starve it.
 //! 3. Long work takes one of its query's CPU permits, and yields its thread between row groups.
 //! 4. Not all work yields, and the node's cores may be shared with other processes. So the tasks of a
 //!    query that turns out large move to *the back*: threads of their own, which the kernel interrupts
@@ -214,7 +213,7 @@ impl Account {
         self.standing.is_large.load(Relaxed)
     }
 
-    /// The more, the sooner its tasks run: its age, halved for each rank, or less its handicap.
+    /// The more, the sooner its tasks run: its age, halved for each rank.
     pub(crate) fn urgency(&self, now: Instant) -> u64 {
         // A first answer takes little, however much is to follow.
         let rank = match self.is_large() && self.owes_preview.load(Relaxed) {
@@ -222,21 +221,7 @@ impl Account {
             false => self.rank(),
         };
         let halvings = rank.saturating_sub(EVERYDAY_RANK_MAX);
-        let age = self.age_at(now) + AGE_AT_START;
-        let at_least = age.saturating_sub(self.handicap());
-        (age.as_nanos() as u64 >> halvings).max(at_least.as_nanos() as u64)
-    }
-
-    /// No query that came this much later goes before it.
-    fn handicap(&self) -> Duration {
-        if self.is_large() || self.is_background.load(Relaxed) {
-            return Duration::MAX;
-        }
-        let alone = self.size() / self.scheduler.cores as u32;
-        match self.is_watched.load(Relaxed) {
-            true => WATCHED_FACTOR * alone,
-            false => alone,
-        }
+        (self.age_at(now) + AGE_AT_START).as_nanos() as u64 >> halvings
     }
 
     /// How long ago it began.
@@ -418,8 +403,6 @@ mod tests {
         check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;
         check(&[('L', 32_000, 20_000), ('s', 1000, 1000)], "ssssLLLL").await;
         check(&[('L', 32_000, 40_000), ('s', 1000, 1000)], "LLLLssss").await;
-        check(&[('r', 2000, 3500), ('s', 400, 2000)], "ssssrrrr").await;
-        check(&[('r', 2000, 3700), ('s', 400, 2000)], "rrrrssss").await;
     }
 
     #[tokio::test]
