@@ -259,10 +259,10 @@ impl Oracle {
             "{version} follows a version that lacks a file"
         );
         if let Some(Some(row)) = batch.get(&rows::LOGGED_FILES_KEY) {
-            // A carried file's content is its name.
-            let logged = String::from_utf8_lossy(row);
+            // Their contents are encrypted. The bucket checks those that are uploaded from here.
+            let (logged,): (Vec<(ObjectName, bytes::Bytes)>,) = rows::decode(row).unwrap();
             for object in records.iter().map(|it| &it.entry.object) {
-                if logged.contains(&object.to_string()) && self.store_carried(object) {
+                if logged.iter().any(|it| it.0 == *object) && self.store_carried(object) {
                     self.only_logged.insert(object.clone());
                 }
             }
