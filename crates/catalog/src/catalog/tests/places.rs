@@ -116,8 +116,8 @@ async fn nodes_of_two_copies_take_no_calls_from_each_other() {
     let address = listener.local_addr().unwrap().to_string();
     let routes = axum::Router::new().route("/", axum::routing::post(async || ()));
     tokio::spawn(leader.peers().serve(listener, routes));
-    for (caller, status) in [(member, 200), (stranger, 503)] {
-        let call = caller.peers().with_own_connections().post(&address, "/");
-        assert_eq!(call.send().await.unwrap().status(), status);
-    }
+    let call = |caller: &Catalog| caller.peers().with_own_connections().post(&address, "/");
+    assert_eq!(call(&member).send().await.unwrap().status(), 200);
+    // Its bucket does not list the leader's key, so it gets no further than the handshake.
+    assert!(call(&stranger).send().await.unwrap_err().is_connect());
 }
