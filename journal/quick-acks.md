@@ -108,7 +108,9 @@ That is allowed of a request without an ack. But one without an identity would h
 | `--lone --ingesters 1` | 115 | 195 / 508; $265 | **118** / 296; $403, for 7.4 requests a second in place of 4.6 |
 | `--requests 10` | 165 | 245 / 719; $442 | **210** / 444; $429 |
 
-**The second aim is missed.** Such a request waits for half of the version in flight, and then for its own, which has the slowest of three or four PUTs. Hedging every version would reach about 125 ms, and double
+A second run, with registrars and that lower bound, gave 131 and 187 ms, and the SDK lost nothing at 4,000 in four more runs, two of them busy.
+
+**The first aim is nearly met, and the second is missed.** At ten a second, a request waits for half of the version in flight, and then for its own, which has the slowest of three or four PUTs. Hedging every version would reach about 125 ms, and double
 the bill of a store whose senders lose nothing by waiting. Two versions in flight would end the rule that only the last can be incomplete, on which recovery rests.
 
 ## What a second reading found
