@@ -31,10 +31,13 @@ async fn two_short_incidents_are_found_in_a_day_of_many_services() {
         let lasts = (if is_slow { 800 } else { 5 } + second % 3) * MS;
         web.push(child(trace, 1, 0, "GET /", time, lasts + 4 * MS));
         db.push(child(trace, 2, 1, "SELECT", time + 2 * MS, lasts));
-        pay.push(match second {
+        let mut paid = match second {
             20_000..20_240 => line(time, "error", "no key", &[]),
             _ => line(time, "info", "charged", &[]),
-        });
+        };
+        // Without a trace it would be sampled by its time, which differs with the hour of the test.
+        paid.trace_id = (trace << 32).to_be_bytes().into();
+        pay.push(paid);
     }
     let others = (0..50).map(|number| {
         let served = (0..21_600).map(|it| log(start + it * 4 * SECOND + number, "served"));
