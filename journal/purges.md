@@ -45,3 +45,12 @@ which on a busy day is the whole day: 164 billion records at about 4 µs, or 180
 |---|---|---|
 | the simulation | A recovery that purged one file twice, or purged a foreign file, left one that nothing accounted for. It was never deleted, so the purge was never erased | The recovery accounts for what it replaces |
 | the simulation | An old copy of a commit stays while any older file is unmerged, and held up `erased` as long | The leader writes a newer one, and a checkpoint |
+
+## Under faults
+
+`faults::purges_and_rules_hold_under_the_faults_of_seed_4` has run twice, with the same seed, load and limits. No promise about removing was broken in either.
+
+| the machine | purges erased | outcome |
+|---|--:|---|
+| a load of about 100, before registrars | 208 | **Failed** `DamageNamed` and `Recovers`: two audits' queries kept running out of their 5 s. Three quarters of all queries failed. The load is the likely cause, which was not proved |
+| less busy, with registrars | 91 | Passed |
