@@ -74,5 +74,7 @@ I blamed that for searches of 19 s on a saturated node, but they took as long af
 
 ## What is left
 
+The [rounds](rounds-for-rows.md) and the [GETs to the index](index-probes.md) have since been cut.
+
 The rows of a service lie in order of time, so a host's 1,000 newest lines with a rare word may lie in as many row groups. Nothing here can make that
 less than a few hundred megabytes. [What such a row costs](whole-rows.md) has since been cut. More would take smaller units of fetching, or a service's rows sorted by stream within a few minutes.
