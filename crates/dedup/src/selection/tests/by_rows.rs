@@ -246,11 +246,13 @@ proptest! {
                 marked.filter(|it| it.1 == '-' && !it.0.starts_with("span")).map(|it| it.0).collect_vec()
             };
             let left_out = logs_left_out(&marks);
-            let more = left_out.len() - logs_left_out(&expected).len();
+            let more = left_out.len().saturating_sub(logs_left_out(&expected).len());
             let told = marks.trim_start_matches(['+', '-']).parse().unwrap_or(0);
             let has = |body| left_out.iter().any(|it| it.starts_with(body));
+            // A far record gives its neighbour a half, even if it is itself refused or new.
+            let has_half = request.contains(['f', 'g']);
             // Only these three have certain times. Under a key, a half that has lasted is certain by itself.
-            let may_be_certain = "abc".chars().all(has) || request.starts_with("key") && "fg".chars().any(has);
+            let may_be_certain = "abc".chars().all(has) || request.starts_with("key") && has_half;
             prop_assert!(more <= told || may_be_certain, "{marks}, not {expected}");
         }
     }
