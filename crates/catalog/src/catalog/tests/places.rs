@@ -120,4 +120,8 @@ async fn nodes_of_two_copies_take_no_calls_from_each_other() {
     assert_eq!(call(&member).send().await.unwrap().status(), 200);
     // Its bucket does not list the leader's key, so it gets no further than the handshake.
     assert!(call(&stranger).send().await.unwrap_err().is_connect());
+    // Were its key trusted, it would be refused for its place.
+    let (trusted, _) = call(&member).build_split();
+    let reply = trusted.execute(call(&stranger).build().unwrap()).await;
+    assert_eq!(reply.unwrap().status(), 503);
 }
