@@ -5,7 +5,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | | |
 |---|---|
 | [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug; what the fixes cost; the runs against the promises |
-| [testing-inputs.md](testing-inputs.md), [testing-loader.md](testing-loader.md), [testing-recovery.md](testing-recovery.md), [testing-search.md](testing-search.md), [testing-sql.md](testing-sql.md), [testing-upgrade.md](testing-upgrade.md), [testing-web.md](testing-web.md) | independent tests of release 0.2's changes: what was tried, and what broke |
+| [testing-alerts.md](testing-alerts.md), [testing-purges.md](testing-purges.md), [testing-sign-on.md](testing-sign-on.md), [testing-inputs.md](testing-inputs.md), [testing-loader.md](testing-loader.md), [testing-recovery.md](testing-recovery.md), [testing-search.md](testing-search.md), [testing-sql.md](testing-sql.md), [testing-upgrade.md](testing-upgrade.md), [testing-web.md](testing-web.md) | independent tests of release 0.2's changes: what was tried, and what broke |
 | [leads.md](leads.md) | what was seen or suspected, and has no test yet |
 | [contradictions.md](contradictions.md) | where the documents disagreed, and which sentence won |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
@@ -16,7 +16,9 @@ One file for each decision that would be costly to undo: the problem, the option
 | [accidents.md](accidents.md) | why a wrong clock, an older catalog or a mistyped retention destroys nothing |
 | [id-window.md](id-window.md), [id-window-attack.md](id-window-attack.md) | stored rows answer old retries, so that most ids expire; what an independent test of that found |
 | [quick-acks.md](quick-acks.md), [admission.md](admission.md), [compactor-cpu.md](compactor-cpu.md) | files that travel inside their commits; whom to refuse under overload; the compactor's profile |
-| [registrars.md](registrars.md) | taking ids out of the leader: built, and not yet in the product |
+| [registrars.md](registrars.md), [retry-floods.md](retry-floods.md) | taking ids out of the leader; why retries fed themselves, and the limits that answer it |
+| [summary-lag.md](summary-lag.md) | summaries after half the wait, and two failed ways to merge late rows sooner |
+| [purges.md](purges.md), [retention-rules.md](retention-rules.md), [usage.md](usage.md) | a tombstone for each row; classes that expire without a rewrite; exact counts times sampled sizes |
 | [last-commit.md](last-commit.md), [backup.md](backup.md) | telling a rolled-back commit from a crash; backing up a running store |
 | [feature-level.md](feature-level.md) | shutting out a release that cannot be changed, and where rolling upgrades begin |
 | [file-layout.md](file-layout.md) | what is in a data file |
@@ -31,7 +33,10 @@ One file for each decision that would be costly to undo: the problem, the option
 | [sql-answers.md](sql-answers.md) | where DataFusion answers wrongly, and how DuckDB showed it |
 | [sql-lists.md](sql-lists.md) | closed lists of functions, casts and rules for SQL |
 | [dividing-sums.md](dividing-sums.md) | how a sum divides as a decimal without changing its type |
-| [window.md](window.md) | the newest files, indexed in their homes' memory |
+| [window.md](window.md), [late-rows.md](late-rows.md) | the newest rows as blocks in memory, and why they first collapsed; late rows apart, and on every node |
+| [isolation.md](isolation.md), [shared-searches.md](shared-searches.md) | what scans and bursts take from small queries; equal searches share a run |
+| [counts-by-object.md](counts-by-object.md), [segments-at-home.md](segments-at-home.md), [regexes-on-templates.md](regexes-on-templates.md) | terms cached by object; a busy service's counts on all nodes; a DFA over templates |
+| [index-probes.md](index-probes.md), [rounds-for-rows.md](rounds-for-rows.md) | reading an index without its footer; counting beside the waves |
 | [local-tier.md](local-tier.md), [query-waits.md](query-waits.md) | copying each new object to one query node; the queue for a core, the lease, hedging and outages |
 | [cheap-counts.md](cheap-counts.md) | what counts and percentiles cost, caches keyed by what is read, and the old edge of exact bounds |
 | [planning.md](planning.md), [whole-rows.md](whole-rows.md), [long-repeats.md](long-repeats.md) | partitions of the catalog; what one scattered row costs; patterns with long repeats |
@@ -75,9 +80,11 @@ One file for each decision that would be costly to undo: the problem, the option
 | [starved.md](starved.md) | why a node that is short of processor time is late, and neither unavailable nor partial |
 | [outside-references.md](outside-references.md) | holding summaries to DuckDB, and measuring them on real logs |
 | [build-time.md](build-time.md) | what each step took off a rebuild |
+| [sign-on.md](sign-on.md), [node-keys.md](node-keys.md), [audit-trail.md](audit-trail.md) | one place for limits to services; a node proves that it can write the bucket; a trail that keeps no value |
 | [saved-documents.md](saved-documents.md), [alerts.md](alerts.md) | where dashboards and rules are kept; alerts that miss nothing without a lease |
 | [other-stores.md](other-stores.md), [packages.md](packages.md) | GCS, Azure, R2 and Ceph behind one client; how each package is tested |
 | [true-rate.md](true-rate.md), [benchmark-runs.md](benchmark-runs.md) | the benchmark at 1.9M records a second, and where the time goes; earlier runs of the smaller ones |
+| [real-machines.md](real-machines.md) | the true rate with real ingest, over a real network |
 | [benchmark.md](benchmark.md), [lifelike-benchmarks.md](lifelike-benchmarks.md), [synthesised-past.md](synthesised-past.md), [s3-stand-in.md](s3-stand-in.md), [clickhouse.md](clickhouse.md) | how speed is measured |
 
 The prototypes that the design was first measured on are in commit 8ffcbfd.

@@ -118,6 +118,23 @@ stops all, and its builds then rank below the waiting queries. That was not chec
 
 **What went wrong in the method.** The window was timed only on a machine whose load was 70 to 190, where its collapse looked like noise. It was on by default for 90 minutes before a quiet run compared it with its absence.
 
+## With the window on
+
+The same shortened run, once each, on quiet machines. The last row is 49f6ad79 merged with the first drafts of the commits from 3cd6cb98 to 98ab0812 and from 8c2af41e to 4dd9bbe8. It lacks what came after them, such as the window's smaller postings and the undoing of two of those changes.
+
+| | records/s | summarized after | one term: p50, p99 ms | rows: p50, p99 | query cores busy | MB/s read | main number |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| aa82aa98: the window's second version, and scans isolated | 1.89M | 26 s | 1,440, 17,659 | 4,463, 48,313 | 23.8 | 1,509 | 48,313; 57,016 under `perf` |
+| the same, exact bounds | 1.90M | 26 s | endless | endless | 19.7 | 1,019 | endless |
+| the same, 12 people who think for 1 s | | | | | 12.0 | 921 | 2,428 |
+| with quicker summaries, the window's fixes, cheaper counts and look-ups, and [shared searches](shared-searches.md) | 1.78M | 14 s | 230, 5,002 | 770, 8,516 | 22.8 | 1,667 | **8,516** |
+
+No checked answer was wrong. **The window alone gained nothing at full size,** though it had halved the number at a fifth of it. The last row's changes came together, so their shares are unknown.
+
+The cores are still full, and the slowest queries still wait for one. At aa82aa98, everyday queries had 68% of the processor, their transfers 23%, and scans 4%. No function had over 9%.
+What is left, by the last row's logs: a histogram of all services takes a mean of 291 CPU-ms, a page of rows 170, the slowest spans 490, and a count in one service 40 to 70. Twelve people alone keep half of the cores busy, so much of the cost does not follow the queries.
+The shortened run gives each node's tier only 2.3 GB, or about 25 s of new objects, which is far less than the 3% of the store that the target allows.
+
 ## The month: every counted row exists
 
 | option | |
