@@ -45,6 +45,13 @@ pub(super) fn leave_out(
     let mut is_under_a_pair = vec![false; request.rows.len()];
     runs_of(pairs.clone(), &request.scattered_pairs).for_each(|it| is_under_a_pair[it].fill(true));
     spare_surplus(&mut is_under_a_pair, &pairs, &request.twins);
+    // The stored copies of a log go first to those of its twins that ids have left out.
+    for twins in request.twins.chunk_by(|a, b| a.0 == b.0) {
+        let rows = twins.iter().map(|it| it.1 as usize);
+        let stored = rows.clone().filter(|&at| is_under_a_pair[at]).count();
+        let rows = rows.sorted_by_key(|&at| (fates[at] == Fate::Kept, !is_under_a_pair[at]));
+        (rows.enumerate()).for_each(|(rank, at)| is_under_a_pair[at] &= rank < stored);
+    }
     let mut judge = Judge {
         request,
         equal,

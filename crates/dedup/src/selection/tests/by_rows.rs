@@ -157,6 +157,13 @@ fn a_line_that_is_meant_twice_is_stored_twice_whichever_knows_each() {
 }
 
 #[test]
+fn one_stored_log_without_a_time_cancels_one_of_two() {
+    let mut model = Model::with("b@1002 e@0 d@2000").expired();
+    let (marks, _) = model.send("e@0 d@2000 b@1002 e@0");
+    assert_eq!(marks.matches('+').count(), 1, "{marks}");
+}
+
+#[test]
 fn a_record_that_names_itself_needs_a_row_for_each_occurrence() {
     let model = Model::with("span@1 span@1 uid@2").expired();
     model.check("span@1 span@3 span@1 span@1 | uid@2", "-+-+-");
