@@ -547,3 +547,4 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-paused-adoption-doubles-a-retry.md) | An adoption that is paused past the id window doubles a retry | fixed | `tests::late_retries::an_adoption_that_was_paused_past_the_window_doubles_no_retry` |
 | [N](N-a-slow-close-hides-an-outdated-catalog.md) | A node on an outdated catalog does not exit, if that closes slowly | fixed | `simulation::recoveries::an_outdated_catalog_is_reported_however_slowly_it_closes` |
 | [N](N-one-row-cancels-two-logs-without-a-time.md) | After the id window, one stored log without a time cancels two equal ones | fixed | `rows_leave_out_all_that_expired_ids_would_and_nothing_that_is_not_stored` |
+| [N](N-a-refused-recovery-uploads-a-file.md) | A recovery that refuses has uploaded a file | open | `simulation::seeds::the_invariants_hold_while_files_travel_with_their_commits` |
