@@ -10,16 +10,19 @@ GO_MODULES := crates/stratum/tests/e2e/go
 GO_VERSION := $(shell sed -n 's/^go //p' $(GO_MODULES)/*/go.mod | sort -V | tail -n 1)
 UI := web/dist/ui/index.html
 PACKAGES := web/node_modules/.package-lock.json
+LINTERS := target/linters
 # Where rustup puts cargo, for a shell that has not been restarted since.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
+install-venv = python3 -m venv --clear $(@D) && $(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $< && touch $@
 
-.PHONY: build dist unpacked archive deb image ui test test-ui test-chart fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go node chromium postgresql logrotate buildah systemd
+.PHONY: build lint-scripts dist unpacked archive deb image ui test test-ui test-chart fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go python node chromium postgresql logrotate buildah systemd
 
+# With --workspace the dependencies get the features that the tests need, whichever programs are built.
 build: toolchain
 	@$(MAKE) --no-print-directory ui || rm -rf $(dir $(UI))
-	cargo build --release --locked --workspace
+	cargo build --release --locked --workspace $(PROGRAMS)
 	@test -f $(UI) || echo "The server is built, but its web UI is left out. Run 'make ui' to see why." >&2
 
 # Unlike `build`, it fails rather than leave the web UI out.
@@ -44,11 +47,19 @@ deb: unpacked
 image: buildah unpacked
 	packaging/make-image "$(OUT)/$(ARCHIVE)" $(VERSION) "$(OUT)/$(ARCHIVE).oci.tar"
 
-test: linters deny tools ui chromium postgresql logrotate buildah systemd
+test: linters lint-scripts deny tools ui chromium postgresql logrotate buildah systemd
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace --no-fail-fast
 	@$(MAKE) --no-print-directory test-ui
+
+lint-scripts: $(LINTERS)/installed
+	$(LINTERS)/bin/ruff check --quiet bench crates
+	$(LINTERS)/bin/mypy
+	$(LINTERS)/bin/shellcheck $$(grep -rlIE --exclude-dir=node_modules --exclude='*.rs' '^#!.*[/ ](ba)?sh$$' .ci bench crates deploy packaging)
+
+$(LINTERS)/installed: requirements-lint.txt | python
+	$(install-venv)
 
 test-ui: ui chromium build
 	cd web && npm run --silent check && npm run --silent e2e
@@ -90,6 +101,7 @@ fuzz-everyday: toolchain .venv/installed
 	STRATUM_FUZZ_QUERIES=4000 STRATUM_FUZZ_SEED=$$(date +%s) \
 		cargo test --release --locked --workspace --test e2e python::everyday -- --show-output
 
+demo: PROGRAMS = --bin stratum --bin stratum-lab
 demo: build
 	target/release/stratum-lab demo $(DEMO_FLAGS)
 
@@ -132,12 +144,12 @@ go:
 .tools/%: $(GO_MODULES)/%/go.mod $(GO_MODULES)/%/go.sum | go
 	cd $(<D) && CGO_ENABLED=0 go build -buildvcs=false -ldflags='-s -w' -o $(abspath $@) $(if $(wildcard $(<D)/*.go),.,tool)
 
-.venv/installed: $(REQUIREMENTS)
+.venv/installed: $(REQUIREMENTS) | python
+	$(install-venv)
+
+python:
 	@python3 -c 'import sys, ensurepip; sys.exit(sys.version_info < (3, 11))' 2>/dev/null \
 		|| $(call missing,Python 3.11 or newer with venv. On Debian: apt-get install python3-venv)
-	python3 -m venv --clear .venv
-	.venv/bin/pip install --quiet --disable-pip-version-check --requirement $<
-	touch $@
 
 ui: $(UI)
 

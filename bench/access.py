@@ -32,7 +32,7 @@ class Node:
         self.connection = http.client.HTTPConnection("127.0.0.1", port)
 
     def ask(self, path: str, body: dict[str, Any] | None = None, key: str = "") -> Any:
-        self.connection.request("POST" if body else "GET", path, body and json.dumps(body), {"Authorization": f"Bearer {key}"})
+        self.connection.request("POST" if body else "GET", path, json.dumps(body) if body else None, {"Authorization": f"Bearer {key}"})
         reply = self.connection.getresponse()
         answer = json.load(reply)
         assert reply.status == 200, answer
@@ -56,7 +56,7 @@ def serve(folder: str, *flags: str) -> Iterator[Node]:
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
     ports = ["--http", f"127.0.0.1:{port}", "--grpc", "127.0.0.1:0", "--peer", "127.0.0.1:0"]
-    command = [BINARIES / "stratum", "serve", "--store", f"{folder}/store", "--memory", "4GiB", *ports, *flags]
+    command = [str(BINARIES / "stratum"), "serve", "--store", f"{folder}/store", "--memory", "4GiB", *ports, *flags]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
         try:
             node = Node(port, process.pid)
@@ -67,7 +67,7 @@ def serve(folder: str, *flags: str) -> Iterator[Node]:
 
 
 def new_key(folder: str, services: str) -> str:
-    command = [BINARIES / "stratum", "key", "new", "--keys", f"{folder}/keys", "--services", services]
+    command = [str(BINARIES / "stratum"), "key", "new", "--keys", f"{folder}/keys", "--services", services]
     return subprocess.check_output(command, stderr=subprocess.DEVNULL, text=True).strip()
 
 

@@ -14,7 +14,7 @@ WIDTH, LEFT, BAR_MAX, BAR_HEIGHT = 860, 200, 520, 14
 
 def read():
     """Milliseconds of each run, by panel, row and system, in the file's order."""
-    panels = {}
+    panels: dict[str, dict[str, dict[str, list[float]]]] = {}
     with open(HERE / "results.csv") as file:
         for line in csv.DictReader(file):
             row = panels.setdefault(line["panel"], {}).setdefault(line["row"], {})

@@ -31,7 +31,7 @@ def python_sdk(args, url, _):
     command = [REPOSITORY / ".venv/bin/python", REPOSITORY / "crates/stratum/tests/e2e/sdks/emit.py", "http"]
     env = os.environ | {"OTEL_EXPORTER_OTLP_ENDPOINT": url}
     started = time.monotonic()
-    subprocess.run(command, input=json.dumps(order).encode(), env=env, capture_output=True, check=True)
+    subprocess.run([*map(str, command)], input=json.dumps(order).encode(), env=env, capture_output=True, check=True)
     print(f"the program ran for {time.monotonic() - started:.1f} s")
 
 
@@ -64,7 +64,7 @@ def write_lines(args, path):
 def collector(args, url, count):
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "config.yaml").write_text(json.dumps(collector_config(args, url, folder)))
-        command = [REPOSITORY / ".tools/collector", f"--config={folder}/config.yaml"]
+        command = [str(REPOSITORY / ".tools/collector"), f"--config={folder}/config.yaml"]
         command += [f"--feature-gates={gate}" for gate in args.feature_gate]
         process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         try:

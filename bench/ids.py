@@ -33,7 +33,9 @@ ENV = {
     "AWS_SECRET_ACCESS_KEY": "stratum-lab",
     "AWS_REGION": "us-east-1",
 }
-children, nodes, acks = [], {}, []
+children: list[subprocess.Popen] = []
+nodes: dict = {}
+acks: list = []
 
 
 def start(command, **options):

@@ -79,6 +79,7 @@ def purge(query):
 
 ports = [f"--{name}=127.0.0.1:{port}" for port, name in enumerate(["http", "grpc", "peer"], args.port + 1)]
 bucket = subprocess.Popen([args.lab, "s3", f"--listen=127.0.0.1:{args.port}"], stdout=subprocess.PIPE)
+assert bucket.stdout
 bucket.stdout.readline()
 serve = [args.stratum, "serve", "--store=s3://stratum/store", "--memory=8GiB", "--cache-size=1GiB", *ports]
 node = subprocess.Popen(serve, env=ENV, stdout=open(args.log, "w"), stderr=subprocess.STDOUT)

@@ -36,7 +36,7 @@ def send(path, body=None, in_lines=False):
         reply = urllib.request.urlopen(urllib.request.Request(ARGS.url + path, data, headers))
     except urllib.error.HTTPError as failure:
         reply = failure
-    for line in reply:
+    for line in reply:  # noqa: B007 (the last line is the answer)
         times.append((time.monotonic() - started) * 1000)
     answer = json.loads(line)
     stats = answer.get("stats", {})

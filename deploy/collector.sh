@@ -299,7 +299,7 @@ stop() {
     done
 }
 
-needs_start=true is_short=false cramped= collector=
+needs_start=true is_short=false cramped='' collector=''
 while $needs_start && ! is_stopping; do
     needs_start=false used=()
     rewind_queues

@@ -76,7 +76,7 @@ def store(urls, db, wave, number):
     """The requests are made first and sent together, so that one merge finds enough rows for a summary."""
     exports = []
     for table, rows in wave.items():
-        arrow = pyarrow.Table.from_pylist(rows, everyday_rows.SCHEMAS[table])
+        arrow = pyarrow.Table.from_pylist(rows, everyday_rows.SCHEMAS[table])  # noqa: F841 (DuckDB finds it by its name)
         db.execute(f"INSERT INTO {table} SELECT * FROM arrow")
         path = "logs" if table == "logs" else "traces"
         exports += [(path, as_otlp(table, rows[at : at + REQUEST_ROWS])) for at in range(0, len(rows), REQUEST_ROWS)]

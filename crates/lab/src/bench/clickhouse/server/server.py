@@ -78,7 +78,7 @@ class Engine:
         self.first.query("CREATE DATABASE IF NOT EXISTS otel")
         self.first.query((HERE / "schema.sql").read_text())
         # A connection runs one query at a time. There is one for each query, insert and status call in flight.
-        self.idle = queue.LifoQueue()
+        self.idle: queue.LifoQueue = queue.LifoQueue()
         for _ in range(QUERIES_IN_FLIGHT_MAX + 2 * INSERTS_IN_FLIGHT_MAX + 1):
             self.idle.put(self.connect())
         self.readers = ThreadPoolExecutor(QUERIES_IN_FLIGHT_MAX)
@@ -120,13 +120,13 @@ class Inserter:
 
     def __init__(self, engine, table):
         self.engine, self.table = engine, table
-        self.waiting = queue.SimpleQueue()
+        self.waiting: queue.SimpleQueue[tuple[bytes, Future[None]]] = queue.SimpleQueue()
         self.slots = threading.Semaphore(INSERTS_IN_FLIGHT_MAX)
         self.writers = ThreadPoolExecutor(INSERTS_IN_FLIGHT_MAX)
         threading.Thread(target=self.gather, daemon=True).start()
 
     def insert(self, block):
-        stored = Future()
+        stored: Future[None] = Future()
         self.waiting.put((block, stored))
         stored.result()
         return b""
@@ -163,6 +163,7 @@ class Inserter:
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+    server: "Server"
 
     def answer(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
@@ -181,6 +182,7 @@ class Handler(BaseHTTPRequestHandler):
 
 class Server(ThreadingHTTPServer):
     request_queue_size = 4096
+    routes: dict
 
 
 def main():
