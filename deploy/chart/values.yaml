@@ -17,6 +17,14 @@ secret: stratum
 # Turn it off only if a mesh or a proxy in front does TLS.
 tls: true
 
+# Where people open the web UI, for signing in and for the links in alerts.
+publicUrl: ""
+# Single sign-on, if there is an issuer. Add the client's secret to the Secret above, as oidc-secret.
+oidc:
+  issuer: ""
+  clientId: stratum
+  groupsClaim: groups
+
 # More variables for all nodes, such as AWS_REGION or STRATUM_SLOW_QUERY.
 env: {}
 # Sources of variables, such as [{secretRef: {name: bucket-credentials}}].

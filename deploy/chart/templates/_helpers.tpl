@@ -34,6 +34,15 @@ STRATUM_ADVERTISE: "$(POD_IP):4319"
 STRATUM_MEMORY: {{ div (mul (last .).memoryMiB 7) 8 }}MiB
 STRATUM_CACHE_SIZE: {{ (last .).cacheGiB }}GiB
 STRATUM_KEYS: /etc/stratum/keys.toml
+{{- with $values.publicUrl }}
+STRATUM_PUBLIC_URL: {{ quote . }}
+{{- end }}
+{{- with $values.oidc.issuer }}
+STRATUM_OIDC_ISSUER: {{ quote . }}
+STRATUM_OIDC_CLIENT_ID: {{ quote $values.oidc.clientId }}
+STRATUM_OIDC_GROUPS_CLAIM: {{ quote $values.oidc.groupsClaim }}
+STRATUM_OIDC_CLIENT_SECRET_FILE: /etc/stratum/oidc-secret
+{{- end }}
 {{- if $values.tls }}
 STRATUM_TLS_CERT: /etc/stratum/tls.crt
 STRATUM_TLS_KEY: /etc/stratum/tls.key

@@ -150,7 +150,8 @@ async fn a_wrong_value_or_a_broken_template_fails_the_install() {
 async fn its_containers_as_processes_ship_and_find_a_line() {
     let (server, dir) = (ApiServer::start().await, tempfile::tempdir().unwrap());
     let root = dir.path();
-    let values = "shipper.enabled=true,tls=false,env.STRATUM_STORE=/store,defaults.cacheGiB=1";
+    let values = "shipper.enabled=true,tls=false,env.STRATUM_STORE=/store,defaults.cacheGiB=1,\
+        publicUrl=http://localhost:4318,oidc.issuer=http://localhost:1";
     install(&server, &chart(), values).unwrap();
     let logs = root.join("var/log/pods/shop_cart-1_0a1b/cart");
     fs::create_dir_all(&logs).unwrap();
@@ -160,6 +161,11 @@ async fn its_containers_as_processes_ship_and_find_a_line() {
     )
     .unwrap();
     fs::create_dir_all(root.join("etc/stratum")).unwrap();
+    fs::write(
+        root.join("etc/stratum/oidc-secret"),
+        "known to the provider and the nodes",
+    )
+    .unwrap();
     let mut new_key = Command::new(BINARY);
     new_key.args([
         "key",
@@ -179,6 +185,16 @@ async fn its_containers_as_processes_ship_and_find_a_line() {
     for (node, ports) in &mut nodes {
         ports.wait_for(node).await;
     }
+    let routes = reqwest::Client::new().get(nodes[3].1.url() + "/api/v1/openapi.json");
+    let routes = routes.bearer_auth(&key).send().await.unwrap();
+    assert!(
+        routes
+            .text()
+            .await
+            .unwrap()
+            .contains("/api/v1/audit/fingerprints"),
+        "sign-on is off"
+    );
     let mut shipper = command_of(&pod_templates(&server, "daemonsets").await[0], root, &key);
     shipper.env("STRATUM_URL", nodes[2].1.url());
     let _shipper = Process::spawn(shipper, &[]).unwrap();
