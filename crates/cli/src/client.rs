@@ -37,11 +37,14 @@ pub const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Only these words tell the 503 of a node that will never take exports from one that will pass.
 const LACKS_ROLE: &str = "does not have the ingest role";
 
+/// Where `stratum serve` listens by default.
+pub const URL_DEFAULT: &str = "http://127.0.0.1:4318";
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Connection {
     /// Any node that has the role needed
-    #[arg(long, env = "STRATUM_URL", default_value = "http://127.0.0.1:4318")]
+    #[arg(long, env = "STRATUM_URL", default_value = URL_DEFAULT)]
     url: String,
     /// Needed if the nodes were started with --keys, unless you have run `stratum login`
     #[arg(long, env = "STRATUM_KEY", hide_env_values = true)]

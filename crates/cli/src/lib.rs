@@ -32,7 +32,7 @@ mod waterfall;
 use std::process::ExitCode;
 
 pub use self::{
-    client::{Client, Connection},
+    client::{Client, Connection, URL_DEFAULT},
     failure::Failure,
     output::{agrees, counted, inert, size},
     scope::with_flags_apart,

@@ -134,6 +134,9 @@ impl Server {
             }
         };
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
+        if !stratum_ui::is_built() {
+            tracing::info!("this binary was built without the web UI; `make build` includes it");
+        }
         let routes = stratum_api::routes(node.clone(), stratum_ui::routes());
         let for_senders = stratum_api::without_keyless_admin(routes.clone());
         for (port, routes) in [(http, routes), (grpc, for_senders)] {

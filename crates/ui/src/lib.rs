@@ -36,6 +36,11 @@ const LEFT_OUT: &str = "Stratum is running, but was built without its web UI. Ev
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
+/// False if `make ui` had not run before the build, as with `cargo install`.
+pub fn is_built() -> bool {
+    BUILT.iter().any(|(name, _)| *name == INDEX)
+}
+
 pub fn routes() -> Router {
     routes_of(BUILT)
 }

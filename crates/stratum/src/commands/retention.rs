@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, Utc};
 use serde_json::{Value, json};
-use stratum_cli::{Client, Connection, Failure, agrees, counted, inert, size};
+use stratum_cli::{Client, Connection, Failure, URL_DEFAULT, agrees, counted, inert, size};
 use stratum_model::Tenant;
 use stratum_store::Store;
 use tokio::time::{error::Elapsed, timeout};
@@ -138,6 +138,9 @@ async fn change(args: Args) -> anyhow::Result<()> {
             .filter(|_| args.store.is_none())
     });
     let store = args.store.or_else(|| env::var("STRATUM_STORE").ok());
+    let has_rules = args.no_rules || !args.rules.is_empty();
+    let needs_local_node = store.is_none() && (has_rules || args.dry_run);
+    let url = url.or_else(|| needs_local_node.then(|| URL_DEFAULT.to_owned()));
     let way = match url {
         Some(url) => Way::Node {
             client: Connection::new(url.clone(), args.key).open()?,
@@ -152,7 +155,6 @@ async fn change(args: Args) -> anyhow::Result<()> {
         may_mean_months,
     } = args.duration;
     let mut body = json!({ "retention": humantime::format_duration(retention).to_string() });
-    let has_rules = args.no_rules || !args.rules.is_empty();
     if has_rules {
         body["rules"] = args.rules.into();
     }
