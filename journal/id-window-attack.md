@@ -1,6 +1,6 @@
 # Attacking the id window
 
-Most ids now expire after `--id-window`, and [stored rows answer older retries](../docs/late-retries.md). An engineer who had written none of that tested it for an hour, as a client.
+Most ids now expire after `--id-window`, and [stored rows answer older retries](../docs/deduplication.md#late-retries). An engineer who had written none of that tested it for an hour, as a client.
 The promises and the tests were written from the documents and the design, without reading the server's code. The same hour tested the new paths of queries.
 
 Everything ran on one machine of 32 cores whose load was 80 to 260, so no time here is a benchmark. The bucket was an S3 stand-in, without delays unless they are named.
@@ -54,7 +54,7 @@ Every 7 to 30 seconds, a census on any node held each record's count between wha
 | cd38e0b1 | 226 | 13 faults, `recover` | 7,624 | 2,997 | the same, for 48 |
 | b0256928 | 129 | ids deleted, with nothing exempt | 4,095 | 303 | 56 units doubled, as documented |
 
-A fault is a kill, a pause or a SIGTERM, half of them aimed at the leader; a kill of all nodes; or a bucket that loses replies. Once ids were deleted, the runs did not resend what [is documented to double then](../docs/late-retries.md#if-ids-are-lost).
+A fault is a kill, a pause or a SIGTERM, half of them aimed at the leader; a kill of all nodes; or a bucket that loses replies. Once ids were deleted, the runs did not resend what [is documented to double then](../docs/deduplication.md#if-ids-are-lost).
 The last run did, to show that the judge can fail, and only those kinds doubled. One more run on a folder had found nothing in 248 s when a mistake in the script ended it.
 
 An upgraded store has a window of 12 hours, and no flag changes it. That is why the first upgrade run compared no rows.

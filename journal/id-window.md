@@ -12,7 +12,7 @@ Twelve hours, and on average two more until a generation ends, are 2% of a month
 ## The design
 
 Ids that rows can stand in for are dropped after `--id-window`. Each answer about ids has a *horizon*: a version and a time, for what has expired and for what is lost. For records before that time, the ingester reads the files of their service
-that have rows of that version or older. It reads the column of times, and whole rows only where a time is equal. [The manual](../docs/late-retries.md) has the rule.
+that have rows of that version or older. It reads the column of times, and whole rows only where a time is equal. [The manual](../docs/deduplication.md#late-retries) has the rule.
 
 | question | chosen | the alternative, and why not |
 |---|---|---|

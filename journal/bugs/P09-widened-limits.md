@@ -49,6 +49,6 @@ A second engineer ran two scenarios on real nodes, once each, on a machine with 
 
 - `failover` (seed 62031, 15 faults): acks stopped for at most 1.8 s when the leader was killed, and 1.5 s at a handover or a rolling restart.
 - `sickness` (seed 62041), on a bucket that had not been slow: a node that lost the bucket or its peers was not ready within 4.2 s, and a leader that did stopped acks for at most 3.1 s.
-  No write waited over 1.2 s at the full bucket, where the [guarantees](../../docs/guarantees.md#a-sick-node-steps-aside) allow the first about 6 s.
+  No write waited over 1.2 s at the full bucket, where the [guarantees](../../docs/guarantees.md#an-unhealthy-node-steps-aside) allow the first about 6 s.
 
 The tests of limits 1 to 3 are as strict as before or stricter. Limit 8 is followed in its own file.
