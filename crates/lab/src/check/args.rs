@@ -36,6 +36,13 @@ pub struct Args {
     /// Add a tenant who purges records and has others expire by a rule. For the scenarios that have tenants.
     #[arg(long, conflicts_with_all = ["nodes", "upgrade_from"])]
     pub(super) removals: bool,
+    /// Add a tenant who sends through every input, and whose people share panels, some with a key for only
+    /// some services. For the scenarios that have tenants.
+    #[arg(long, conflicts_with_all = ["nodes", "upgrade_from"])]
+    pub(super) shippers: bool,
+    /// Back the store up throughout, restore each backup, and look there for what the shippers sent.
+    #[arg(long, requires = "shippers")]
+    pub(super) backups: bool,
     /// Records a second, in each run.
     #[arg(long, default_value_t = 12_000.0)]
     pub(super) rate: f64,

@@ -17,6 +17,7 @@ use super::caller::Caller;
 use super::plan::{FaultKind, Scenario};
 use super::question::Question;
 use super::route::Route;
+use super::shipment::Shipping;
 use super::trial::Removal;
 
 /// Seconds since the run began, by the checker's monotonic clock.
@@ -36,6 +37,7 @@ pub enum Event {
     /// What the second tenant made, wrote or asked.
     Neighbour(Box<Event>),
     Removal(Removal),
+    Shipping(Shipping),
     Fault(Fault),
     /// Recorded before the retention is changed.
     Retention {

@@ -19,6 +19,7 @@ mod question;
 mod rig;
 mod route;
 mod run;
+mod shipment;
 mod sql;
 mod term;
 mod trial;

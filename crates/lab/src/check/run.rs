@@ -32,13 +32,19 @@ pub async fn run(args: &Args, seed: u64, dir: &Path) -> anyhow::Result<()> {
         if args.alerts {
             load.start_watching().await?;
         }
-        inject(args, &rig, &load).await?;
+        tokio::select! {
+            injected = inject(args, &rig, &load) => injected?,
+            never = rig.keep_backing_up(&load), if args.backups => never,
+        }
         load.stop().await;
         if let Some(webhook) = &rig.webhook {
             load.end_watching(webhook).await;
         }
         if args.removals {
             load.audit_removals().await;
+        }
+        if args.backups {
+            rig.back_up_at_last(&load).await;
         }
         take_stock(args, &rig, &load, dir).await?;
         last_audit(&load).await;
@@ -85,6 +91,9 @@ async fn start_load(
             "this scenario has no tenant for --removals"
         );
         load.start_removals();
+    }
+    if args.shippers {
+        load.start_shipping();
     }
     if args.id_window.is_some() && args.scenario == Scenario::Accidents {
         load.start_late_repeats(2.0);

@@ -31,7 +31,12 @@ pub fn check(facts: &Facts, knock: &Knock, findings: &mut Findings) {
         Caller::Nobody | Caller::Forger => (Promise::KeysHold, is_refused_with(401)),
         Caller::Reader | Caller::Writer => (Promise::KeysHold, is_refused_with(403)),
         Caller::Owner => (Promise::Rejections, is_refused_with(400)),
-        Caller::Neighbour | Caller::Newcomer | Caller::Watcher | Caller::Remover => {
+        Caller::Neighbour
+        | Caller::Newcomer
+        | Caller::Watcher
+        | Caller::Shipper
+        | Caller::Teammate
+        | Caller::Remover => {
             let is_empty = CONTENTS
                 .iter()
                 .filter_map(|place| knock.body.pointer(place))

@@ -14,6 +14,7 @@ mod operations;
 mod protocol;
 mod removals;
 mod repeats;
+mod shipments;
 mod sickness;
 #[cfg(test)]
 mod tests;
@@ -50,6 +51,7 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
     accidents::check(events, &facts, &mut findings);
     alerts::check(events, &facts, &mut findings);
     let saw_no_removal = removals::check(events, facts.settings.epoch_ns, &mut findings);
+    let missed_shipments = shipments::check(events, facts.settings, &mut findings);
     let mut measures = operations::check(events, &facts, &mut findings);
     measures.sicknesses = sickness::check(events, &facts, &mut findings);
     let has_retries = facts.settings.scenario == Scenario::Retries;
@@ -128,6 +130,10 @@ pub fn judge(events: &[Event]) -> anyhow::Result<Verdict> {
         ),
         (totals.acked_records == 0, "nothing was acked"),
         (totals.answers == 0, "nothing was answered"),
+        (
+            missed_shipments,
+            "some input acked nothing, or some kind of panel showed nothing",
+        ),
         (
             saw_no_removal,
             "nothing was seen purged, erased or expired by a rule",

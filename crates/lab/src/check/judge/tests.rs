@@ -16,6 +16,7 @@ use crate::check::wide_join::{JoinKind, WideJoin};
 
 mod answers;
 mod operations;
+mod shipments;
 
 const EPOCH_NS: i64 = 1_800_000_000 * SECOND_NS;
 const DAY_S: f64 = 86_400.0;

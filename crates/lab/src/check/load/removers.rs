@@ -107,11 +107,12 @@ impl Load {
     /// On any nodes, until it gives something or the load stops.
     async fn keep_trying<T, F: Future<Output = Option<T>>>(
         &self,
+        caller: Caller,
         rng: &mut SmallRng,
         work: impl Fn(Client) -> F,
     ) -> Option<T> {
         while !self.stop.is_cancelled() {
-            match work(self.remover(self.any_node(rng))).await {
+            match work(self.targets[self.any_node(rng)].as_caller(caller).client).await {
                 None => sleep(0.2).await,
                 done => return done,
             }
@@ -130,8 +131,10 @@ impl Load {
             at: self.recorder.now(),
             purge_of,
         });
-        self.keep_trying(rng, |it| call(it.put("/api/v1/retention").json(&policy)))
-            .await;
+        self.keep_trying(Caller::Remover, rng, |it| {
+            call(it.put("/api/v1/retention").json(&policy))
+        })
+        .await;
         self.note(Removal::Done {
             at: self.recorder.now(),
             purge_of,
@@ -158,8 +161,10 @@ impl Load {
 
     async fn run_trial(&self, trial: Trial, rng: &mut SmallRng) -> Option<()> {
         let export = &trial.export();
-        self.keep_trying(rng, |it| async move { it.send(export).await.ok() })
-            .await?;
+        self.keep_trying(Caller::Remover, rng, |it| async move {
+            it.send(export).await.ok()
+        })
+        .await?;
         self.note(Removal::Stored {
             at: self.recorder.now(),
             trial,
@@ -181,21 +186,31 @@ impl Load {
             at: self.recorder.now(),
             purge_of,
         });
-        let purge = self
-            .keep_trying(rng, |it| call(it.post(PURGES).json(&request)))
-            .await?;
-        let path = &format!("{PURGES}/{}", purge["id"].as_str()?);
-        self.keep_trying(rng, |it| async move {
-            call(it.get(path))
-                .await
-                .filter(|it| it["state"] != "running")
-        })
-        .await?;
+        self.purge(Caller::Remover, &request, rng).await?;
         self.note(Removal::Done {
             at: self.recorder.now(),
             purge_of,
         });
         self.count_trial(trial, rng).await
+    }
+
+    /// Returns once the purge is `removed`, or with nothing once the load stops.
+    pub(super) async fn purge(
+        &self,
+        caller: Caller,
+        request: &Value,
+        rng: &mut SmallRng,
+    ) -> Option<Value> {
+        let purge = self
+            .keep_trying(caller, rng, |it| call(it.post(PURGES).json(request)))
+            .await?;
+        let path = &format!("{PURGES}/{}", purge["id"].as_str()?);
+        self.keep_trying(caller, rng, |it| async move {
+            call(it.get(path))
+                .await
+                .filter(|it| it["state"] != "running")
+        })
+        .await
     }
 
     fn some_trial(&self, rng: &mut SmallRng) -> Option<Trial> {

@@ -14,6 +14,7 @@ use crate::check::batch::Batch;
 use crate::check::caller::Caller;
 use crate::check::history::{Event, Moment, Recorder, Settings, Status};
 use crate::check::plan::Scenario;
+use crate::check::shipment::Shipment;
 use crate::check::trial::Trial;
 use crate::client::{self, Holdings};
 
@@ -35,6 +36,8 @@ pub(super) struct Ledger {
     pub(super) acked_records: u64,
     /// Those that were acked.
     pub(super) trials: Vec<Trial>,
+    /// By id.
+    pub(super) shipments: Vec<Shipment>,
     pub(super) retention_s: f64,
     /// For each node, when the last write that it acked began, and the last query that it answered
     /// afresh.
@@ -56,6 +59,7 @@ impl Load {
                 batches: Vec::new(),
                 acked_records: 0,
                 trials: Vec::new(),
+                shipments: Vec::new(),
                 retention_s,
                 last_served,
                 pulses: Vec::new(),

@@ -2,6 +2,7 @@
 //! and disk.
 
 mod accidents;
+mod backups;
 mod bucket;
 mod disk;
 mod faults;
@@ -20,7 +21,7 @@ use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
 
 use super::args::Args;
-use super::caller::{KEYS, WATCHERS_KEY};
+use super::caller::{KEYS, SHIPPERS_KEYS, WATCHERS_KEY};
 use super::history::{Event, Fault, Inventory, Sample, Verification};
 use super::load::{Load, Target, Webhook, sleep};
 use super::plan::{FaultKind, Scenario};
@@ -55,7 +56,7 @@ pub struct Rig {
     pub webhook: Option<Webhook>,
     args: Args,
     /// Owns the folder that the disks are mounted in, so it is dropped after them.
-    _cluster: Cluster,
+    cluster: Cluster,
 }
 
 impl Rig {
@@ -77,10 +78,11 @@ impl Rig {
             false => (None, ""),
         };
         ensure!(
-            args.has_tenants() || !args.alerts,
-            "--alerts needs a scenario with keys"
+            args.has_tenants() || !(args.alerts || args.shippers),
+            "--alerts and --shippers need a scenario with keys"
         );
-        std::fs::write(&keys, [KEYS, more_keys].concat())?;
+        let shippers_keys = if args.shippers { SHIPPERS_KEYS } else { "" };
+        std::fs::write(&keys, [KEYS, more_keys, shippers_keys].concat())?;
         let mut disks = Vec::new();
         for index in 0..NODES {
             let mut spec = NodeSpec::new(if index < SERVERS {
@@ -163,7 +165,7 @@ impl Rig {
             shim,
             webhook,
             args: args.clone(),
-            _cluster: cluster,
+            cluster,
         })
     }
 
