@@ -25,8 +25,10 @@ const BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
 const UNWRITTEN_MAX: i64 = 20;
 /// After an outage only the last so many windows are judged.
 const CATCH_UP_MAX: i64 = 1_000;
-/// A search runs out of time if its node is paused, too. So a window is given up only at this failure in a row.
-const ATTEMPTS_MAX: u32 = 3;
+/// A search also runs out of time if its node is paused or overloaded. So a window is given up only after so
+/// many failures in a row, over so long.
+const ATTEMPTS_MIN: u32 = 3;
+const ATTEMPTS_PERIOD_MIN: Nanos = 5 * MINUTE;
 /// A rule that falls so much further behind will never catch up.
 const LAG_GROWTH_MAX: Nanos = 2 * MINUTE;
 const RENEWAL_PERIOD: Nanos = 30 * SECOND;
@@ -53,8 +55,8 @@ pub struct Runner {
     /// Something has changed that a new owner, or the API, should know of.
     is_dirty: bool,
     failing_since: Option<Nanos>,
-    /// At the window that is next, not counting those that met an outage.
-    failed_attempts: u32,
+    /// How many in a row, not counting those that met an outage, and when the first began.
+    failed_attempts: Option<(u32, Nanos)>,
     lag: Lag,
     next_delivery: Nanos,
     next_write: Nanos,
@@ -90,7 +92,7 @@ impl Runner {
             written: None,
             is_dirty: false,
             failing_since: None,
-            failed_attempts: 0,
+            failed_attempts: None,
             lag: Lag::default(),
             next_delivery: Nanos::MIN,
             next_write: Nanos::MIN,
@@ -162,8 +164,9 @@ impl Runner {
             Ok(readings) => readings,
             Err(error) if error.is_passing => return Err(error),
             Err(error) => {
-                self.failed_attempts += 1;
-                if self.failed_attempts >= ATTEMPTS_MAX {
+                let (attempts, since) = self.failed_attempts.get_or_insert((0, now));
+                *attempts += 1;
+                if *attempts >= ATTEMPTS_MIN && now - *since >= ATTEMPTS_PERIOD_MIN {
                     self.state.evaluated = last_due(now);
                 }
                 return Err(error);
@@ -173,7 +176,7 @@ impl Runner {
             self.state.evaluated,
             self.failing_since,
             self.failed_attempts,
-        ) = (end, None, 0);
+        ) = (end, None, None);
         let pending_before = self.state.pending_count();
         for (rule, reading) in rules.iter().zip(readings).filter(|it| first(it.0) <= end) {
             let changes = self.state.judge(rule, &reading, end);

@@ -427,6 +427,27 @@ async fn one_search_that_runs_out_of_time_loses_no_window() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn windows_are_given_up_only_after_minutes_of_timeouts() {
+    for (overloaded_until, fires) in [(330, true), (900, false)] {
+        let world = World::new(&[("cart", 100..130)]);
+        world.save("busy", json!({ "above": 5 })).await;
+        let _node = world.start("a");
+        world.until(50).await;
+        *world.search_seconds.lock() = 30;
+        world.until(overloaded_until).await;
+        *world.search_seconds.lock() = 0;
+        world.until(overloaded_until + 100).await;
+        let heard = world.heard();
+        assert!(heard.contains(&"firing StratumRuleFailed".into()));
+        assert_eq!(
+            heard.contains(&"firing busy cart".into()),
+            fires,
+            "{heard:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rule_that_cannot_keep_up_says_so_and_judges_the_present() {
     let world = World::new(&[("cart", 3000..3600)]);
     world
