@@ -25,7 +25,7 @@ const CENSUS: &str = "SELECT host, count(*) FROM logs GROUP BY 1 \
     UNION ALL SELECT host, count(*) FROM spans GROUP BY 1";
 /// So many panels are refreshed in turn, and one is replaced every few seconds.
 const OPEN_PANELS: u64 = 8;
-const REPLACED_EVERY_S: u64 = 3;
+const REPLACED_EVERY_S: u64 = 4;
 
 impl Panel {
     fn draw(seed: u64, now_ns: i64) -> Self {
