@@ -10,6 +10,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use stratum_alerts::{Node, Notifier, Preview, Question, RuleStatus, SearchError, Table};
+use stratum_catalog::Now;
 use stratum_model::{HOUR, Nanos};
 use stratum_saved::{AlertRule, Document, Saved};
 use stratum_search::{format_time, parse_time};
@@ -186,10 +187,19 @@ struct Evaluator {
     has_receivers: bool,
 }
 
+impl Evaluator {
+    /// As in a query. By the bucket's clock alone, one that is ahead would have windows judged before
+    /// their records came.
+    fn present(&self) -> Option<Now> {
+        let catalog = self.node.catalog().ok()?;
+        Some(catalog.now_by(catalog.clock().ok()?))
+    }
+}
+
 #[async_trait]
 impl Node for Evaluator {
     fn now(&self) -> Option<Nanos> {
-        Some(self.node.catalog().ok()?.clock().ok()?.now)
+        Some(self.present()?.time)
     }
 
     fn address(&self) -> &str {
@@ -211,6 +221,12 @@ impl Node for Evaluator {
     }
 
     async fn search(&self, question: Question) -> Result<Table, SearchError> {
+        if self.present().is_some_and(|now| !now.is_known) {
+            return Err(SearchError {
+                message: "the clocks of the bucket and the nodes disagree".into(),
+                is_passing: true,
+            });
+        }
         let Question {
             tenant,
             signal,
