@@ -89,3 +89,9 @@ In the profile of the first version, finding the row groups and probing their ti
 
 **Not measured:** a backlog of logs with times in milliseconds among a busy service's rows. Nearly every time is then equal to a stored one, so each batch reads whole row groups. A hash of one more column in the cached keys, such as the host, would mend that.
 Nor was a thin backlog among rows of the true density, which reads 4 bytes for every one of those.
+
+## A key that is used twice
+
+Past the window, new logs under a reused `Idempotency-Key` are left out if each equals a row of that key. No fix exists. Store `a c b` under a key in one history, and `a b c` in another. Both leave the same rows, since a row does not keep its place in its block.
+They differ only in the hash of the whole request, which tells an order only to whoever tries every one. A late `a c` under that key is a cut retry in the first, and must be left out. So it is left out in the second, and its sender is told.
+Keeping the order is what the pairs' ids did, at the size that the window is there to save. `rows_cannot_tell_a_reused_key_from_a_cut_retry_so_its_sender_is_told` has both histories. To use no key twice was only advice, and is now a rule of the interface and the guarantees.

@@ -13,8 +13,3 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **From reading**
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
-
-## Rows keep a log without a time that ids would leave out
-
-The id window's property test failed once in 2.3M cases. Store `a@1001 e@0 d@2000`, `e@0 e@0 a@1001` and `d@2000 b@1002`, let their ids expire, and send `e@0 e@0 e@0 d@2000 b@1002`.
-Ids would leave out the third `e`, and rows keep it. That is a double, not a loss. It was found after [the fix for twins](bugs/N-one-row-cancels-two-logs-without-a-time.md), and not tried without it.

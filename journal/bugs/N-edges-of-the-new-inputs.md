@@ -5,7 +5,7 @@
 
 ## One `_id` makes a whole bulk request a retry
 Send one document with an `_id` and two without, twice, in equal requests with no key. Three logs are stored, not five, and every item is a 201.
-A block with a record that names itself has an identity. It takes a sender that mixes both kinds, and repeats all of a request while meaning its unnamed documents anew.
+A block with a record that names itself has an identity. It takes a sender that mixes both kinds, and repeats all of a request while meaning its unnamed documents anew. **No fix exists:** its retry would be the same bytes. docs/inputs.md states the rule.
 
 ## Labels in Loki's protobuf are read as logfmt
 `{app = "shop"}` and `{"a.b"="c"}` lose that label, with a 204. None of the clients in inputs.md is known to write either. **Fixed:** they have a grammar of their own, and labels that do not fit it get a 400, as in Loki (`every_label_is_read_or_the_request_fails`).

@@ -25,7 +25,7 @@ use super::Fate;
 use crate::{
     Identity, Part, Shape,
     equal_rows::EqualRow,
-    evidence::{has_certain_times, has_identity, may_match_by_chance, runs_of, spare_surplus},
+    evidence::{has_certain_times, has_identity, may_match_by_chance, runs_of, stored_copies},
 };
 
 /// By their fingerprints, how many rows a batch has kept so far beside equal ones that are stored.
@@ -44,20 +44,23 @@ pub(super) fn leave_out(
     let pairs = Vec::from_iter(pairs.sorted_by_key(|it| (it.start, it.end)));
     let mut is_under_a_pair = vec![false; request.rows.len()];
     runs_of(pairs.clone(), &request.scattered_pairs).for_each(|it| is_under_a_pair[it].fill(true));
-    spare_surplus(&mut is_under_a_pair, &pairs, &request.twins);
-    // The stored copies of a log go first to those of its twins that ids have left out.
-    for twins in request.twins.chunk_by(|a, b| a.0 == b.0) {
-        let rows = twins.iter().map(|it| it.1 as usize);
-        let stored = rows.clone().filter(|&at| is_under_a_pair[at]).count();
-        let rows = rows.sorted_by_key(|&at| (fates[at] == Fate::Kept, !is_under_a_pair[at]));
-        (rows.enumerate()).for_each(|(rank, at)| is_under_a_pair[at] &= rank < stored);
+    let (mut twins, mut copies_by_pairs) = (AHashMap::new(), AHashMap::new());
+    for of_line in request.twins.chunk_by(|a, b| a.0 == b.0) {
+        let (first, rows) = (
+            of_line[0].0 as usize,
+            of_line.iter().map(|it| it.1 as usize),
+        );
+        twins.extend(rows.clone().map(|at| (at, first)));
+        let paired = Vec::from_iter(rows.filter(|&at| is_under_a_pair[at]));
+        copies_by_pairs.insert(first, stored_copies(&paired, &pairs) as u32);
     }
     let mut judge = Judge {
         request,
         equal,
         known_pairs: pairs.into_iter().collect(),
         is_under_a_pair,
-        twins: request.twins.iter().map(|it| it.1 as usize).collect(),
+        twins,
+        copies_by_pairs,
         added,
         fates,
     };
@@ -78,6 +81,15 @@ pub(super) fn leave_out(
     judge.rest_of_request(&is_in_block);
 }
 
+/// What the equal records of a block have in common, by which they share the stored copies.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Line {
+    /// Their fingerprint, if rows show the copies.
+    InRows(u128),
+    /// Their first row, if only pairs do.
+    InPairs(usize),
+}
+
 struct Judge<'a> {
     request: &'a Identity,
     /// By row.
@@ -86,7 +98,10 @@ struct Judge<'a> {
     known_pairs: AHashSet<Range<usize>>,
     /// By row: whether those show that an equal one is stored, be that too young to have been read.
     is_under_a_pair: Vec<bool>,
-    twins: AHashSet<usize>,
+    /// For each log that occurs several times in its block, the first row that equals it.
+    twins: AHashMap<usize, usize>,
+    /// By that first row: how many equal ones are stored, as far as pairs show.
+    copies_by_pairs: AHashMap<usize, u32>,
     added: &'a mut Added,
     fates: &'a mut [Fate],
 }
@@ -179,7 +194,7 @@ impl Judge<'_> {
     /// Visits the runs of neighbours that have an identity, and then those parts of them that are certain.
     /// As with ids, the runs that have a known half make one piece together.
     fn visit_pieces(&self, block: Range<usize>, mut visit: impl FnMut(&[usize], bool)) {
-        let has_twins = block.clone().any(|at| self.twins.contains(&at));
+        let has_twins = block.clone().any(|at| self.twins.contains_key(&at));
         let (rows, is_known) = (&self.request.rows, |it| self.known_pairs.contains(&it));
         let is_paired = |at: usize| is_known(at..at + 2) || (at > 0 && is_known(at - 1..at + 1));
         let has_half = |at: &usize| is_known(*at..at + 1);
@@ -224,28 +239,42 @@ impl Judge<'_> {
         }
     }
 
-    /// Gives each of some rows its verdict, as far as there are stored rows to cancel them. One that
-    /// has cancelled any of these by an id cancels no second.
-    fn apply(&mut self, verdicts: &[(usize, Fate)]) {
-        for &(at, verdict) in verdicts {
-            if self.equal[at].is_none() && self.is_under_a_pair[at] {
-                self.fates[at] = self.fates[at].max(verdict);
-            }
-        }
-        let equal = verdicts.iter();
-        let equal = equal.filter_map(|&(at, verdict)| Some((at, verdict, self.equal[at]?)));
-        let mut spare = AHashMap::new();
-        for (at, _, equal) in equal.clone() {
+    /// A row's line, and how many copies of that are stored if any is.
+    fn stored_copies(&self, at: usize) -> (Line, u32) {
+        if let Some(equal) = self.equal[at] {
             let hash = equal.fingerprint.hash;
-            let added = self.added.get(&hash).unwrap_or(&0);
-            let spare = spare.entry(hash).or_insert(equal.stored + added);
-            *spare = spare.saturating_sub((self.fates[at] != Fate::Kept).into());
+            return (
+                Line::InRows(hash),
+                equal.stored + self.added.get(&hash).unwrap_or(&0),
+            );
         }
-        for (at, verdict, equal) in equal.filter(|it| it.1 != Fate::Kept) {
+        match self.twins.get(&at) {
+            Some(first) => (Line::InPairs(*first), self.copies_by_pairs[first]),
+            None => (Line::InPairs(at), 1),
+        }
+    }
+
+    /// Gives each of some rows its verdict, as far as there are stored copies to cancel them. One that
+    /// has cancelled any of these by an id cancels no second.
+    ///
+    /// Copies are counted, and given out only here. One that went to a row before its verdict was known could
+    /// be lacking for a twin.
+    fn apply(&mut self, verdicts: &[(usize, Fate)]) {
+        let mut spare = AHashMap::new();
+        for &(at, _) in verdicts.iter().filter(|it| self.fates[it.0] != Fate::Kept) {
+            let (line, copies) = self.stored_copies(at);
+            let spare = spare.entry(line).or_insert(copies);
+            *spare = spare.saturating_sub(1);
+        }
+        for &(at, verdict) in verdicts {
+            if verdict == Fate::Kept || (self.equal[at].is_none() && !self.is_under_a_pair[at]) {
+                continue;
+            }
             if self.fates[at] == Fate::Kept {
-                match spare.get_mut(&equal.fingerprint.hash) {
-                    Some(spare @ 1..) => *spare -= 1,
-                    _ => continue,
+                let (line, copies) = self.stored_copies(at);
+                match spare.entry(line).or_insert(copies) {
+                    0 => continue,
+                    spare => *spare -= 1,
                 }
             }
             self.fates[at] = self.fates[at].max(verdict);

@@ -164,6 +164,28 @@ fn one_stored_log_without_a_time_cancels_one_of_two() {
 }
 
 #[test]
+fn a_stored_log_without_a_time_is_not_spent_on_a_twin_that_is_kept() {
+    let mut model = Model::with("a@1001 e@0 d@2000");
+    model.send("e@0 e@0 a@1001");
+    model.send("d@2000 b@1002");
+    for model in [model.expired(), model] {
+        model.check("e@0 e@0 e@0 d@2000 b@1002", "++---3");
+    }
+}
+
+/// The same late request is a piece of the one block, and new beside the other.
+#[test]
+fn rows_cannot_tell_a_reused_key_from_a_cut_retry_so_its_sender_is_told() {
+    let late = "key:a@1001 c@1003";
+    let [cut, other] = ["key:a@1001 c@1003 b@1002", "key:a@1001 b@1002 c@1003"].map(Model::with);
+    cut.check(late, "--");
+    other.check(late, "++");
+    assert_eq!(cut.rows.iter().counts(), other.rows.iter().counts());
+    cut.expired().check(late, "--2");
+    other.expired().check(late, "--2");
+}
+
+#[test]
 fn a_record_that_names_itself_needs_a_row_for_each_occurrence() {
     let model = Model::with("span@1 span@1 uid@2").expired();
     model.check("span@1 span@3 span@1 span@1 | uid@2", "-+-+-");
