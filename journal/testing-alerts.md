@@ -19,7 +19,10 @@ It read the promises in docs/alerts.md and docs/dashboards.md, then the code, an
 `stratum-lab check --alerts --rate 4000 --seed 1` ran once, with 28 faults and a webhook that refuses one notification in four. All 386 pulses that were acked in time fired, and all 858 readings of saved searches were right.
 Of 30 writers who raced for one new name, one won. 30 who raced without a condition got 30 different revisions.
 
-## Open
+## Closed later
 
-- A rule whose first measure is never a number, such as `max(service)`, never fires and says nothing, unless it has `no_data`.
-- Each rule's state is bounded, but not the sum of all rules' states. Hundreds that each fire for thousands of groups could exhaust a small node.
+**A measure that is never a number,** such as `max(service)`, is null in every group, so its rule never fired. It cannot be refused when it is saved, since only the rows tell what a field holds.
+The answer's `skipped` does tell: a rule now fails if its measure skipped values and no group has a number. Failing on every null was turned down. A field that only failures carry is absent while all is well, and that would wake somebody each quiet night.
+
+**The sum of all rules' states had no bound.** An equal part for each rule would be simplest, but among 3,000 rules the one that groups by service could then hold about a hundred alerts, just when it is needed.
+So a tenant's rules draw on one quota (`alerts::quota`), and one that finds no room says so. Histories are outside it, so the past never keeps out the present. A state that is taken over from another node is kept whole even beyond the quota, since dropping part of it would lose a notification.

@@ -36,6 +36,8 @@ pub struct Reading {
     pub value_without_rows: Option<f64>,
     /// A group that is not listed has no rows, and was not merely dropped by a step.
     pub is_complete: bool,
+    /// The name of that measure, if it met values and gave no number in any group.
+    pub not_a_number: Option<String>,
 }
 
 impl Rule {
@@ -194,8 +196,12 @@ fn reading(table: &Table, rows: &[&Vec<Value>], hidden: Option<usize>) -> Readin
         let has_rows = !(names.is_empty() && Some(value) == value_without_rows);
         (has_rows && !value.is_nan()).then(|| (labels.collect(), value))
     };
+    let cells = || rows.iter().filter_map(|row| text_of(&row[measure]));
+    let has_met_values = table.skipped[measure] > Some(0) || cells().next().is_some();
+    let has_a_number = cells().any(|it| it.parse::<f64>().is_ok());
     Reading {
         values: rows.iter().filter_map(read).collect(),
+        not_a_number: (has_met_values && !has_a_number).then(|| table.columns[measure].clone()),
         value_without_rows,
         is_complete: table.all_groups,
     }

@@ -14,6 +14,7 @@ mod message;
 mod node;
 mod notifier;
 mod preview;
+mod quota;
 mod runner;
 mod scheduler;
 mod state;

@@ -44,6 +44,8 @@ pub struct Table {
     pub rows: Vec<Vec<Value>>,
     /// No step has dropped a group, so one that is not listed has no rows.
     pub all_groups: bool,
+    /// For each column that measures a field, how many of its values were no numbers.
+    pub skipped: Vec<Option<i64>>,
     pub partial: bool,
     pub stale: bool,
 }

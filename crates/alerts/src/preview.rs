@@ -12,6 +12,7 @@ use stratum_saved::AlertRule;
 use crate::{
     group::{Rule, evaluate},
     node::{Node, SearchError},
+    quota::{Quota, Reservation},
     state::GroupState,
     status::ShownAlert,
 };
@@ -44,12 +45,14 @@ pub async fn preview(
     let read = |end| async move { evaluate(node, rules, end).await.map(|it| (end, it)) };
     let mut readings = stream::iter(ends).map(read).buffered(SEARCHES_MAX).boxed();
     let (mut state, mut ended) = (GroupState::default(), Vec::new());
+    // One rule's state has bounds of its own.
+    let mut memory = Reservation::new(Quota::new(usize::MAX));
     while let Some((end, readings)) = readings.try_next().await?
         && ended.len() <= ALERTS_MAX
     {
         ended.extend(
             state
-                .judge(&rules[0], &readings[0], end)
+                .judge(&rules[0], &readings[0], end, &mut memory)
                 .into_iter()
                 .filter(|it| it.ended.is_some()),
         );

@@ -6,7 +6,7 @@ use object_store::{Error::NotFound, ObjectStore, ObjectStoreExt, path::Path};
 use stratum_model::{MINUTE, Nanos, SECOND, Tenant};
 use stratum_saved::Library;
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::watch,
     time::{sleep, timeout},
 };
 
@@ -14,6 +14,7 @@ use crate::{
     group::{Rule, evaluate},
     node::{Node, SearchError},
     notifier::Notifier,
+    quota::{Quota, Reservation},
     state::{Alert, GroupState},
 };
 
@@ -45,8 +46,7 @@ pub struct Context {
 
 pub struct Runner {
     context: Arc<Context>,
-    /// The tenant's own. It keeps many rules that are due at once from taking all of a node's places for queries.
-    searches: Arc<Semaphore>,
+    memory: Reservation,
     tenant: Tenant,
     path: Path,
     state: GroupState,
@@ -82,10 +82,10 @@ impl Lag {
 }
 
 impl Runner {
-    pub fn new(context: Arc<Context>, searches: Arc<Semaphore>, of_group: &Rule) -> Self {
+    pub fn new(context: Arc<Context>, quota: Arc<Quota>, of_group: &Rule) -> Self {
         Self {
             context,
-            searches,
+            memory: Reservation::new(quota),
             tenant: of_group.tenant.clone(),
             path: of_group.group.clone(),
             state: GroupState::default(),
@@ -111,7 +111,9 @@ impl Runner {
                 self.fail(&rules, &error, now);
                 RETRY_PAUSE
             });
+            self.state.trim_history(self.memory.history_bytes_max());
             self.deliver(now).await;
+            self.memory.resize(self.state.bytes());
             if rules.is_empty() && self.written.is_some() && self.state.unsent.is_empty() {
                 let deleting = self.context.library.objects().delete(&self.path);
                 return drop(timeout(BUCKET_TIMEOUT, deleting).await);
@@ -157,7 +159,7 @@ impl Runner {
                 is_passing: false,
             });
         }
-        let place = self.searches.acquire().await;
+        let place = self.memory.quota.searches.acquire().await;
         let readings = evaluate(&*self.context.node, rules, end).await;
         drop(place);
         let readings = match readings {
@@ -179,7 +181,7 @@ impl Runner {
         ) = (end, None, None);
         let pending_before = self.state.pending_count();
         for (rule, reading) in rules.iter().zip(readings).filter(|it| first(it.0) <= end) {
-            let changes = self.state.judge(rule, &reading, end);
+            let changes = self.state.judge(rule, &reading, end, &mut self.memory);
             self.announce(&changes);
         }
         self.is_dirty |= self.state.pending_count() != pending_before;

@@ -2,11 +2,12 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use itertools::Itertools;
 use object_store::path::Path;
 use stratum_model::Tenant;
 use stratum_saved::{Kind, Library, Saved};
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -15,6 +16,7 @@ use crate::{
     group::{Labels, Rule, groups_of},
     node::Node,
     notifier::Notifier,
+    quota::Quota,
     runner::{ALERT_LIFETIME, Context, Runner},
     state::{Alert, GroupState, RuleState},
 };
@@ -23,8 +25,6 @@ use crate::{
 const PERIOD: Duration = Duration::from_secs(10);
 /// While rules are being saved, each of which asks for a look.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
-/// Of each tenant, so that one's slow rules hold up no other's.
-const SEARCHES_MAX: usize = 8;
 
 struct Running {
     rules: watch::Sender<Vec<Arc<Rule>>>,
@@ -36,29 +36,34 @@ struct Scheduler {
     /// As last read. They go on being evaluated while the bucket cannot be listed.
     rules: HashMap<(Tenant, String), (Arc<Saved>, Arc<Rule>)>,
     running: HashMap<Path, Running>,
-    searches: HashMap<Tenant, Arc<Semaphore>>,
+    quotas: HashMap<Tenant, Arc<Quota>>,
+    /// Of all those together.
+    bytes_max: usize,
     /// The alerts about rules that are damaged, or of a later release. They are kept in memory alone.
     unreadable: HashMap<Tenant, GroupState>,
 }
 
-/// Runs until it is dropped. `changed` tells of a rule that has been saved or deleted.
+/// Runs until it is dropped. `changed` tells of a rule that has been saved or deleted. The tenants share
+/// `bytes_max` equally, for the states of their rules.
 pub async fn run(
     node: Arc<dyn Node>,
     library: Arc<Library>,
     notifier: Notifier,
     changed: Arc<Notify>,
+    bytes_max: usize,
 ) {
     let context = Arc::new(Context {
         node,
         library,
         notifier,
     });
-    let (rules, running, searches, unreadable) = Default::default();
+    let (rules, running, quotas, unreadable) = Default::default();
     let mut scheduler = Scheduler {
         context,
         rules,
         running,
-        searches,
+        quotas,
+        bytes_max,
         unreadable,
     };
     loop {
@@ -122,6 +127,9 @@ impl Scheduler {
         groups.retain(|path, _| is_own(path.as_ref()));
         metrics::gauge!("stratum_alert_rules")
             .set(groups.values().map(Vec::len).sum::<usize>() as f64);
+        let tenants = groups.values().map(|it| &it[0].tenant).unique().count();
+        let share = self.bytes_max / tenants.max(1);
+        (self.quotas.values()).for_each(|it| it.set_bytes_max(share));
         self.running.retain(|path, _| is_own(path.as_ref()));
         for (path, running) in &self.running {
             running
@@ -129,9 +137,9 @@ impl Scheduler {
                 .send_replace(groups.remove(path).unwrap_or_default());
         }
         for (path, rules) in groups {
-            let searches = self.searches.entry(rules[0].tenant.clone());
-            let searches = searches.or_insert_with(|| Semaphore::new(SEARCHES_MAX).into());
-            let runner = Runner::new(self.context.clone(), searches.clone(), &rules[0]);
+            let quota = self.quotas.entry(rules[0].tenant.clone());
+            let quota = quota.or_insert_with(|| Quota::new(share));
+            let runner = Runner::new(self.context.clone(), quota.clone(), &rules[0]);
             let (rules, receiver) = watch::channel(rules);
             let task = AbortOnDropHandle::new(tokio::spawn(runner.run(receiver)));
             self.running.insert(path, Running { rules, task });

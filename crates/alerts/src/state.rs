@@ -6,7 +6,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{DAY, Nanos};
 
-use crate::group::{Labels, Reading, Rule};
+use crate::{
+    group::{Labels, Reading, Rule},
+    quota::Reservation,
+};
 
 /// Of one rule. With more, nobody could read the notifications, and the rule raises that instead.
 const FIRING_MAX: usize = 5_000;
@@ -17,6 +20,10 @@ const SERIES_MAX: usize = 20_000;
 /// A group that has had no rows for so long is taken to be gone for good, as a replaced pod is.
 const SILENCE_MAX: Nanos = DAY;
 const HISTORY_MAX: usize = 1_000;
+/// A new alert needs room for itself, and for its notification to a receiver of each kind.
+const COPIES_OF_AN_ALERT: usize = 3;
+/// A map's first node, which has room for eleven labels.
+const LABELS_BYTES_MIN: usize = 11 * size_of::<[String; 2]>();
 
 /// Of one group of rules, as it is stored.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -115,6 +122,12 @@ impl Alert {
         }
     }
 
+    fn bytes(&self) -> usize {
+        let texts = [&self.rule, &self.summary, &self.link].into_iter();
+        let texts: usize = texts.chain(&self.description).map(String::len).sum();
+        size_of::<Self>() + bytes_of(&self.labels) + texts
+    }
+
     fn ended_at(self, at: Nanos) -> Self {
         Self {
             ended: Some(at.max(self.began)),
@@ -123,7 +136,31 @@ impl Alert {
     }
 }
 
+fn bytes_of(labels: &Labels) -> usize {
+    let each = labels
+        .iter()
+        .map(|it| size_of::<[String; 2]>() + it.0.len() + it.1.len());
+    LABELS_BYTES_MIN + each.sum::<usize>()
+}
+
+impl Series {
+    /// Without its alert.
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + bytes_of(&self.labels)
+    }
+}
+
 impl GroupState {
+    /// Without the history.
+    pub fn bytes(&self) -> usize {
+        let series = self.rules.values().flat_map(|it| &it.series);
+        let alerts = self.firing().chain(self.unsent.values().flatten());
+        series
+            .map(Series::bytes)
+            .chain(alerts.map(Alert::bytes))
+            .sum()
+    }
+
     pub fn pending_count(&self) -> usize {
         self.rules.values().flat_map(RuleState::pending).count()
     }
@@ -133,9 +170,15 @@ impl GroupState {
     }
 
     /// Takes in what `rule` found in the window that ends `at`. Returns the alerts that began or ended.
-    pub fn judge(&mut self, rule: &Rule, reading: &Reading, at: Nanos) -> Vec<Alert> {
+    pub fn judge(
+        &mut self,
+        rule: &Rule,
+        reading: &Reading,
+        at: Nanos,
+        memory: &mut Reservation,
+    ) -> Vec<Alert> {
         let mut state = self.rules.remove(&rule.name).unwrap_or_default();
-        let changes = state.judge(rule, reading, at);
+        let changes = state.judge(rule, reading, at, memory);
         if !state.series.is_empty() || state.failure.is_some() {
             self.rules.insert(rule.name.clone(), state);
         }
@@ -162,6 +205,18 @@ impl GroupState {
         self.history
             .drain(..self.history.len().saturating_sub(HISTORY_MAX));
     }
+
+    /// Forgets the oldest.
+    pub fn trim_history(&mut self, bytes_max: usize) {
+        let mut bytes = 0;
+        let fitting = self.history.iter().rev().take_while(|it| {
+            bytes += it.bytes();
+            bytes <= bytes_max
+        });
+        let kept = fitting.count();
+        self.history.drain(..self.history.len() - kept);
+        self.history.shrink_to(2 * kept);
+    }
 }
 
 impl RuleState {
@@ -178,7 +233,13 @@ impl RuleState {
             .chain(&self.failure)
     }
 
-    fn judge(&mut self, rule: &Rule, reading: &Reading, at: Nanos) -> Vec<Alert> {
+    fn judge(
+        &mut self,
+        rule: &Rule,
+        reading: &Reading,
+        at: Nanos,
+        memory: &mut Reservation,
+    ) -> Vec<Alert> {
         let definition = &rule.definition;
         let minds_silence =
             reading.is_complete && breach(rule, reading.value_without_rows, false).is_some();
@@ -186,6 +247,13 @@ impl RuleState {
         // If nothing matches and no group is known, the rule as a whole is silent.
         let is_watched = |it: &Series| !it.labels.is_empty() && at - it.seen < SILENCE_MAX;
         let is_all_silent = reading.values.is_empty() && !all.values().any(is_watched);
+        let needs_watching = |labels: &Labels| match reading.values.get(labels) {
+            Some(&value) => {
+                breach(rule, Some(value), true).is_some() || (minds_silence && !labels.is_empty())
+            }
+            None => minds_silence,
+        };
+        let mut is_full = false;
         for labels in reading
             .values
             .keys()
@@ -198,7 +266,13 @@ impl RuleState {
                 breached: None,
                 firing: None,
             };
-            all.entry(labels).or_insert(new).seen = at;
+            match all.contains_key(&labels)
+                || !needs_watching(&labels)
+                || memory.try_grow(new.bytes())
+            {
+                true => all.entry(labels).or_insert(new).seen = at,
+                false => is_full = true,
+            }
         }
 
         let own_labels = definition.labels.iter().flat_map(<[_; 2]>::from);
@@ -226,18 +300,13 @@ impl RuleState {
                 (Some(_), None) if !is_due => {}
                 (Some(_), None) if room == 0 => is_crowded = true,
                 (Some(summary), firing @ None) => {
-                    room -= 1;
-                    changes.push(
-                        firing
-                            .insert(Alert::of_condition(
-                                rule,
-                                &series.labels,
-                                value,
-                                summary,
-                                at,
-                            ))
-                            .clone(),
-                    );
+                    let alert = Alert::of_condition(rule, &series.labels, value, summary, at);
+                    if memory.try_grow(COPIES_OF_AN_ALERT * alert.bytes()) {
+                        room -= 1;
+                        changes.push(firing.insert(alert).clone());
+                    } else {
+                        is_full = true;
+                    }
                 }
             }
             if series.breached.is_some() || (minds_silence && is_watched(&series)) {
@@ -252,7 +321,13 @@ impl RuleState {
                 let why = format!("over {firing_max} of its groups fire, or over {SERIES_MAX} must be watched. Group by less");
                 self.fail(rule, &why, at)
             }
-            false => self.failure.take().map(|it| it.ended_at(at)),
+            false if is_full => {
+                let why = "the node has no memory for more of its tenant's alerts. Group by less, or mend the receivers";
+                self.fail(rule, why, at)
+            }
+            false => match &reading.not_a_number {
+Some(measure) => self.fail(rule, &format!("`{measure}` finds values, but no number"), at),
+None => self.failure.take().map(|it| it.ended_at(at)), },
         });
         changes
     }

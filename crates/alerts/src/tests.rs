@@ -29,6 +29,8 @@ struct World {
     lines: Vec<(&'static str, Range<i64>)>,
     live: Mutex<BTreeSet<String>>,
     is_stale: Mutex<bool>,
+    /// The measure meets only values that are no numbers.
+    has_texts: Mutex<bool>,
     /// A search takes so much longer. From 30 on it runs out of time.
     search_seconds: Mutex<u64>,
     receivers_are_down: Mutex<bool>,
@@ -70,14 +72,16 @@ impl Node for TestNode {
             .iter()
             .map(|(service, it)| (*service, it.end.min(to) - it.start.max(from)));
         let counts = counts.filter(|it| it.1 > 0).into_grouping_map().sum();
+        let has_texts = *self.0.has_texts.lock();
         Ok(Table {
             columns: vec!["service".into(), "count".into()],
             roles: vec!["group".into(), "count".into()],
             rows: counts
                 .into_iter()
-                .map(|(service, count)| vec![service.into(), count.into()])
+                .map(|(service, count)| vec![service.into(), (!has_texts).then_some(count).into()])
                 .collect(),
             all_groups: true,
+            skipped: vec![None, Some(has_texts.into())],
             partial: false,
             stale: *self.0.is_stale.lock(),
         })
@@ -103,6 +107,7 @@ impl World {
             lines,
             live,
             is_stale,
+            has_texts: Mutex::default(),
             search_seconds: Mutex::default(),
             receivers_are_down,
             questions,
@@ -135,6 +140,10 @@ impl World {
 
     /// Dropping it kills the node.
     fn start(self: &Arc<Self>, address: &str) -> AbortOnDropHandle<()> {
+        self.start_with(address, 16 << 20)
+    }
+
+    fn start_with(self: &Arc<Self>, address: &str, bytes_max: usize) -> AbortOnDropHandle<()> {
         self.live.lock().insert(address.into());
         let world = self.clone();
         let receiver = |kind, url: &str| Receiver {
@@ -162,6 +171,7 @@ impl World {
             self.library().into(),
             notifier,
             Arc::default(),
+            bytes_max,
         )))
     }
 
@@ -478,4 +488,39 @@ async fn long_values_and_descriptions_make_no_huge_state() {
     assert!(heard.contains(&"firing StratumRuleFailed".into()) && heard.iter().all_unique());
     let received = world.received.lock();
     assert!(received.iter().all(|it| it.2.to_string().len() < 3 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_measure_that_is_never_a_number_says_so() {
+    let world = World::new(&[("cart", 0..1000)]);
+    *world.has_texts.lock() = true;
+    world.save("odd", json!({ "above": 100 })).await;
+    let _node = world.start("a");
+    world.until(60).await;
+    assert_eq!(world.heard(), ["firing StratumRuleFailed"]);
+    assert_eq!(world.status().await["state"], "failing");
+    *world.has_texts.lock() = false;
+    world.until(120).await;
+    assert_eq!(world.status().await["state"], "ok");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_find_no_memory_say_so_and_fire_once_there_is_some() {
+    let world = World::new(&[("cart", 0..100), ("shop", 50..1000)]);
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for (name, seconds) in names.iter().zip(30..) {
+        let rule = json!({ "above": 0, "window": format!("{seconds}s") });
+        world.save(name, rule).await;
+    }
+    // For about nine of the twelve alerts.
+    let _node = world.start_with("a", 18_000);
+    world.until(100).await;
+    let firing = world.managed().into_iter().counts();
+    assert_eq!(firing["cart"], 6);
+    assert!(
+        firing["-"] > 0 && firing["-"] + firing["shop"] == 6,
+        "{firing:?}"
+    );
+    world.until(300).await;
+    assert_eq!(world.managed(), ["shop"; 6]);
 }

@@ -122,6 +122,7 @@ pub fn evaluate_alerts(
     node: AppState,
     address: String,
     notifier: Notifier,
+    states_bytes_max: usize,
 ) -> (Router, impl Future<Output = ()>) {
     let (has_receivers, changed) = (notifier.has_receivers(), Arc::new(Notify::new()));
     let to_wake = changed.clone();
@@ -142,7 +143,14 @@ pub fn evaluate_alerts(
             address,
             has_receivers,
         };
-        stratum_alerts::run(Arc::new(evaluator), library, notifier, changed).await;
+        stratum_alerts::run(
+            Arc::new(evaluator),
+            library,
+            notifier,
+            changed,
+            states_bytes_max,
+        )
+        .await;
     };
     (peer_routes, work)
 }

@@ -46,6 +46,8 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(750);
 /// The tier leaves the cache of ranges at least this much disk, since that could not use less.
 const CACHE_DISK_BYTES_MIN: u64 = 64 << 20;
 const TIER_BYTES_MIN: u64 = 16 << 20;
+/// Of `--memory`. An alert that fires takes about 2 kB, and a group that is watched half of that.
+const ALERT_STATES_DIVISOR: u64 = 16;
 /// Of `--memory`. Each takes a kilobyte or two on its home, and a fifth of that on every other node.
 const BYTES_PER_TIER_OBJECT: u64 = 256 << 10;
 /// For a machine that does not tell its size.
@@ -244,8 +246,12 @@ impl Server {
             let for_clients = stratum_api::routes(node.clone(), Default::default());
             peer_routes = peer_routes.merge(stratum_api::peer_routes(for_clients));
             let notifier = crate::notifications::notifier(flags, &advertise)?;
-            let (routes, work) =
-                stratum_api::evaluate_alerts(node.clone(), advertise.clone(), notifier);
+            let (routes, work) = stratum_api::evaluate_alerts(
+                node.clone(),
+                advertise.clone(),
+                notifier,
+                (self.memory_bytes / ALERT_STATES_DIVISOR) as usize,
+            );
             (peer_routes, alerts) = (peer_routes.merge(routes), Some(work));
             tokio::spawn(follow_query_nodes(
                 catalog.clone(),

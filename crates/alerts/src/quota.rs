@@ -1,0 +1,75 @@
+//! What one tenant's rules may take of a node, so that they hold up no other's and cannot exhaust its memory.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use tokio::sync::Semaphore;
+
+/// Rules that are due at once must not take all of a node's places for queries.
+const SEARCHES_MAX: usize = 8;
+
+pub struct Quota {
+    pub searches: Semaphore,
+    /// Of the series that its groups watch, their alerts, and the notifications that are unsent.
+    bytes: AtomicUsize,
+    bytes_max: AtomicUsize,
+    groups: AtomicUsize,
+}
+
+impl Quota {
+    pub fn new(bytes_max: usize) -> Arc<Self> {
+        Arc::new(Self {
+            searches: Semaphore::new(SEARCHES_MAX),
+            bytes: 0.into(),
+            bytes_max: bytes_max.into(),
+            groups: 0.into(),
+        })
+    }
+
+    /// What is held beyond it stays, and nothing is added.
+    pub fn set_bytes_max(&self, bytes: usize) {
+        self.bytes_max.store(bytes, Relaxed);
+    }
+}
+
+/// What one group of rules holds of a quota, until it is dropped.
+pub struct Reservation {
+    pub quota: Arc<Quota>,
+    bytes: usize,
+}
+
+impl Reservation {
+    pub fn new(quota: Arc<Quota>) -> Self {
+        quota.groups.fetch_add(1, Relaxed);
+        Self { quota, bytes: 0 }
+    }
+
+    /// Returns whether there was room.
+    pub fn try_grow(&mut self, more: usize) -> bool {
+        let bytes_max = self.quota.bytes_max.load(Relaxed);
+        let grown = |all: usize| Some(all + more).filter(|it| *it <= bytes_max);
+        let fits = (self.quota.bytes.fetch_update(Relaxed, Relaxed, grown)).is_ok();
+        self.bytes += if fits { more } else { 0 };
+        fits
+    }
+
+    /// To what the group does hold, whether or not that fits.
+    pub fn resize(&mut self, bytes: usize) {
+        self.quota.bytes.fetch_add(bytes, Relaxed);
+        (self.quota.bytes).fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
+    }
+
+    /// Histories have a quarter as much again, in equal parts, so that they never keep an alert out.
+    pub fn history_bytes_max(&self) -> usize {
+        self.quota.bytes_max.load(Relaxed) / 4 / self.quota.groups.load(Relaxed)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
+        self.quota.groups.fetch_sub(1, Relaxed);
+    }
+}
