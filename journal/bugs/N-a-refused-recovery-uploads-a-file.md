@@ -1,8 +1,11 @@
 # N: A recovery that refuses has uploaded a file
 
-- **State:** open
-- **Test:** `simulation::seeds::the_invariants_hold_while_files_travel_with_their_commits` fails on seed 47, with "a refusal changed the store".
+- **State:** fixed
+- **Test:** `simulation::seeds::the_invariants_hold_while_files_travel_with_their_commits`, which failed on seed 47 with "a refusal changed the store"
 
-By reading: `recover_in` calls `redo_logged_files` before it judges the store. So a file that only the copy of the last commit holds is in the bucket after a refusal, though the runbook says that nothing has changed.
+## Cause
+A small file travels inside its commit, and the leader uploads it. If the leader dies between, only the copy of that commit holds the file. A recovery uploaded it first, so as to find it in its listing, and judged the store afterwards. Deleting it again on a refusal would delete a live file.
 
-Deleting it again would delete a live file. The recovery should instead list and open such files from the copy, as `verify` and `backup` do, and upload them only once it has decided to write.
+## Fix
+The recovery lists and opens such files from the copy, as `verify` and `backup` do, and uploads them once it has decided to go on.
+The deciding is now apart (`recover::decision`). It is given no bucket, and only a view of the data files that cannot write. The half that writes needs its `Decision`.

@@ -547,4 +547,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-paused-adoption-doubles-a-retry.md) | An adoption that is paused past the id window doubles a retry | fixed | `tests::late_retries::an_adoption_that_was_paused_past_the_window_doubles_no_retry` |
 | [N](N-a-slow-close-hides-an-outdated-catalog.md) | A node on an outdated catalog does not exit, if that closes slowly | fixed | `simulation::recoveries::an_outdated_catalog_is_reported_however_slowly_it_closes` |
 | [N](N-one-row-cancels-two-logs-without-a-time.md) | After the id window, one stored log without a time cancels two equal ones | fixed | `rows_leave_out_all_that_expired_ids_would_and_nothing_that_is_not_stored` |
-| [N](N-a-refused-recovery-uploads-a-file.md) | A recovery that refuses has uploaded a file | open | `simulation::seeds::the_invariants_hold_while_files_travel_with_their_commits` |
+| [N](N-a-refused-recovery-uploads-a-file.md) | A recovery that refuses has uploaded a file | fixed | `simulation::seeds::the_invariants_hold_while_files_travel_with_their_commits` |
+| [N](N-a-copy-is-spent-on-a-twin-that-is-kept.md) | Rows keep a log without a time that ids would leave out | fixed | `selection::tests::by_rows::a_stored_log_without_a_time_is_not_spent_on_a_twin_that_is_kept` |
+| [N](N-lost-tombstones-undo-a-purge.md) | A recovery without a purge's tombstones brings its records back | fixed | `accidents::purges::no_purge_is_undone_in_silence_for_want_of_its_tombstones` |

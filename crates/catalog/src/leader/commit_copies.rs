@@ -196,6 +196,7 @@ impl CommitCopies {
         let mut copy = CommitCopy {
             operations,
             names_all_files: true,
+            purges: state.unerased_purges(),
             ..CommitCopy::of(head, self.context.settings, self.opened)
         };
         self.name_files(state, names, &mut copy);

@@ -93,8 +93,10 @@ pub struct CommitCopy {
     pub level: Level,
     /// Short-lived ids within this may have been dropped.
     pub id_cutoff: Cutoff,
+    /// The tombstones of the purges that are not erased yet. Of a recovery: also those that it gave up.
+    pub purges: Vec<ObjectName>,
 }
-message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 71 rules, 180 level, 67 id_cutoff });
+message!(CommitCopy { 1 operations, 2 opened, 3 settings, 4 retention, 5 dropped_before, 6 rows, 7 files, 8 earlier, 9 checkpoint, 10 has_doubts, 11 names_all_files, 12 unreadable, 13 is_of_recovery, 14 epochs, 15 stamped_until, 16 number, 17 time, 18 losses, 71 rules, 180 level, 67 id_cutoff, 72 purges });
 
 impl CommitCopy {
     /// With no operations or files.
@@ -121,6 +123,7 @@ impl CommitCopy {
             losses: Vec::new(),
             level: head.level,
             id_cutoff: head.timeline.id_cutoff(),
+            purges: Vec::new(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use stratum_dedup::Ids;
 use stratum_model::{Entry, ObjectName, Version};
 
@@ -15,8 +16,8 @@ use crate::{
 /// What a recovery needs done to data files, of whose insides the catalog knows nothing.
 #[async_trait]
 pub trait DataFiles: Lineages {
-    /// Reads all of the file.
-    async fn open(&self, file: &ObjectName) -> Result<Opened>;
+    /// Reads all of the file. If it is not in the bucket yet, `logged` is its content.
+    async fn open(&self, file: &ObjectName, logged: Option<&Bytes>) -> Result<Opened>;
     /// For each row of `file`, whether an equal row of the `others` is left to cancel it.
     async fn repeats(&self, file: &Entry, others: &[Arc<Entry>], by: Equality)
     -> Result<Vec<bool>>;
@@ -28,6 +29,28 @@ pub trait DataFiles: Lineages {
 
     /// Reads the tombstones of a purge. `None` if they are damaged.
     async fn tombstones(&self, object: &ObjectName) -> Result<Option<Box<dyn Tombstones>>>;
+}
+
+/// All that a recovery may ask of [`DataFiles`] while it may still refuse. None of it writes.
+#[derive(Clone, Copy)]
+pub(super) struct ReadOnly<'a>(&'a dyn DataFiles);
+
+impl<'a> ReadOnly<'a> {
+    pub fn of(files: &'a dyn DataFiles) -> Self {
+        Self(files)
+    }
+
+    pub fn lineages(self) -> &'a dyn Lineages {
+        self.0
+    }
+
+    pub async fn open(self, file: &ObjectName, logged: Option<&Bytes>) -> Result<Opened> {
+        self.0.open(file, logged).await
+    }
+
+    pub async fn are_sound(self, tombstones: &ObjectName) -> Result<bool> {
+        Ok(self.0.tombstones(tombstones).await?.is_some())
+    }
 }
 
 /// Those of one purge.

@@ -11,7 +11,7 @@ use stratum_model::{ObjectName, Version};
 use crate::{
     env::Bucket,
     error::Result,
-    leader::{CommitCopy, CopyName, LoggedFiles},
+    leader::{CommitCopy, CopyName, LoggedFiles, OnlyLogged},
     rebuild::{Checkpoint, FileInventory, LiveList, RecoveryWarning, missing_among},
 };
 
@@ -79,14 +79,15 @@ impl LastCommit {
         })
     }
 
-    /// Uploads the files that only the copies hold, and returns whether there were any. Those of an old
+    /// The files that only the copies hold, since their leader died before it uploaded them. Those of an old
     /// copy may have been merged and deleted since.
-    pub async fn redo_logged_files(&self, bucket: &dyn Bucket) -> Result<bool> {
-        let mut has_uploaded = false;
+    pub async fn only_logged(&self, bucket: &dyn Bucket) -> Result<OnlyLogged> {
+        let mut files = OnlyLogged::new();
         for copy in self.copies.iter().filter(|_| self.is_current) {
-            has_uploaded |= LoggedFiles::of(&copy.operations).redo(bucket).await?;
+            let missing = LoggedFiles::of(&copy.operations).missing(bucket).await?;
+            files.extend(missing.iter().map(|it| (it.0.clone(), it.1.clone())));
         }
-        Ok(has_uploaded)
+        Ok(files)
     }
 
     /// Each copy, with the files that it and its earlier ones name, unless one of those is lost.

@@ -2,10 +2,10 @@
 //! the old one.
 //!
 //! 1. Take the lead, as a node would, and hold it to the end. If the store is a backup, restore that.
-//!    If a leader died between the copy of its last commit and a file that this holds, upload the file.
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
-//!    (`rebuild`). If that leaves a doubt, stop, unless told to go on. Nothing has changed so far.
-//! 3. Files that repeat some rows of another are written again without them, as are those with purged rows (`purges`).
+//!    (`rebuild`). If that leaves a doubt, stop, unless told to go on (`decision`). Nothing has changed so far.
+//! 3. If a leader died between the copy of its last commit and a file that this holds, upload the file.
+//!    Files that repeat some rows of another are written again without them, as are those with purged rows (`purges`).
 //! 4. Write a commit's copy. Its version is the bucket's time in microseconds, so that no other
 //!    recovery, of any copy, has used it. From here on nodes refuse the old catalog as out of date.
 //! 5. Gather the ids (`valid_ids`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
@@ -18,6 +18,7 @@
 //! are unknown to the new catalog, and wait out the grace, or if they are foreign files the retention.
 
 mod data_files;
+mod decision;
 mod keeping;
 mod last_commit;
 mod purges;
@@ -39,14 +40,16 @@ use stratum_model::{Nanos, Version};
 use stratum_store::Store;
 use tokio::time::sleep;
 
-pub use self::{
-    data_files::{DataFiles, Equality, Opened, Tombstones},
-    report::{InDoubt, Progress, Recovery},
-};
 use self::{
+    data_files::ReadOnly,
+    decision::decide,
     rebuilt::Rebuilt,
     recovered_ids::{RecoveredIds, Sources},
     surviving::SurvivingObjects,
+};
+pub use self::{
+    data_files::{DataFiles, Equality, Opened, Tombstones},
+    report::{InDoubt, Progress, Recovery},
 };
 use crate::{
     backup::restore::{Restorer, restore},
@@ -94,12 +97,15 @@ pub(crate) async fn recover_in(
         restore(context, &leadership, Restorer::Recovery).await?;
         progress(Progress::Listing);
         let mut surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
-        if surviving.last_commit.redo_logged_files(bucket).await? {
-            surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
-        }
         surviving.adopt_settings(known_settings)?;
-        surviving.open_files(files, in_doubt, progress).await?;
-        let mut rebuilt = Rebuilt::from(&surviving, context, files, in_doubt).await?;
+        let read_only = ReadOnly::of(files);
+        surviving.open_files(read_only, in_doubt, progress).await?;
+        let decision = decide(&surviving, read_only, in_doubt).await?;
+
+        for (file, content) in &surviving.only_logged {
+            bucket.put(file, content.clone()).await?;
+        }
+        let mut rebuilt = Rebuilt::from(&surviving, context, files, decision).await?;
         let settings = surviving.settings();
         rebuilt.recovery.has_new_settings = settings.is_none();
         let settings = settings.unwrap_or_default();
@@ -120,6 +126,8 @@ pub(crate) async fn recover_in(
         manifest.restore(bucket).await?;
         manifest.raise_format(bucket, level).await?;
         let mut copy = CommitCopy::of(state.head(), settings, now);
+        copy.purges = state.unerased_purges();
+        copy.purges.extend_from_slice(&rebuilt.recovery.lost_purges);
         copy.is_of_recovery = true;
         copy.has_doubts = !rebuilt.recovery.warnings.is_empty();
         copy.unreadable.clone_from(&rebuilt.recovery.unreadable);

@@ -10,7 +10,7 @@ use stratum_model::{Entry, Kind, PurgeState, Version};
 
 use super::{DataFiles, Recovery, keeping::new_name, surviving::SurvivingObjects};
 use crate::{
-    error::Result,
+    error::{CatalogError, Result},
     leader::{
         Context, Marks,
         rewrite::{self, Draft},
@@ -32,10 +32,6 @@ impl Recovery {
             .map_or(&[][..], |it| &it.live);
         let saved_purges =
             Vec::from_iter(saved.iter().filter(|it| it.object.kind == Kind::Tombstones));
-        let lost = saved_purges
-            .iter()
-            .filter(|it| !surviving.tombstones.contains(&it.object));
-        self.damaged.extend(lost.map(|it| it.object.to_string()));
         if surviving.tombstones.is_empty() {
             return Ok(());
         }
@@ -50,10 +46,13 @@ impl Recovery {
         let mut draft = Entries::default();
         draft.add(std::mem::take(&mut self.live));
         for object in &surviving.tombstones {
-            let Some(tombstones) = files.tombstones(object).await? else {
-                self.damaged.push(object.to_string());
+            if self.lost_purges.contains(object) {
                 continue;
-            };
+            }
+            let tombstones = files.tombstones(object).await?;
+            let tombstones = tombstones.ok_or_else(|| {
+                CatalogError::unavailable(format!("{object} has just been damaged"))
+            })?;
             let (purge, known) = (
                 tombstones.entry(),
                 saved_purges.iter().find(|it| it.object == *object),

@@ -12,18 +12,19 @@ use stratum_model::{DAY, Entry, Kind, Nanos, TimeRange, Version, nanos};
 
 use super::{
     data_files::{DataFiles, Equality},
+    decision::Decision,
     keeping::cut,
-    report::{InDoubt, Recovery},
+    report::Recovery,
     stored_before::StoredBefore,
     surviving::SurvivingObjects,
     valid_ids::find_valid_ids,
 };
 use crate::{
     env::Condition,
-    error::{CatalogError, Result},
+    error::Result,
     leader::{self, Context, DAMAGED_FOLDER},
     provenance::{self, Baseline, Epoch, ValidIds},
-    rebuild::{Flushed, RecoveryWarning, rebuild, rebuild_foreign_files},
+    rebuild::{Flushed, RecoveryWarning, rebuild_foreign_files},
     settings::Settings,
     state::{
         ClusterClock, DISAGREEMENT_MIN, Head, Level, READING_LAG_MAX, Record, RuleHistory, State,
@@ -33,7 +34,6 @@ use crate::{
 
 /// Ten years. It stands in for a retention that is not known, and so must hide nothing, now or later.
 const RETENTION_IF_UNKNOWN: Duration = Duration::from_hours(87_660);
-const WARNINGS_SHOWN_MAX: usize = 20;
 
 /// All that goes into the new catalog.
 pub(super) struct Rebuilt<'a> {
@@ -47,27 +47,12 @@ impl<'a> Rebuilt<'a> {
         surviving: &'a SurvivingObjects,
         context: &Context,
         files: &dyn DataFiles,
-        in_doubt: InDoubt,
+        Decision {
+            mut plan,
+            lost_purges,
+        }: Decision<'a>,
     ) -> Result<Self> {
         let (checkpoint, inventory) = (surviving.checkpoint_of_files(), &surviving.inventory);
-        let mut plan = rebuild(checkpoint, inventory, files, surviving.dropped_before()).await?;
-        if !surviving.last_commit.is_current {
-            plan.warnings.push(RecoveryWarning::CommitsLost);
-        } else if plan.warnings.is_empty() {
-            plan.warnings =
-                (surviving.last_commit).losses(checkpoint, inventory, plan.rows_found());
-        }
-        let foreign = surviving.foreign.present.iter().sorted();
-        plan.warnings
-            .extend(foreign.cloned().map(RecoveryWarning::Foreign));
-        let misplaced = surviving
-            .misplaced
-            .iter()
-            .map(|it| it.0.entry.object.clone());
-        (plan.warnings).extend(misplaced.sorted().map(RecoveryWarning::Misplaced));
-        if in_doubt != InDoubt::KeepAll && !plan.warnings.is_empty() {
-            return Err(refusal(&plan.warnings));
-        }
         plan.keep_uncommitted_if_in_doubt(inventory, files, surviving.dropped_before())
             .await?;
 
@@ -83,6 +68,7 @@ impl<'a> Rebuilt<'a> {
             unconfirmed: plan.unconfirmed,
             refused: plan.refused,
             warnings: plan.warnings,
+            lost_purges,
             damaged: surviving.damaged.clone(),
             ids_lost_before: surviving.ids_lost_before(),
             ..Recovery::default()
@@ -358,23 +344,4 @@ impl<'a> Rebuilt<'a> {
         self.recovery.is_retention_known = surviving.last_commit.is_current;
         state
     }
-}
-
-fn refusal(warnings: &[RecoveryWarning]) -> CatalogError {
-    let mut lines = Vec::from_iter(
-        warnings
-            .iter()
-            .take(WARNINGS_SHOWN_MAX)
-            .map(RecoveryWarning::to_string),
-    );
-    if warnings.len() > lines.len() {
-        lines.push(format!("and {} more", warnings.len() - lines.len()));
-    }
-    CatalogError::Unusable(format!(
-        "more than its catalog is lost, so a recovery could lack records or hold some twice:\n  {}\n\
-         Nothing has been changed. If the bucket keeps versions, or there is a backup, put back \
-         those files and the newest objects of checkpoints/ and commits/, and run this again. \
-         Otherwise run it with --keep-all, which keeps every record that any sound file holds, even if twice",
-        lines.join("\n  ")
-    ))
 }

@@ -56,6 +56,8 @@ pub struct Recovery {
     pub purged: u64,
     /// The files that had those. It had taken them in, so they are accounted for like live ones.
     pub replaced_by_purges: Vec<ObjectName>,
+    /// Tombstones that are gone or damaged, and are given up. Their records may be back, or come back with a retry.
+    pub lost_purges: Vec<ObjectName>,
     /// If there are none, the store has every acknowledged record once.
     pub warnings: Vec<RecoveryWarning>,
     /// Live files that may repeat rows of others.

@@ -11,14 +11,14 @@ use stratum_dedup::{Cutoff, Ids, Manifest, Shard};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Tenant, Version};
 
 use super::{
-    data_files::DataFiles,
+    data_files::ReadOnly,
     last_commit::LastCommit,
     report::{InDoubt, Progress},
 };
 use crate::{
     env::Bucket,
     error::{CatalogError, Result},
-    leader::{CopyName, Mark},
+    leader::{CopyName, Mark, OnlyLogged},
     rebuild::{
         Accounts, Checkpoint, FileInventory, LiveList, Markers, Upload, drop_older_generations,
         drop_replaced_inputs, files_to_open, files_to_search,
@@ -37,6 +37,8 @@ pub(super) struct SurvivingObjects {
     pub is_checkpoint_overruled: bool,
     /// Every data file.
     pub present: HashSet<ObjectName>,
+    /// Those of them that are not in the bucket yet.
+    pub only_logged: OnlyLogged,
     /// Those of every purge, oldest first.
     pub tombstones: Vec<ObjectName>,
     pub inventory: FileInventory,
@@ -63,16 +65,17 @@ impl SurvivingObjects {
     /// The lease knows of `version_min`.
     pub async fn find(bucket: &dyn Bucket, version_min: Version) -> Result<Self> {
         let id_segments = bucket.id_segments();
-        let ((checkpoints, mut damaged), objects, marks, copies, (segments, damaged_segments)) = futures::try_join!(
-            Checkpoint::load(bucket),
-            bucket.objects_with_lengths().try_collect::<HashMap<_, _>>(),
-            Mark::list(bucket),
-            CopyName::list(bucket),
-            async {
-                let rebuilt = Manifest::rebuild(&*id_segments, Version(0)).await;
-                rebuilt.map_err(CatalogError::unavailable)
-            },
-        )?;
+        let ((checkpoints, mut damaged), mut objects, marks, copies, (segments, damaged_segments)) =
+            futures::try_join!(
+                Checkpoint::load(bucket),
+                bucket.objects_with_lengths().try_collect::<HashMap<_, _>>(),
+                Mark::list(bucket),
+                CopyName::list(bucket),
+                async {
+                    let rebuilt = Manifest::rebuild(&*id_segments, Version(0)).await;
+                    rebuilt.map_err(CatalogError::unavailable)
+                },
+            )?;
         damaged.extend(damaged_segments.iter().map(ToString::to_string));
         let checkpoint = checkpoints.first();
         let versions = objects.keys().map(|object| object.began);
@@ -83,6 +86,8 @@ impl SurvivingObjects {
             .chain(Checkpoint::newest(bucket).await?.map(|it| it.version))
             .fold(version_min, Ord::max);
         let last_commit = LastCommit::read(bucket, &copies, newest, checkpoint).await?;
+        let only_logged = last_commit.only_logged(bucket).await?;
+        objects.extend(only_logged.keys().map(|it| (it.clone(), None)));
         let mut last_live = LiveList::read(bucket).await?;
         if let Some(list) = &mut last_live {
             last_commit.extend(list, newest, checkpoint.map(|it| it.version));
@@ -123,6 +128,7 @@ impl SurvivingObjects {
             checkpoints,
             is_checkpoint_overruled,
             present: present.clone(),
+            only_logged,
             tombstones,
             foreign: FileInventory::default(),
             misplaced: Vec::new(),
@@ -147,7 +153,7 @@ impl SurvivingObjects {
 
     pub async fn open_files(
         &mut self,
-        files: &dyn DataFiles,
+        files: ReadOnly<'_>,
         in_doubt: InDoubt,
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<()> {
@@ -155,6 +161,7 @@ impl SurvivingObjects {
         let present: HashSet<_> = self.present.iter().map(|it| it.unique).collect();
         let listed = self.checkpoints.iter().flat_map(|it| &it.live);
         let footers: HashMap<_, _> = listed.map(|it| (&it.object, it.footer)).collect();
+        let only_logged = self.only_logged.clone();
         // Such a one may be another file, and whole.
         let short = (self.inventory.damaged.iter()).filter(|_| in_doubt == InDoubt::KeepAll);
         let mut short = short.cloned().sorted().collect_vec();
@@ -182,7 +189,10 @@ impl SurvivingObjects {
             }
             let of = done + to_open.len();
             let mut opened = stream::iter(to_open)
-                .map(async |file| files.open(&file).await.map(|opened| (file, opened)))
+                .map(async |file| {
+                    let opened = files.open(&file, only_logged.get(&file)).await;
+                    opened.map(|opened| (file, opened))
+                })
                 .buffered(FILES_AT_ONCE_MAX);
             while let Some((file, opened)) = opened.try_next().await? {
                 let (mut upload, is_damaged) = (opened.upload, opened.is_damaged);

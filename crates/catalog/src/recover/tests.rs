@@ -21,14 +21,14 @@ struct Flushes(Vec<Upload>);
 #[async_trait]
 impl Lineages for Flushes {
     async fn ids(&self, file: &Upload) -> Result<Bytes> {
-        let opened = self.open(&file.entry.object).await?;
+        let opened = self.open(&file.entry.object, None).await?;
         Ok(opened.upload.unwrap().lineage.ids)
     }
 }
 
 #[async_trait]
 impl DataFiles for Flushes {
-    async fn open(&self, file: &ObjectName) -> Result<Opened> {
+    async fn open(&self, file: &ObjectName, _: Option<&Bytes>) -> Result<Opened> {
         Ok(Opened {
             upload: self.0.iter().find(|it| it.entry.object == *file).cloned(),
             is_damaged: false,

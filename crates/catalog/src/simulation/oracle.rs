@@ -131,6 +131,12 @@ impl Oracle {
         self.objects.insert(object.clone(), rows).is_none()
     }
 
+    /// How a file describes itself, in the bucket or within its commit.
+    pub fn upload(&self, object: &ObjectName) -> &Upload {
+        let carried = || &self.carried.as_ref().expect("it was uploaded")[object].0;
+        self.evidence.uploads.get(object).unwrap_or_else(carried)
+    }
+
     pub fn in_bucket(&self, object: &ObjectName) -> Option<&Vec<Row>> {
         (self.objects.get(object)).filter(|_| !self.only_logged.contains(object))
     }

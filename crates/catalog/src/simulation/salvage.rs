@@ -400,19 +400,24 @@ pub struct Files(pub Arc<Universe>);
 #[async_trait]
 impl Lineages for Files {
     async fn ids(&self, file: &Upload) -> Result<Bytes> {
-        let uploads = &self.0.oracle.lock().evidence.uploads;
-        Ok(uploads[&file.entry.object].lineage.ids.clone())
+        let oracle = self.0.oracle.lock();
+        Ok(oracle.upload(&file.entry.object).lineage.ids.clone())
     }
 }
 
 #[async_trait]
 impl DataFiles for Files {
-    async fn open(&self, file: &ObjectName) -> Result<Opened> {
+    async fn open(&self, file: &ObjectName, logged: Option<&Bytes>) -> Result<Opened> {
         sleep(self.0.millis(5..60)).await;
         let oracle = self.0.oracle.lock();
+        let is_given = logged.is_some() || !oracle.only_logged.contains(file);
+        assert!(
+            is_given,
+            "{file} is sought in the bucket before it is there"
+        );
         let damage = oracle.damaged.get(file);
         Ok(Opened {
-            upload: (damage != Some(&false)).then(|| oracle.evidence.uploads[file].clone()),
+            upload: (damage != Some(&false)).then(|| oracle.upload(file).clone()),
             is_damaged: damage.is_some(),
         })
     }

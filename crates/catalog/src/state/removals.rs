@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use stratum_model::{
-    Class, ClassId, Entry, Expiry, Kind, Nanos, Region, RetentionPolicy, Signal, Tenant, TimeRange,
-    Version,
+    Class, ClassId, Entry, Expiry, Kind, Nanos, ObjectName, PurgeState, Region, RetentionPolicy,
+    Signal, Tenant, TimeRange, Version,
 };
 
-use super::{history::Head, rules::RuleHistory, snapshot::Snapshot};
+use super::{State, history::Head, rules::RuleHistory, snapshot::Snapshot};
 
 /// A snapshot's part of the head.
 #[derive(Clone, Default)]
@@ -35,6 +35,16 @@ impl Removals {
             last: head.last_removal.min(version),
             ..Self::default()
         }
+    }
+}
+
+impl State {
+    /// The names of their tombstones.
+    pub fn unerased_purges(&self) -> Vec<ObjectName> {
+        let snapshot = self.snapshot();
+        let purges = snapshot.all_purges();
+        let unerased = purges.filter(|it| !matches!(it.purge_state(), Some(PurgeState::Erased(_))));
+        unerased.map(|it| it.object.clone()).collect()
     }
 }
 

@@ -29,7 +29,7 @@ const HASHED_ROWS_MAX: u64 = 1 << 23;
 const SHARE_ROWS: u64 = 1 << 23;
 const COMPARED_AT_ONCE_MAX: usize = 8;
 const KNOWN_BY_ROWS: &str = "Records that are sent again are known by their rows instead, but a log that has no time of its own may be stored twice.";
-/// The store can be served, but may lack records or hold some twice.
+/// The store can be served, but may lack records, hold some twice, or hold purged ones.
 const EXIT_IN_DOUBT: u8 = 3;
 
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ pub struct Args {
     /// The store. No node may be running on it
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     store: String,
-    /// Goes on even if data files, checkpoints or commits/ are lost too, and keeps every record that
+    /// Goes on even if data files, tombstones, checkpoints or commits/ are lost too, and keeps every record that
     /// any sound file holds. If some may then be missing or there twice, it exits with 3
     #[arg(long)]
     keep_all: bool,
@@ -78,6 +78,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let files = Files {
         store: store.clone(),
         lineages: Mutex::default(),
+        logged_ids: Mutex::default(),
         hashed: Mutex::default(),
     };
     let recovery = stratum_catalog::recover(store, &files, in_doubt, &show).await?;
@@ -85,10 +86,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("Older data files were not read. Run `stratum verify` to check them.");
     }
     report(&recovery);
-    Ok(match recovery.warnings.is_empty() {
-        true => ExitCode::SUCCESS,
-        false => ExitCode::from(EXIT_IN_DOUBT),
-    })
+    Ok(
+        match recovery.warnings.is_empty() && recovery.lost_purges.is_empty() {
+            true => ExitCode::SUCCESS,
+            false => ExitCode::from(EXIT_IN_DOUBT),
+        },
+    )
 }
 
 fn report(recovery: &Recovery) {
@@ -164,6 +167,10 @@ fn report(recovery: &Recovery) {
         &recovery.warnings,
     );
     list(
+        "These tombstones are gone or damaged. The records of their purges may be back, or come back with a retry. Purge them again:",
+        &recovery.lost_purges,
+    );
+    list(
         "These files are kept, but may hold records that others hold too:",
         &recovery.doubtful,
     );
@@ -197,6 +204,8 @@ struct Files {
     store: Store,
     /// The place of the lineage in each file that has been opened.
     lineages: Mutex<HashMap<ObjectName, Extent>>,
+    /// The ids in the lineages of those that were not in the bucket.
+    logged_ids: Mutex<HashMap<ObjectName, Bytes>>,
     hashed: Mutex<Hashed>,
 }
 
@@ -265,6 +274,9 @@ impl Files {
 #[async_trait]
 impl Lineages for Files {
     async fn ids(&self, Upload { entry, .. }: &Upload) -> Result<Bytes> {
+        if let Some(ids) = self.logged_ids.lock().get(&entry.object) {
+            return Ok(ids.clone());
+        }
         let (extents, reads) = ([self.lineages.lock()[&entry.object]], Reads::default());
         let read = self
             .store
@@ -277,15 +289,21 @@ impl Lineages for Files {
 
 #[async_trait]
 impl DataFiles for Files {
-    async fn open(&self, file: &ObjectName) -> Result<Opened> {
+    async fn open(&self, file: &ObjectName, logged: Option<&Bytes>) -> Result<Opened> {
         let mut upload = None;
         for _ in 0..ATTEMPTS {
-            let whole = self.download(file).await?;
+            let whole = match logged {
+                Some(content) => content.clone(),
+                None => self.download(file).await?,
+            };
             let checked = stratum_format::describe(file, &whole).and_then(|described| {
                 self.lineages
                     .lock()
                     .insert(file.clone(), described.lineage_at);
                 let (entry, lineage) = (Arc::new(described.entry), described.lineage);
+                if logged.is_some() {
+                    (self.logged_ids.lock()).insert(file.clone(), lineage.ids.clone());
+                }
                 verify_checksums(&upload.insert(Upload { entry, lineage }).entry, &whole).map(drop)
             });
             match checked {

@@ -95,3 +95,37 @@ async fn files_that_are_put_back_from_before_a_purge_are_purged_and_erased_again
     check_only_others_are_left(&bed, 90).await;
     assert_eq!(places_with_the_secret(&bed).await, Default::default());
 }
+
+#[tokio::test]
+async fn no_purge_is_undone_in_silence_for_want_of_its_tombstones() {
+    let mut bed = Bed::start([node("all")]).await;
+    bed.store(&leaky("pay", now() - HOUR, 100)).await;
+    until_purge_is(&bed, &purge_the_secret(&bed).await, "removed").await;
+    stop(&mut bed).await;
+    let mut tombstones = copy_of(&bed, "tombstones/").await;
+    let try_to_recover = |flags: &[&str], code, expected| {
+        let output = bed.cluster.nodes[0]
+            .command("recover")
+            .args(flags)
+            .output()
+            .unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(code), "{said}");
+        assert!(
+            said.contains("tombstones/") && said.contains(expected),
+            "{said}"
+        );
+    };
+    for folder in ["catalog/", "tombstones/"] {
+        lose_all(&bed, folder).await;
+    }
+    try_to_recover(&[], 1, "purged records could come back");
+    tombstones.values_mut().for_each(|bytes| bytes[0] ^= 1);
+    put_all(&bed, &tombstones).await;
+    try_to_recover(&[], 1, "purged records could come back");
+    try_to_recover(&["--keep-all"], 3, "Purge them again");
+
+    bed.cluster.start_stopped().await.unwrap();
+    until_purge_is(&bed, &purge_the_secret(&bed).await, "removed").await;
+    check_only_others_are_left(&bed, 90).await;
+}
