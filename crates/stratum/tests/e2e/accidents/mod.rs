@@ -15,7 +15,7 @@ mod put_back;
 mod recovery;
 mod registrars;
 mod resending;
-mod salvage;
+pub mod salvage;
 
 use std::{cell::Cell, collections::BTreeMap};
 

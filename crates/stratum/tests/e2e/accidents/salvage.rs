@@ -37,7 +37,7 @@ pub(super) async fn run(bed: &Bed, command: &str, args: &[&str]) -> (i32, String
     (output.status.code().unwrap(), said.unwrap())
 }
 
-pub(super) async fn recover(bed: &Bed) -> String {
+pub async fn recover(bed: &Bed) -> String {
     let (code, said) = run(bed, "recover", &[]).await;
     assert_eq!(code, 0, "{said}");
     said

@@ -1,6 +1,7 @@
 //! What operators rely on.
 
 mod alerts;
+mod full_samples;
 mod logs;
 mod older_tokens;
 pub mod samples;

@@ -15,6 +15,7 @@ use stratum_lab::cluster::Store;
 use stratum_lab::s3::Family;
 
 use super::{
+    full_samples,
     upgrading::{levels, upgrade},
     verify::verify,
 };
@@ -22,11 +23,11 @@ use crate::bed::{BINARY, Bed, eventually, node};
 use crate::records::{attributes, log, logs_of, rfc3339, span, spans_of, trace_id};
 
 /// 2024-01-01.
-const START: u64 = 1_704_067_200_000_000_000;
-const SECOND: u64 = 1_000_000_000;
+pub const START: u64 = 1_704_067_200_000_000_000;
+pub const SECOND: u64 = 1_000_000_000;
 
 /// By their paths in the store, in hex.
-type Objects = BTreeMap<String, String>;
+pub type Objects = BTreeMap<String, String>;
 
 /// A hundred logs and spans, one a second.
 fn exports(batch: u64) -> [Export; 2] {
@@ -132,7 +133,7 @@ pub async fn check_answers(bed: &Bed) {
     }
 }
 
-async fn objects_of(bed: &Bed) -> Objects {
+pub async fn objects_of(bed: &Bed) -> Objects {
     let mut objects = Objects::new();
     for object in bed.bucket.objects(Store::S3_PREFIX).await.unwrap() {
         let bytes = bed.bucket.read(&object.path).await.unwrap();
@@ -160,9 +161,14 @@ fn samples() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/operation/samples")
 }
 
-fn read_sample(path: &Path) -> Objects {
+pub fn read_sample(path: &Path) -> Objects {
     let sample = std::fs::read(path).unwrap();
     serde_json::from_slice(&zstd::decode_all(&*sample).unwrap()).unwrap()
+}
+
+fn write_sample(path: &Path, objects: &Objects) {
+    let json = serde_json::to_vec(objects).unwrap();
+    std::fs::write(path, zstd::encode_all(&*json, 19).unwrap()).unwrap();
 }
 
 pub fn store_of_e3ae1b8() -> Objects {
@@ -171,17 +177,15 @@ pub fn store_of_e3ae1b8() -> Objects {
 
 #[tokio::test]
 async fn the_current_format_has_a_sample() {
-    let binary = std::env::var_os("STRATUM_SAMPLE_BIN").unwrap_or(BINARY.into());
-    let objects = objects_of(&fill_by(binary.into()).await).await;
-    let path = samples().join(format!("format-{}.json.zst", manifest(&objects)["format"]));
+    let binary = PathBuf::from(std::env::var_os("STRATUM_SAMPLE_BIN").unwrap_or(BINARY.into()));
+    let objects = objects_of(&fill_by(binary.clone()).await).await;
+    let name = format!("format-{}.json.zst", manifest(&objects)["format"]);
+    let [plain, full] = [samples(), full_samples::folder()].map(|folder| folder.join(&name));
     if std::env::var_os("WRITE_SAMPLE").is_some() {
-        std::fs::write(
-            &path,
-            zstd::encode_all(&*serde_json::to_vec(&objects).unwrap(), 19).unwrap(),
-        )
-        .unwrap();
+        write_sample(&plain, &objects);
+        write_sample(&full, &full_samples::make(binary).await);
     }
-    assert!(path.exists(), "run `make sample`");
+    assert!(plain.exists() && full.exists(), "run `make sample`");
 }
 
 #[tokio::test]
