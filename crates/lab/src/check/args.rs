@@ -27,6 +27,9 @@ pub struct Args {
     /// In each run [default: one of each kind].
     #[arg(long)]
     faults: Option<usize>,
+    /// Begin no more faults once the run has lasted this long.
+    #[arg(long)]
+    pub(super) stop_after: Option<humantime::Duration>,
     /// Draw from these kinds of fault only.
     #[arg(long, value_enum, value_delimiter = ',')]
     kinds: Vec<FaultKind>,

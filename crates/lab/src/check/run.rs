@@ -127,6 +127,9 @@ async fn inject(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> 
 
 async fn strike_all(args: &Args, rig: &Rig, load: &Arc<Load>) -> anyhow::Result<()> {
     for (turn, mut episode) in args.episodes(load.settings.seed).into_iter().enumerate() {
+        if (args.stop_after).is_some_and(|it| load.recorder.now() > it.as_secs_f64()) {
+            break;
+        }
         if let Some(step) = turn.checked_sub(2).filter(|_| args.upgrade_from.is_some()) {
             rig.upgrade(step, load).await?;
             if !recover(rig, load).await {
