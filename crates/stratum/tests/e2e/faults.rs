@@ -9,7 +9,7 @@ use crate::bed::BINARY;
 
 /// A run's bucket and proxies need thousands of file descriptors. If other tests used them up, the
 /// nodes would meet an outage that the judge knows nothing of.
-async fn check(seed: u64, more: &[&str]) {
+async fn check_at(rate: &str, seed: u64, more: &[&str]) {
     if passed_alone() {
         return;
     }
@@ -17,10 +17,14 @@ async fn check(seed: u64, more: &[&str]) {
         format!("--seed={seed}"),
         format!("--out={}/check-{seed}", env!("CARGO_TARGET_TMPDIR")),
     );
-    let args = ["check", "--rate=4000", "--server", BINARY, &seed, &out];
+    let args = ["check", "--rate", rate, "--server", BINARY, &seed, &out];
     check::run(check::Args::parse_from(args.iter().chain(more)))
         .await
         .unwrap();
+}
+
+async fn check(seed: u64, more: &[&str]) {
+    check_at("4000", seed, more).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -42,4 +46,18 @@ async fn every_promise_holds_through_each_accident() {
 #[tokio::test(flavor = "multi_thread")]
 async fn purges_and_rules_hold_under_the_faults_of_seed_4() {
     check(4, &["--removals", "--id-window=0s"]).await;
+}
+
+/// This seed puts the bucket's clock ahead, which once lost firings.
+#[tokio::test(flavor = "multi_thread")]
+async fn alerts_inputs_panels_and_backups_hold_under_the_faults_of_seed_8() {
+    let flags = [
+        "--alerts",
+        "--shippers",
+        "--backups",
+        "--scenario=oddities",
+        "--query-timeout-max=30s",
+        "--kinds=kill-leader,kill-all,pause-leader,partition,store-lost-replies,bucket-clock",
+    ];
+    check_at("500", 8, &flags).await;
 }
