@@ -5,7 +5,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | | |
 |---|---|
 | [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug; what the fixes cost; the runs against the promises |
-| [testing-alerts.md](testing-alerts.md), [testing-purges.md](testing-purges.md), [testing-queries.md](testing-queries.md), [testing-registrars.md](testing-registrars.md), [testing-sign-on.md](testing-sign-on.md), [testing-inputs.md](testing-inputs.md), [testing-loader.md](testing-loader.md), [testing-recovery.md](testing-recovery.md), [testing-search.md](testing-search.md), [testing-sql.md](testing-sql.md), [testing-upgrade.md](testing-upgrade.md), [testing-web.md](testing-web.md) | independent tests of release 0.2's changes: what was tried, and what broke |
+| [testing-promises.md](testing-promises.md), [testing-alerts.md](testing-alerts.md), [testing-purges.md](testing-purges.md), [testing-queries.md](testing-queries.md), [testing-registrars.md](testing-registrars.md), [testing-sign-on.md](testing-sign-on.md), [testing-inputs.md](testing-inputs.md), [testing-loader.md](testing-loader.md), [testing-recovery.md](testing-recovery.md), [testing-search.md](testing-search.md), [testing-sql.md](testing-sql.md), [testing-upgrade.md](testing-upgrade.md), [testing-web.md](testing-web.md) | independent tests of release 0.2's changes: what was tried, and what broke |
 | [leads.md](leads.md) | what was seen or suspected, and has no test yet |
 | [contradictions.md](contradictions.md) | where the documents disagreed, and which sentence won |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
