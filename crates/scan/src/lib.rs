@@ -35,6 +35,7 @@ mod footer_cache;
 mod interrupt;
 mod long_poll;
 mod look_up;
+mod matches;
 mod members;
 mod memory_pool;
 mod morsel;
