@@ -9,8 +9,8 @@ use arrow::{
 use stratum_format::{
     AttributeMap, Bloom, Column, Fixed, Footer, Key, KeyClass, Severities, Severity, Storage,
 };
-use stratum_model::{Digest, Signal, TimeRange, TimeRanges, TraceId};
-use stratum_plan::{Condition, Fact, Output, Postings, ScanRequest};
+use stratum_model::{Signal, TimeRange, TimeRanges, TraceId};
+use stratum_plan::{Condition, Fact, Postings, ScanRequest};
 
 use crate::{Columns, Compiler, Formula, Interrupt, Result, Selected, TraceBloom};
 
@@ -41,7 +41,6 @@ pub(crate) struct Filter {
     pub(crate) trace_bloom: Option<Arc<TraceBloom>>,
     /// Cheapest first.
     other_tests: Vec<Formula>,
-    fingerprint: Digest,
     names_ids: bool,
     /// Whether its ids are sought in bodies as something other than plain words.
     pub(crate) seeks_hidden_ids: bool,
@@ -93,8 +92,6 @@ impl Filter {
         let mut phrases = other_tests.iter().flat_map(|test| &test.phrases);
         let seeks_hidden_ids =
             (names_ids || has_id_in_body) && phrases.any(|it| it.may_be_masked());
-        let (predicate, nothing) = (request.predicate.clone(), Output::Rows(Vec::new()));
-        let only_predicate = ScanRequest::new(signal, TimeRange::ALL, predicate, nothing);
         Ok(Self {
             signal,
             window,
@@ -105,7 +102,6 @@ impl Filter {
             trace_tests,
             trace_bloom: None,
             other_tests,
-            fingerprint: Digest::of(only_predicate.encode()),
             names_ids,
             seeks_hidden_ids,
         })
@@ -131,9 +127,13 @@ impl Filter {
         }
     }
 
-    /// Stands for its whole predicate, if the rows that pass are worth caching (`matches`).
-    pub(crate) fn fingerprint(&self) -> Option<Digest> {
-        (!self.other_tests.is_empty() && !self.tests_traces()).then_some(self.fingerprint)
+    /// For rows that are known to pass, if they are in its times.
+    pub(crate) fn untested(&self) -> Self {
+        Self {
+            trace_tests: Vec::new(),
+            other_tests: Vec::new(),
+            ..self.clone()
+        }
     }
 
     /// Holds the time of every row that passes.

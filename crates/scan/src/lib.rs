@@ -35,7 +35,6 @@ mod footer_cache;
 mod interrupt;
 mod long_poll;
 mod look_up;
-mod matches;
 mod members;
 mod memory_pool;
 mod morsel;

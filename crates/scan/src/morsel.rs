@@ -9,20 +9,18 @@ use std::{hash::Hash, ops::Range, sync::Arc, time::Duration};
 
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
-    buffer::BooleanBuffer,
     datatypes::Int64Type,
 };
 use futures::future::try_join_all;
 use itertools::Itertools;
 use stratum_format::{Column, Fixed, GroupReader};
-use stratum_model::{Extent, TimeRange};
+use stratum_model::Extent;
 use stratum_store::Reads;
 use tokio::sync::mpsc;
 
 use crate::{
     Account, Columns, CpuPermit, QueryError, Reducer, Result, Scan, Selected,
     footer_cache::read_data,
-    matches::{MatchSlot, Matches},
     pruner::{Candidate, rows_of},
     top_k::{First, TopK},
 };
@@ -81,36 +79,18 @@ impl Step {
         candidate: &Candidate,
         output: &[Column],
     ) -> Vec<Extent> {
+        let (footer, group) = (&candidate.footer, candidate.group);
+        let scored = scan.top.map(|top| Column::Fixed(top.column()));
+        let output = output.iter().filter(|_| self != Self::Find).chain(&scored);
         if self == Self::Reread {
-            let scored = scan.top.map(|top| Column::Fixed(top.column()));
-            return candidate
-                .footer
-                .extents(candidate.group, output.iter().chain(&scored));
+            return footer.extents(group, output);
         }
+        let time = candidate.is_cut().then_some(&Column::Fixed(Fixed::Time));
         let severity = candidate
             .has_other_severities
             .then(|| Column::Fixed(Fixed::severity(scan.filter.signal)));
-        let tested = scan
-            .filter
-            .columns(candidate.footer.has_templates(candidate.group));
-        self.extents_with(scan, candidate, output, tested.chain(&severity))
-    }
-
-    /// The same, if the filter has only to read these `tested` columns.
-    fn extents_with<'a>(
-        self,
-        scan: &Scan,
-        candidate: &Candidate,
-        output: &'a [Column],
-        tested: impl Iterator<Item = &'a Column>,
-    ) -> Vec<Extent> {
-        let scored = scan.top.map(|top| Column::Fixed(top.column()));
-        let time = candidate.is_cut().then_some(&Column::Fixed(Fixed::Time));
-        let output = output.iter().filter(|_| self != Self::Find);
-        let columns = Vec::from_iter(output.chain(tested).chain(time));
-        candidate
-            .footer
-            .extents(candidate.group, columns.into_iter().chain(&scored))
+        let tested = scan.filter.columns(footer.has_templates(group));
+        footer.extents(group, output.chain(tested).chain(time).chain(&severity))
     }
 }
 
@@ -130,29 +110,7 @@ struct Pending {
     /// Among the morsel's candidates.
     place: usize,
     rows: Selected,
-    stage: Stage,
-}
-
-/// How far a row group's rows have been narrowed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    /// They are those of its candidate.
-    Untouched,
-    /// The filter cannot go on without their bodies.
-    NeedsBodies,
-    /// They pass the filter, but may be of other times, or below the bar.
-    Matching,
-    Selected,
-}
-
-impl Pending {
-    /// It must be untouched.
-    fn adopt(&mut self, matches: Matches) {
-        self.stage = Stage::Matching;
-        let none = || BooleanBuffer::new_unset(self.rows.len());
-        let kept = self.rows.keep(&matches.rows.unwrap_or_else(none).into());
-        kept.expect("it has no column to filter yet");
-    }
+    is_filtered: bool,
 }
 
 impl Morsel {
@@ -171,6 +129,21 @@ impl Morsel {
             bytes,
             account: scan.query.account.clone(),
             reads: scan.query.reads.clone(),
+        }
+    }
+
+    /// One with other rows in their place, which is as urgent.
+    pub(crate) fn with(&self, candidates: Vec<Candidate>) -> Self {
+        Self {
+            account: self.account.clone(),
+            reads: self.reads.clone(),
+            ..Self::new(
+                &self.scan,
+                self.top_k.clone(),
+                candidates,
+                self.step,
+                self.bytes,
+            )
         }
     }
 
@@ -335,49 +308,20 @@ impl Morsel {
             _ => counters.row_groups_read.add(self.candidates.len()),
         }
         let pending = |(place, it): (usize, &Candidate)| {
-            let mut pending = Pending {
+            let pending = Pending {
                 place,
                 rows: Selected::new(GroupReader::of_rows(it.footer.clone(), it.group, &it.rows)),
-                stage: Stage::Untouched,
+                is_filtered: false,
             };
-            let Some(matches) = self
-                .slot(it)
-                .and_then(|slot| slot.get(self.leading_times(it)))
-            else {
-                return Some((pending, self.step.first_extents(&self.scan, it, output(it))));
-            };
-            matches.rows.as_ref()?;
-            pending.adopt(matches);
-            Some((
-                pending,
-                self.step
-                    .extents_with(&self.scan, it, output(it), [].iter()),
-            ))
+            (pending, self.step.first_extents(&self.scan, it, output(it)))
         };
         Reading {
             morsel: self,
             output,
             ready: Vec::new(),
-            waiting: self
-                .candidates
-                .iter()
-                .enumerate()
-                .filter_map(pending)
-                .collect(),
+            waiting: self.candidates.iter().enumerate().map(pending).collect(),
             permit: None,
         }
-    }
-
-    fn slot<'a>(&'a self, candidate: &'a Candidate) -> Option<MatchSlot<'a>> {
-        (self.step != Step::Reread).then(|| MatchSlot::of(&self.scan, candidate))?
-    }
-
-    /// Holds the times of a candidate that are wanted, and reach the bar. It only ever shrinks.
-    fn leading_times(&self, candidate: &Candidate) -> TimeRange {
-        let leading = self.top_k.as_ref().map(|it| it.top.window(it.bar()));
-        candidate
-            .wanted_times()
-            .intersection(leading.unwrap_or(TimeRange::ALL))
     }
 
     /// One read for all these groups of a file, so that the store can join neighbouring extents.
@@ -399,74 +343,35 @@ impl Morsel {
         Ok(())
     }
 
-    /// Takes a row group as far as it can go with what has been fetched.
-    fn select(&self, candidate: &Candidate, pending: &mut Pending) -> Result<()> {
-        if self.step != Step::Reread && pending.stage != Stage::Matching {
-            self.test(candidate, pending)?;
-            if pending.stage == Stage::NeedsBodies {
-                return Ok(());
-            }
+    /// Returns false if it cannot tell without the bodies. It may then be asked again.
+    fn select(&self, candidate: &Candidate, rows: &mut Selected) -> Result<bool> {
+        let (filter, interrupt) = (&self.scan.filter, &self.scan.query.interrupt);
+        let keep_leading = |rows: &mut Selected, top_k: &TopK| match (top_k.top, top_k.bar()) {
+            (_, i64::MIN) => Ok(()),
+            (top, bar) if top.first == First::Slowest => rows.keep_at_least(top.column(), bar),
+            (top, bar) => rows.keep_within(candidate.times, &[top.window(bar)]),
+        };
+        if let Some(top_k) = &self.top_k {
+            keep_leading(rows, top_k)?;
         }
-        pending.stage = Stage::Selected;
-        let rows = &mut pending.rows;
-        self.keep_leading(candidate, rows)?;
         if self.step == Step::Reread {
-            return Ok(());
+            return Ok(true);
         }
         rows.keep_within(candidate.times, &candidate.windows)?;
-        if let Some(top_k) = self.top_k.as_ref().filter(|_| rows.len() > 0) {
-            let values = rows.integers(top_k.top.column())?;
-            top_k.offer(values.iter().map(|&value| top_k.top.score(value)));
-            self.keep_leading(candidate, rows)?;
-        }
-        self.scan.counters.rows_selected.add(rows.len());
-        Ok(())
-    }
-
-    /// Applies the filter, unless another query has done so meanwhile.
-    fn test(&self, candidate: &Candidate, pending: &mut Pending) -> Result<()> {
-        let (filter, interrupt) = (&self.scan.filter, &self.scan.query.interrupt);
-        let (slot, wanted) = (self.slot(candidate), self.leading_times(candidate));
-        if pending.stage == Stage::Untouched
-            && let Some(matches) = slot.as_ref().and_then(|it| it.get(wanted))
-        {
-            pending.adopt(matches);
-            return Ok(());
-        }
-        // Of the slowest, only those that reach the bar are tested, and those are no range of times.
-        let slot = slot.filter(|_| self.scan.top.is_none_or(|it| it.first != First::Slowest));
-        let (searched, rows) = (
-            slot.as_ref().map(|it| it.times_to_search(wanted)),
-            &mut pending.rows,
-        );
-        if let Some(searched) = searched {
-            rows.keep_within(candidate.times, &[searched])?;
-        } else {
-            self.keep_leading(candidate, rows)?;
-            rows.keep_within(candidate.times, &candidate.windows)?;
-        }
         if candidate.has_other_severities {
             filter.test_severities(rows, interrupt)?;
         }
         let has_templates = candidate.footer.has_templates(candidate.group);
-        pending.stage = Stage::NeedsBodies;
-        if filter.test_more(rows, has_templates, interrupt)? {
-            pending.stage = Stage::Matching;
-            if let Some((slot, searched)) = slot.zip(searched) {
-                slot.put(searched, rows);
-            }
+        if !filter.test_more(rows, has_templates, interrupt)? {
+            return Ok(false);
         }
-        Ok(())
-    }
-
-    fn keep_leading(&self, candidate: &Candidate, rows: &mut Selected) -> Result<()> {
-        match self.top_k.as_ref().map(|it| (it.top, it.bar())) {
-            None | Some((_, i64::MIN)) => Ok(()),
-            Some((top, bar)) if top.first == First::Slowest => {
-                rows.keep_at_least(top.column(), bar)
-            }
-            Some((top, bar)) => rows.keep_within(candidate.times, &[top.window(bar)]),
+        if let Some(top_k) = self.top_k.as_ref().filter(|_| rows.len() > 0) {
+            let values = rows.integers(top_k.top.column())?;
+            top_k.offer(values.iter().map(|&value| top_k.top.score(value)));
+            keep_leading(rows, top_k)?;
         }
+        self.scan.counters.rows_selected.add(rows.len());
+        Ok(true)
     }
 }
 
@@ -516,18 +421,15 @@ impl Reading<'_> {
         }
         let mut next = self.ready.pop().expect("it was made ready");
         let candidate = &self.morsel.candidates[next.place];
-        if next.stage != Stage::Selected {
-            self.morsel.select(candidate, &mut next)?;
-        }
-        let is_selected = next.stage == Stage::Selected;
+        next.is_filtered = next.is_filtered || self.morsel.select(candidate, &mut next.rows)?;
         if next.rows.len() == 0 {
             return Ok(None);
         }
-        let missing = next.rows.missing(match is_selected {
+        let missing = next.rows.missing(match next.is_filtered {
             true => (self.output)(candidate),
             false => &[Column::Fixed(Fixed::Body)],
         });
-        if is_selected && missing.is_empty() {
+        if next.is_filtered && missing.is_empty() {
             return Ok(Some((next.place, next.rows)));
         }
         next.rows.forget_columns();

@@ -1,7 +1,7 @@
 //! The rows of one row group that are still in the running, and the columns decoded for them so
 //! far.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
@@ -53,26 +53,6 @@ impl Selected {
             self.reader.keep(left.values());
         }
         &mut self.reader
-    }
-
-    /// For each of these `rows` of the group, whether it is selected. At least one must be.
-    pub(crate) fn among(&self, rows: &[Range<u32>]) -> BooleanBuffer {
-        let (all, mut told) = (self.group().rows as usize, 0);
-        let mut of_group = BooleanBufferBuilder::new(all);
-        for range in self.reader.ranges() {
-            of_group.resize(range.start as usize);
-            match &self.untold {
-                Some(left) => of_group.append_buffer(&left.values().slice(told, range.len())),
-                None => of_group.append_n(range.len(), true),
-            }
-            told += range.len();
-        }
-        of_group.resize(all);
-        let mut bits = BooleanBufferBuilder::new(rows.iter().map(Range::len).sum());
-        for &Range { start, end } in rows {
-            bits.append_packed_range(start as usize..end as usize, of_group.as_slice());
-        }
-        bits.finish()
     }
 
     /// Frees the decoded columns, before a wait.

@@ -73,19 +73,15 @@ impl<T: Value> Field for Vec<T> {
     }
 
     fn merge(found: &mut Option<Self>, wire: WireType, input: &mut Input) -> Result<()> {
+        // Most lists have one element, and many are kept for long.
+        let values = found.get_or_insert_with(|| Vec::with_capacity(1));
         if wire == WireType::LengthDelimited && T::WIRE != wire {
-            let (values, mut packed) = (found.get_or_insert_default(), input.delimited()?);
-            let count = packed.rest().iter().filter(|&&byte| byte < 0x80).count();
-            match values.is_empty() {
-                true => values.reserve_exact(count),
-                false => values.reserve(count),
-            }
+            let mut packed = input.delimited()?;
+            values.reserve(packed.rest().iter().filter(|&&byte| byte < 0x80).count());
             while !packed.rest().is_empty() {
                 values.push(T::take(&mut packed)?);
             }
         } else {
-            // Most lists have one element, and many are kept for long.
-            let values = found.get_or_insert_with(|| Vec::with_capacity(1));
             values.push(take(wire, input)?);
         }
         Ok(())

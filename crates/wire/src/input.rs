@@ -54,22 +54,8 @@ impl<'a> Input<'a> {
         })
     }
 
-    /// A footer has tens of thousands, of all lengths. Up to eight bytes are read without a branch on theirs.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn varint(&mut self) -> Result<u64> {
-        if let [only @ ..0x80, rest @ ..] = self.bytes {
-            self.bytes = rest;
-            return Ok((*only).into());
-        }
-        if let Some(word) = self.bytes.first_chunk().copied().map(u64::from_le_bytes)
-            && let ends @ 1.. = !word & 0x8080_8080_8080_8080
-        {
-            self.bytes = &self.bytes[ends.trailing_zeros() as usize / 8 + 1..];
-            let bits = word & (ends ^ (ends - 1));
-            let bits = bits & 0x007f_007f_007f_007f | (bits & 0x7f00_7f00_7f00_7f00) >> 1;
-            let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x3fff_0000_3fff_0000) >> 2;
-            return Ok(bits & 0x0fff_ffff | (bits >> 32) << 28);
-        }
         encoding::decode_varint(&mut self.bytes).or(Err(CUT))
     }
 

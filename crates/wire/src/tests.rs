@@ -171,13 +171,3 @@ fn nesting_is_bounded() {
         Err(Error::Malformed(_))
     ));
 }
-
-#[test]
-fn numbers_of_every_length_come_back_wherever_they_stand_in_a_list() {
-    let mut numbers = Vec::from_iter((0..64).map(|shift| 0xd6e8_feb8_6659_fd93_u64 >> shift));
-    for _ in 0..numbers.len() {
-        numbers.rotate_left(1);
-        let list = (numbers.clone(),);
-        assert_eq!(decode(&encode(&list)), Ok(list));
-    }
-}

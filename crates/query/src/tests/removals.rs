@@ -52,7 +52,7 @@ async fn store_with_grace(seed: u64, grace: Duration, files: usize) -> Fixture {
     fixture
 }
 
-pub fn start_compactor(fixture: &Fixture) -> DropGuard {
+fn start_compactor(fixture: &Fixture) -> DropGuard {
     let (config, cancel) = (
         stratum_compact::Config {
             memory_bytes: 1 << 30,
@@ -72,7 +72,7 @@ fn objects(snapshot: &Snapshot) -> impl Iterator<Item = Arc<Entry>> {
 }
 
 /// Keeps compactors from replacing the derived objects that there are now.
-pub async fn hold_derived_objects(fixture: &Fixture) -> Claim {
+async fn hold_derived_objects(fixture: &Fixture) -> Claim {
     let snapshot = fixture.catalog.snapshot(None).await.unwrap();
     let derived = Vec::from_iter(objects(&snapshot).filter(|it| it.object.kind != Kind::Data));
     loop {
@@ -92,7 +92,7 @@ async fn until(fixture: &Fixture, what: &str, holds: impl Fn(&Snapshot) -> bool)
     panic!("waited in vain until {what}");
 }
 
-pub async fn remove(plain: &SessionContext, signal: Signal, condition: impl std::fmt::Display) {
+async fn remove(plain: &SessionContext, signal: Signal, condition: impl std::fmt::Display) {
     let kept = format!(
         "SELECT * FROM {} WHERE ({condition}) IS NOT TRUE",
         signal.name()
@@ -120,40 +120,11 @@ async fn compare_many(fixture: &mut Fixture, plain: &SessionContext) {
     }
 }
 
-pub async fn begin_purge(fixture: &Fixture, signal: Signal, predicate: Predicate) {
-    let tenant = &Tenant::default();
-    let request = ScanRequest::new(signal, TimeRange::ALL, predicate, Output::Rows(Vec::new()));
-    let found = fixture.engine.find_to_purge(
-        tenant,
-        request,
-        Duration::MAX,
-        Some(|writer, _, rows| {
-            rows.iter()
-                .for_each(|row| writer.add(row, Default::default()))
-        }),
-    );
-    let matches = found.await.unwrap().value;
-    assert!(
-        fixture
-            .engine
-            .begin_purge(tenant, matches)
-            .await
-            .unwrap()
-            .rows
-            > 0
-    );
-}
-
-pub async fn until_removed(fixture: &Fixture) {
-    until(fixture, "they are removed", |it| {
-        it.all_purges()
-            .all(|it| it.purge_state() != Some(PurgeState::Running))
-    })
-    .await;
-}
-
 async fn check_purges(seed: u64) {
-    let mut fixture = store_with_grace(seed, Duration::from_secs(4), 3).await;
+    let (mut fixture, tenant) = (
+        store_with_grace(seed, Duration::from_secs(4), 3).await,
+        &Tenant::default(),
+    );
     let (plain, held) = (fixture.plain(), hold_derived_objects(&fixture).await);
     let _compactors = [(); 2].map(|()| start_compactor(&fixture));
     let declined = Predicate::Matches(Fixed::Body.into(), Pattern::Tokens("declined".into()));
@@ -182,9 +153,33 @@ async fn check_purges(seed: u64) {
     for purges in rounds {
         for (signal, predicate) in purges {
             remove(&plain, signal, &predicate).await;
-            begin_purge(&fixture, signal, predicate).await;
+            let request =
+                ScanRequest::new(signal, TimeRange::ALL, predicate, Output::Rows(Vec::new()));
+            let found = fixture.engine.find_to_purge(
+                tenant,
+                request,
+                Duration::MAX,
+                Some(|writer, _, rows| {
+                    rows.iter()
+                        .for_each(|row| writer.add(row, Default::default()))
+                }),
+            );
+            let matches = found.await.unwrap().value;
+            assert!(
+                fixture
+                    .engine
+                    .begin_purge(tenant, matches)
+                    .await
+                    .unwrap()
+                    .rows
+                    > 0
+            );
         }
-        until_removed(&fixture).await;
+        until(&fixture, "they are removed", |it| {
+            it.all_purges()
+                .all(|it| it.purge_state() != Some(PurgeState::Running))
+        })
+        .await;
         compare_many(&mut fixture, &plain).await;
     }
     drop(held);

@@ -4,7 +4,7 @@
 //!
 //! - `rollups` or `summaries`, for the periods that the plan gives them;
 //! - `blocks`, for the newest files, which the window holds;
-//! - `cache`, for a morsel that a request of the same shape has aggregated before;
+//! - `cache`, for a morsel that a request of the same shape has aggregated before, or searched (`cut`);
 //! - `partial`, which aggregates a morsel's rows: by their dictionary codes where it can
 //!   (`weighted`), and else by DataFusion's operator (`operators`).
 //!
@@ -13,6 +13,7 @@
 mod abbreviate;
 mod blocks;
 mod cache;
+mod cut;
 mod deduplicate;
 mod distinct;
 mod edges;

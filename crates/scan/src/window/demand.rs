@@ -10,7 +10,7 @@ use std::{
 use ahash::AHashMap;
 use stratum_catalog::Snapshot;
 use stratum_model::{Signal, Tenant, Version};
-use stratum_window::{Dictionaries, Part, Tokens};
+use stratum_window::{Dictionaries, Part};
 use tokio::time::Instant;
 
 use super::{Priority, Window};
@@ -21,9 +21,6 @@ const DEMAND_LASTS_MIN: Duration = Duration::from_secs(30);
 const DEMAND_LASTS_MAX: Duration = Duration::from_mins(2);
 /// Building costs as much as ten scans, so one query, or one page's, is no reason to start.
 const DEMAND_MIN: Duration = Duration::from_secs(1);
-/// An index with numbers costs more than all other parts together, and pushes them out of memory. So it must be
-/// needed so many times within about [`DEMAND_LASTS_MIN`]. That is ten queries, since each asks a home twice.
-const NEEDS_FOR_NUMBERS_MIN: f64 = 20.0;
 /// Beyond this many, a part is built only where that is cheap, for the queries that need it.
 const DEMANDED_PARTS_MAX: usize = 64;
 /// The flushed files of an older snapshot have left the window.
@@ -43,24 +40,15 @@ pub(super) struct Table {
     pub dictionaries: Arc<Dictionaries>,
     /// Whether its late rows are too many for each node to hold them all, so that they have homes.
     pub has_many_late_rows: bool,
-    /// Of late rows, and of the others.
-    parts: [BTreeMap<Part, Needed>; 2],
-}
-
-/// When and how often a part has been needed.
-#[derive(Clone, Copy)]
-struct Needed {
-    first: Instant,
-    last: Instant,
-    /// A count that decays exponentially, as of the `last` time.
-    lately: f64,
+    /// Of late rows, and of the others: when each part was first and last needed.
+    parts: [BTreeMap<Part, [Instant; 2]>; 2],
 }
 
 impl Table {
     /// Those that are to be built for each new file, in order.
     pub fn parts(&self, priority: Priority) -> Arc<[Part]> {
         let all = self.parts[usize::from(priority != Priority::Late)].iter();
-        let lasting = all.filter(|(part, needed)| needed.is_lasting(priority, part));
+        let lasting = all.filter(|&(part, &needed)| is_lasting(priority, part, needed));
         lasting.map(|(part, _)| part.clone()).collect()
     }
 }
@@ -69,32 +57,14 @@ fn is_cheap(priority: Priority, part: &Part) -> bool {
     priority == Priority::Late || *part == Part::IdFilters
 }
 
-impl Needed {
-    fn since(now: Instant) -> Self {
-        Self {
-            first: now,
-            last: now,
-            lately: 0.0,
-        }
-    }
+fn is_lasting(priority: Priority, part: &Part, [first, last]: [Instant; 2]) -> bool {
+    is_cheap(priority, part) || last - first >= DEMAND_MIN
+}
 
-    fn note(&mut self, now: Instant) {
-        let decay = (-(now - self.last).div_duration_f64(DEMAND_LASTS_MIN)).exp();
-        (self.last, self.lately) = (now, 1.0 + self.lately * decay);
-    }
-
-    fn is_lasting(self, priority: Priority, part: &Part) -> bool {
-        let is_often =
-            *part != Part::Words(Tokens::WithNumbers) || self.lately >= NEEDS_FOR_NUMBERS_MIN;
-        is_cheap(priority, part) || is_often && self.last - self.first >= DEMAND_MIN
-    }
-
-    fn end(self, priority: Priority, part: &Part) -> Instant {
-        let Self { first, last, .. } = self;
-        match is_cheap(priority, part) {
-            true => last + DEMAND_LASTS_MAX,
-            false => last + (last - first).clamp(DEMAND_LASTS_MIN, DEMAND_LASTS_MAX),
-        }
+fn end_of_demand(priority: Priority, part: &Part, [first, last]: [Instant; 2]) -> Instant {
+    match is_cheap(priority, part) {
+        true => last + DEMAND_LASTS_MAX,
+        false => last + (last - first).clamp(DEMAND_LASTS_MIN, DEMAND_LASTS_MAX),
     }
 }
 
@@ -134,16 +104,13 @@ impl Window {
             let demanded = &mut table.parts[usize::from(priority != Priority::Late)];
             for part in parts {
                 if demanded.len() < DEMANDED_PARTS_MAX || demanded.contains_key(part) {
-                    demanded
-                        .entry(part.clone())
-                        .or_insert(Needed::since(now))
-                        .note(now);
+                    demanded.entry(part.clone()).or_insert([now; 2])[1] = now;
                 }
             }
             (parts.iter()).all(|it| {
                 demanded
                     .get(it)
-                    .is_some_and(|needed| needed.is_lasting(priority, it))
+                    .is_some_and(|&at| is_lasting(priority, it, at))
             })
         })
     }
@@ -169,7 +136,7 @@ impl Demand {
                 .iter_mut()
                 .zip([Priority::Late, Priority::Flushed])
             {
-                parts.retain(|part, needed| now < needed.end(priority, part));
+                parts.retain(|part, needed| now < end_of_demand(priority, part, *needed));
             }
             table.parts.iter().any(|parts| !parts.is_empty())
         });
@@ -184,23 +151,5 @@ impl Demand {
         while (self.versions.get(1)).is_some_and(|(at, _)| at.elapsed() >= SNAPSHOT_AGE_MAX) {
             self.versions.pop_front();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn numbers_are_indexed_only_while_they_are_sought_often() {
-        let is_built = |tokens, every_millis| {
-            let start = Instant::now();
-            let mut needed = Needed::since(start);
-            (0..100).for_each(|it| needed.note(start + it * Duration::from_millis(every_millis)));
-            needed.is_lasting(Priority::Flushed, &Part::Words(tokens))
-        };
-        assert!(is_built(Tokens::Unmasked, 5_000));
-        assert!(!is_built(Tokens::WithNumbers, 5_000));
-        assert!(is_built(Tokens::WithNumbers, 500));
     }
 }
