@@ -39,6 +39,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [index-probes.md](index-probes.md), [rounds-for-rows.md](rounds-for-rows.md) | reading an index without its footer; counting beside the waves |
 | [local-tier.md](local-tier.md), [query-waits.md](query-waits.md) | copying each new object to one query node; the queue for a core, the lease, hedging and outages |
 | [cheap-counts.md](cheap-counts.md) | what counts and percentiles cost, caches keyed by what is read, and the old edge of exact bounds |
+| [query-costs.md](query-costs.md) | where the CPU of queries goes, and five changes that were not kept |
 | [planning.md](planning.md), [whole-rows.md](whole-rows.md), [long-repeats.md](long-repeats.md) | partitions of the catalog; what one scattered row costs; patterns with long repeats |
 | [rows-by-counts.md](rows-by-counts.md) | finding the newest and the slowest rows through summaries |
 | [shuffles.md](shuffles.md) | Large joins and groups on all nodes, and spilling on one |
