@@ -135,6 +135,29 @@ The cores are still full, and the slowest queries still wait for one. At aa82aa9
 What is left, by the last row's logs: a histogram of all services takes a mean of 291 CPU-ms, a page of rows 170, the slowest spans 490, and a count in one service 40 to 70. Twelve people alone keep half of the cores busy, so much of the cost does not follow the queries.
 The shortened run gives each node's tier only 2.3 GB, or about 25 s of new objects, which is far less than the 3% of the store that the target allows.
 
+## At the full rate
+
+Commit 1c871104, with the same shortened run, once each, and `perf` sampling 30 s of each. The recording held 1.90M records a second, with an ack p99 of 1.1 s. None of 2,242 checked answers was wrong.
+
+| | one term: p50, p99 ms | rows: p50, p99 | failed | query cores busy | MB/s read | main number |
+|---|--:|--:|--:|--:|--:|--:|
+| round bounds | 215, 2,556 | 825, 6,437 | 1 | 23.0 | 1,555 | **6,437** |
+| the same, with 12 GiB of cache in place of 5 | 372, 3,684 | 1,212, 9,275 | 2 | 23.6 | 1,601 | 14,069 |
+| exact bounds | 49,515, endless | 31,057, endless | 559 | 23.2 | 1,313 | endless |
+
+**I had guessed that the tier was too small.** A larger one raised the hit rate from 56 to 66%, and the run was slower. The tier was in memory, which it may have made scarce, so this does not separate its effect from the noise between runs.
+
+- The queries' own accounts hold about 700 of the 1,150 CPU-seconds. Transfers take 5.7 cores, the catalog's threads 1.1, and cutting the window's lines into words 1.2.
+- The slowest 2% of most kinds spend a third to nine tenths of their time waiting for a core.
+- The three failures with round bounds were last-minute histograms of text, on empty nodes. Presumably each is charged for building the window, is then taken for a scan, and starves.
+- Exact bounds make a count of all services cost about 1,000 CPU-ms in place of 160, and a count of one 230 in place of 60. [Attempts to cut that](query-costs.md) failed.
+
+**Against 9246220c.** The storm and the acks ran in turn, three times each, with 1c871104 as 0.2; [the benchmarks](../docs/benchmarks.md#the-storm) have the ranges. The first pair was the worst for writes, and the host took much of its CPU.
+Quiet senders are no longer refused, and before the backlog 10 of 720 queries failed against 86 of 699. But during and after the storm more queries fail than before, in every pair, though fewer records are let in. The cause is not known.
+
+The comparisons on `dense`, with 9246220c and with ClickHouse, gave nothing: every run ended at once, and my script kept the end of the backtrace and not the message. I had not rehearsed it.
+Two loads of 8M dense records did finish, at 52.2 and 52.3 bytes and 12.9 and 13.1 µs a record. A day's backlog of 60M took 114 s against 78 s, once each and under different loads beside them. Commit 1f0fa11 was not timed.
+
 ## The month: every counted row exists
 
 | option | |
