@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One machine's part in the benchmark at the true rate, with real ingest. See docs/benchmarks.md.
 #
-#     NAME=this-machine BUCKETS='b1 b2' WRITERS='w1 w2' QUERIERS='q1 q2' bench/machines.sh PART [FLAG...]
+#     NAME=this-machine BUCKETS='b1 b2' SENDERS='s1' WRITERS='w1 w2' QUERIERS='q1 q2' bench/machines.sh PART [FLAG...]
 #
 # The flags go to `stratum serve`, or for the crowd to `stratum-lab bench`. No port has a key.
 set -euo pipefail
@@ -11,11 +11,11 @@ listen=${LISTEN:-0.0.0.0}
 # urls PORT HOSTS: a list with commas.
 urls() { xargs printf "http://%s:$1\n" <<<"$2" | paste -sd,; }
 
-# A shard of the bucket, in memory, and a sender of records.
-bucket() {
-    stratum-lab s3 --listen "$listen:9000" --threads "$(nproc)" &
-    stratum-lab sender --listen "$listen:9100"
-}
+# A shard of the bucket, in memory.
+bucket() { stratum-lab s3 --listen "$listen:9000" --threads "$(nproc)"; }
+
+# Makes and sends records as the crowd's machine tells it.
+sender() { stratum-lab sender --listen "$listen:9100"; }
 
 # With CORES, such as 0-3, the node keeps to those, and leaves the others to the router and the network.
 # Replaced files go after 150 s, to fit the bucket.
@@ -31,10 +31,10 @@ catalog() { node catalog "$@"; }
 writer() { node ingest,compact "$@"; }
 query() { node query "$@"; }
 
-# Loads a thin month, and then sends and asks. The first shard holds the catalog, so its machine sends nothing.
+# Loads a thin month, and then sends and asks.
 crowd() {
     stratum-lab bench --url "$(urls 4318 "$QUERIERS")" --ingest-url "$(urls 4318 "$WRITERS")" \
-        --s3-url "$(urls 9000 "$BUCKETS")" --sender "$(urls 9100 "${BUCKETS#* }")" --outside-faults \
+        --s3-url "$(urls 9000 "$BUCKETS")" --sender "$(urls 9100 "$SENDERS")" --outside-faults \
         --benchmark wide-days --span 29d --records "${RECORDS:-100M}" --rate "${RATE:-1.9M}" --gzip \
         --engineers "${PEOPLE:-200}" --dashboards "${PEOPLE:-200}" --last-minute --alone 0 "$@"
 }
@@ -49,6 +49,6 @@ rules() {
 
 trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 case ${1:-} in
-bucket | catalog | writer | query | crowd | rules) "$@" ;;
-*) echo "The part is bucket, catalog, writer, query, crowd or rules." >&2 && exit 2 ;;
+bucket | sender | catalog | writer | query | crowd | rules) "$@" ;;
+*) echo "The part is bucket, sender, catalog, writer, query, crowd or rules." >&2 && exit 2 ;;
 esac

@@ -45,3 +45,11 @@ In the first minute, from empty nodes, the commonest kinds had medians of 0.6 to
 - **Writers need the bucket too.** With no query at all, it served 1.2 GB/s, to merges, summaries, registrars and the local tier: nine times what was ingested.
 
 Next time the bucket needs 16 shards, and machines that send nothing. Alert rules, the loss of nodes and a run of 30 minutes have not been tried. The two clusters took 52 core-hours.
+
+## The third run: where do slow acks come from?
+
+**The questions,** written before it. With 16 shards, and senders on machines of their own:
+
+1. Is the ack p99 of 14 s the rig's or the server's, and in which step of a write does the time go?
+2. Who reads nine times the ingested bytes when nobody asks?
+3. What do the crowd and 3,000 alert rules meet that the replay does not show?
