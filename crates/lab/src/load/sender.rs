@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Json, Router, routing::post};
@@ -24,6 +24,8 @@ use crate::kestrel::Stream;
 
 /// Longer than a request is retried.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(600);
+const ORDER_ATTEMPTS_MAX: u32 = 10;
+const ORDER_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -134,31 +136,35 @@ pub(super) async fn order(
             .map(|client| client.url().to_owned())
             .collect(),
     );
-    let order = Order {
+    let mut order = Order {
         urls,
         gzip,
         stream: stream.clone(),
         slice,
-        due_in: due.map(|due| due - ordered),
+        due_in: None,
     };
-    let reply = sender
-        .post("/slice")
-        .timeout(ORDER_TIMEOUT)
-        .json(&order)
-        .send()
-        .await
-        .context("calling a sender")?;
-    ensure!(
-        reply.status().is_success(),
-        "{} failed: {}",
-        sender.url(),
-        reply.text().await?
-    );
+    let mut attempts = 0;
     let Report {
-        passages,
+        mut passages,
         retries,
         raw_bytes,
-    } = reply.json().await?;
+    } = loop {
+        attempts += 1;
+        order.due_in = due.map(|due| due - Instant::now());
+        match call(sender, &order).await {
+            Ok(outcome) => break outcome?,
+            Err(error) if attempts < ORDER_ATTEMPTS_MAX => {
+                eprintln!("calling a sender again: {error}");
+                tokio::time::sleep(ORDER_PAUSE).await;
+            }
+            Err(error) => return Err(error).context("calling a sender"),
+        }
+    };
+    // A repeated order makes the same bytes, which the store takes for a retry. So the records may
+    // have been there since the first.
+    if attempts > 1 {
+        (passages.iter_mut()).for_each(|it| it.sent_after_order = Duration::ZERO);
+    }
     let replied = Instant::now();
     let receipt = |Passage {
                        part,
@@ -181,5 +187,15 @@ pub(super) async fn order(
         receipts: passages.into_iter().map(receipt).collect(),
         retries,
         raw_bytes,
+    })
+}
+
+/// The outer error is the network's, and the inner one the sender's.
+async fn call(sender: &Client, order: &Order) -> reqwest::Result<Result<Report>> {
+    let request = sender.post("/slice").timeout(ORDER_TIMEOUT).json(order);
+    let reply = request.send().await?;
+    Ok(match reply.status().is_success() {
+        true => Ok(reply.json().await?),
+        false => Err(anyhow!("{} failed: {}", sender.url(), reply.text().await?)),
     })
 }
