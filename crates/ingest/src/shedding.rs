@@ -13,9 +13,6 @@
 //! The debt grows while more is admitted than compactors can take, which lowers the fair rate until it
 //! no longer does. That is max-min fairness, with no estimate of the capacity.
 //!
-//! The debt shows only once merges have fallen due and had to queue, some ten seconds after their rows
-//! came. So a backlog beside live records also has a *slow start*, as a TCP connection has.
-//!
 //! To be judged, a request must have been read and decompressed. In a flood that would take the time
 //! of the admitted ones, so beyond a budget requests are refused unread. journal/admission.md has the runs.
 
@@ -41,14 +38,6 @@ const QUEUE_BANDS: [Range<f64>; 2] = [0.5..1.0, 0.2..0.5];
 const PERIOD: Duration = Duration::from_secs(1);
 /// For how long after a live request late ones give way.
 const LIVE_LIFETIME: Duration = Duration::from_secs(30);
-/// So many late records are no backlog yet.
-const SLOW_START_AFTER_RECORDS: u64 = 250_000;
-/// A third of what a core can take, merge and summarize.
-const SLOW_START_RATE_PER_CORE: f64 = 15_000.0;
-/// Longer than the debt takes to show, so the rate overshoots by less than twice.
-const SLOW_START_DOUBLING: Duration = Duration::from_secs(20);
-/// A backlog has ended once none of it has been admitted for so long.
-const BACKLOG_PAUSE_MAX: Duration = Duration::from_secs(10);
 const SERVICES_MAX: usize = 1 << 15;
 /// The share of the processor that may go to requests which are read and then refused.
 const WASTE_SHARE_MAX: f64 = 0.15;
@@ -72,13 +61,6 @@ struct Recent {
     periods: [Period; 2],
     began: Instant,
     last_live_request: Option<Instant>,
-    backlog: Option<Backlog>,
-}
-
-/// Late records that have been admitted without a long pause.
-struct Backlog {
-    times: Range<Instant>,
-    records: u64,
 }
 
 #[derive(Default)]
@@ -126,7 +108,6 @@ impl Shedder {
             periods: Default::default(),
             began: Instant::now(),
             last_live_request: None,
-            backlog: None,
         });
         Arc::new(Self { cores, recent })
     }
@@ -177,30 +158,8 @@ impl Recent {
         2 * own * (tenants as u64) < admitted.flat_map(HashMap::values).sum()
     }
 
-    fn count_late(&mut self, records: u32) {
-        let now = Instant::now();
-        let backlog = self.backlog.get_or_insert(Backlog {
-            times: now..now,
-            records: 0,
-        });
-        backlog.times.end = now;
-        backlog.records += u64::from(records);
-    }
-
-    fn slow_start_rate(&self, cores: usize) -> f64 {
-        match &self.backlog {
-            Some(backlog) if backlog.records > SLOW_START_AFTER_RECORDS => {
-                let age = backlog.times.start.elapsed();
-                let doublings = age.div_duration_f64(SLOW_START_DOUBLING);
-                cores as f64 * SLOW_START_RATE_PER_CORE * doublings.exp2()
-            }
-            _ => f64::INFINITY,
-        }
-    }
-
     /// Returns how many seconds the periods then cover.
     fn advance(&mut self) -> f64 {
-        (self.backlog).take_if(|it| it.times.end.elapsed() > BACKLOG_PAUSE_MAX);
         let age = self.began.elapsed();
         if age >= PERIOD {
             let [_, last] = std::mem::take(&mut self.periods);
@@ -251,9 +210,6 @@ impl Sender {
     pub fn charge(&self) {
         let mut recent = self.shedder.recent.lock();
         recent.advance();
-        if let [(ALL_LATE, records)] = self.runs[..] {
-            recent.count_late(records);
-        }
         let period = &mut recent.periods[1];
         let records: u64 = self.runs.iter().map(|it| u64::from(it.1)).sum();
         *period.admitted_by_tenant.entry(self.tenant).or_default() += records;
@@ -274,12 +230,9 @@ impl Sender {
         }
         let seconds = recent.advance();
         let admitted = (recent.periods.iter()).filter_map(|it| it.admitted_records.get(&key));
-        let admitted = f64::from(admitted.sum::<u32>());
-        let records = admitted + (request_bytes / BYTES_PER_RECORD) as f64;
+        let records = admitted.sum::<u32>() as usize + request_bytes / BYTES_PER_RECORD;
         let strain = self.strain.0[usize::from(key == ALL_LATE)];
-        let is_too_soon =
-            key == ALL_LATE && admitted / seconds > recent.slow_start_rate(self.shedder.cores);
-        let is_over = (is_too_soon || records / seconds > self.shedder.fair_rate(strain))
+        let is_over = records as f64 / seconds > self.shedder.fair_rate(strain)
             && !recent.has_had_little(self.tenant);
         if is_over {
             let reading = Duration::from_secs_f64(request_bytes as f64 / READ_BYTES_PER_SECOND);
@@ -365,25 +318,5 @@ mod tests {
         let offers = [backlog, ("live", 0, 7_000), ("wrong clock", HOUR, 20)];
         assert_eq!(play(offers, true).await, [10, 100, 100]);
         assert_eq!(play([backlog], true).await, [100]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_backlog_beside_live_records_starts_slowly_though_no_debt_shows() {
-        // Thousands of late records that a core admits in each 20 s, of 2,000.
-        for (has_live, expected) in [(true, [600, 900, 1_700]), (false, [2_000; 3])] {
-            let (shedder, mut admitted) = (Shedder::new(1), [0; 3]);
-            let is_admitted = |age| {
-                let mut sender = shedder.begin(&Tenant::default(), Strain::default());
-                let verdict = sender.begin_run("shop", age, 1_000 * BYTES_PER_RECORD);
-                (0..1_000).for_each(|_| sender.count_record());
-                verdict.map(|()| sender.charge()).is_ok()
-            };
-            for tick in 0..6_000 {
-                assert!(!has_live || is_admitted(0));
-                admitted[tick / 2_000] += usize::from(is_admitted(HOUR));
-                tokio::time::advance(PERIOD / 100).await;
-            }
-            assert_eq!(admitted.map(|it| (it + 50) / 100 * 100), expected);
-        }
     }
 }
