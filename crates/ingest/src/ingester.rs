@@ -146,7 +146,7 @@ impl Ingester {
     fn find_room(&self, tenant: &Tenant) -> Result<Reservation, WriteError> {
         self.check_room(tenant, false)?;
         self.batcher.flusher.check_room(tenant)?;
-        if self.shedder.is_flooded_by(tenant) {
+        if self.shedder.is_flooded_by(tenant, self.queue_of(tenant)) {
             return Err(FLOODED);
         }
         self.batcher.budget.admit(tenant)
@@ -269,10 +269,14 @@ impl Ingester {
     }
 
     fn strain_on(&self, tenant: &Tenant) -> Strain {
-        let flusher = &self.batcher.flusher;
-        let pools = self.decoding.iter().chain([&flusher.encoding]);
-        let queue = pools.map(|it| it.wait_of(tenant)).max().unwrap_or_default();
-        Strain::of(flusher.catalog.compaction_debt(), queue)
+        let debt = self.batcher.flusher.catalog.compaction_debt();
+        Strain::of(debt, self.queue_of(tenant))
+    }
+
+    /// The longest that a job of the tenant's would wait for the processor.
+    fn queue_of(&self, tenant: &Tenant) -> Duration {
+        let pools = self.decoding.iter().chain([&self.batcher.flusher.encoding]);
+        pools.map(|it| it.wait_of(tenant)).max().unwrap_or_default()
     }
 
     /// `request` is `None` unless it has been decoded.

@@ -41,6 +41,8 @@ const LIVE_LIFETIME: Duration = Duration::from_secs(30);
 const SERVICES_MAX: usize = 1 << 15;
 /// The share of the processor that may go to requests which are read and then refused.
 const WASTE_SHARE_MAX: f64 = 0.15;
+/// The same while the processor is what this node lacks, as a share of what its admitted records take.
+const WASTE_SHARE_MAX_WHEN_FULL: f64 = 0.05;
 /// About what receiving a body costs.
 const READ_BYTES_PER_SECOND: f64 = 1.5e9;
 
@@ -126,13 +128,19 @@ impl Shedder {
     }
 
     /// Whether so much time has gone to refused requests that this tenant's are to be refused unread.
-    pub fn is_flooded_by(&self, tenant: &Tenant) -> bool {
+    pub fn is_flooded_by(&self, tenant: &Tenant, queue: Duration) -> bool {
         let mut recent = self.recent.lock();
         let seconds = recent.advance();
         let wasted = recent.periods.iter().map(|it| &it.wasted);
         let tenants = wasted.clone().map(HashMap::len).max().unwrap_or(0);
         let own: Duration = wasted.filter_map(|it| it.get(&hash_of(tenant))).sum();
-        own.as_secs_f64() * tenants as f64 > seconds * self.cores as f64 * WASTE_SHARE_MAX
+        let budget = if queue.as_secs_f64() > QUEUE_BANDS[0].start {
+            let admitted = (recent.periods.iter()).flat_map(|it| it.admitted_by_tenant.values());
+            admitted.sum::<u64>() as f64 / RATE_PER_CORE_MAX * WASTE_SHARE_MAX_WHEN_FULL
+        } else {
+            seconds * self.cores as f64 * WASTE_SHARE_MAX
+        };
+        own.as_secs_f64() * tenants as f64 > budget
     }
 
     /// Geometric, so that a step in the strain takes the same share off any rate.
