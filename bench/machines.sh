@@ -17,10 +17,10 @@ bucket() { stratum-lab s3 --listen "$listen:9000" --threads "$(nproc)"; }
 # Makes and sends records as the crowd's machine tells it.
 sender() { stratum-lab sender --listen "$listen:9100"; }
 
-# With CORES, such as 0-3, the node keeps to those, and leaves the others to the router and the network.
+# With CORES, such as 0-3, the node keeps to those, and with ROUTER_CORES the router keeps off them.
 # Replaced files go after 150 s, to fit the bucket.
 node() {
-    stratum-lab s3-router --listen "$listen:9001" --shard "$(urls 9000 "$BUCKETS")" &
+    ${ROUTER_CORES:+taskset -c $ROUTER_CORES} stratum-lab s3-router --listen "$listen:9001" --shard "$(urls 9000 "$BUCKETS")" &
     export AWS_ENDPOINT_URL=http://$NAME:9001 AWS_REGION=us-east-1
     export AWS_ACCESS_KEY_ID=stratum-lab AWS_SECRET_ACCESS_KEY=stratum-lab
     ${CORES:+taskset -c $CORES} stratum serve --store s3://bench/store --no-auth \
