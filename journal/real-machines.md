@@ -53,3 +53,8 @@ Next time the bucket needs 16 shards, and machines that send nothing. Alert rule
 1. Is the ack p99 of 14 s the rig's or the server's, and in which step of a write does the time go?
 2. Who reads nine times the ingested bytes when nobody asks?
 3. What do the crowd and 3,000 alert rules meet that the replay does not show?
+
+## The long run
+
+**The questions,** written before it. Do the rate, the acks, the backlog and people's waits stay level for 20 minutes, beside 3,000 alert rules? What does the loss of a writer and a query node cost?
+Do four registrars of 6 cores, in place of two of 4, shorten the acks' tail?
