@@ -21,6 +21,11 @@ const JOURNALD_KEYS: [&str; 2] = ["__CURSOR", "__REALTIME_TIMESTAMP"];
 
 /// A list, an object, and a number that would not be shown as it was written, are their JSON text.
 pub fn scalar(json: &str) -> Value {
+    if let [b'"', inside @ .., b'"'] = json.as_bytes()
+        && !inside.contains(&b'\\')
+    {
+        return json[1..=inside.len()].into();
+    }
     let parsed = (!json.starts_with(['[', '{'])).then(|| serde_json::from_str(json).ok());
     match parsed.flatten() {
         Some(Value::Number(number)) if !number.is_u64() && number.to_string() != json => {
@@ -123,7 +128,7 @@ impl Flat {
         let is_journalds = (object.0.iter()).any(|(key, _)| JOURNALD_KEYS.contains(&&**key));
         for (key, value) in object.0 {
             let key = if prefix.is_empty() {
-                key
+                key.into_owned()
             } else {
                 [prefix, &key].concat()
             };

@@ -6,8 +6,9 @@
 //!
 //! Invariant: a member leaves the attributes only if the row says exactly what it did.
 
-use std::{borrow::Cow, cmp::Reverse, collections::HashSet};
+use std::{borrow::Cow, cell::Cell, cmp::Reverse, sync::LazyLock};
 
+use ahash::{HashMap, HashSet};
 use serde_json::Value;
 use stratum_model::{Level, Nanos, SECOND, SpanId, TraceId};
 
@@ -20,7 +21,7 @@ use super::{
     stamp::{Calendar, Stamp, UNIX, Zone},
 };
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Role {
     Time,
     Level,
@@ -74,6 +75,20 @@ const LOGGERS: [Logger; 27] = [
     &[("@timestamp", Time), ("severity_text", LEVEL), ("resource.attributes.host.name", Host), ("body.text", Message)],
     &[("message", Message), ("fromhost", Host), ("priority", LEVEL), ("timereported", Time)],
 ];
+
+/// For each name: its role, its logger and its place among that logger's members, in the order of the roles.
+static USES: LazyLock<HashMap<&str, Vec<Use>>> = LazyLock::new(|| {
+    let mut uses = HashMap::<_, Vec<_>>::default();
+    for (logger, members) in LOGGERS.iter().enumerate() {
+        for (member, &(name, role)) in members.iter().enumerate() {
+            assert!(member < u8::BITS as usize, "`logger_of` has a bit for each");
+            uses.entry(name).or_default().push((role, logger, member));
+        }
+    }
+    uses.values_mut().for_each(|it| it.sort());
+    uses
+});
+type Use = (Role, usize, usize);
 
 // The usual names, with those first that a program is least likely to use for something else.
 #[rustfmt::skip]
@@ -192,13 +207,21 @@ impl Objects {
     }
 
     fn read_members(&mut self, flat: Flat, calendar: Calendar) -> (Offer, Content) {
-        let logger = self.logger_of(&flat, calendar);
+        // The member that shows the logger is nearly always the time too.
+        let last_stamp = Cell::new((std::ptr::null(), None));
+        let stamp_of = |value: &Value| {
+            if !std::ptr::eq(last_stamp.get().0, value) {
+                last_stamp.set((value, stamp(value, calendar)));
+            }
+            last_stamp.get().1
+        };
+        let logger = self.logger_of(&flat, stamp_of);
         let names = |role, usual: &'static [&str]| {
             let own = logger.iter().filter(move |it| it.1 == role).map(|it| it.0);
             own.chain(usual.iter().copied())
         };
         let time = find(&flat, names(Time, TIMES), |name, value| {
-            Some((name, with_nanoseconds(stamp(value, calendar)?, name, &flat)))
+            Some((name, with_nanoseconds(stamp_of(value)?, name, &flat)))
         });
         // A number may measure anything, so words beat it, unless the line is plainly pino's or bunyan's.
         let in_words = || {
@@ -279,30 +302,27 @@ impl Objects {
     }
 
     /// The one that explains the most members, or none if that is fewer than two.
-    fn logger_of(&mut self, flat: &Flat, calendar: Calendar) -> Logger {
-        // Many loggers share a name, and its value is read once.
-        let mut verdicts: Vec<((usize, Role), bool)> = Vec::new();
-        let scores = LOGGERS.map(|logger| {
-            let found = logger.iter().filter_map(|&(name, role)| {
-                let (place, value) = flat.get(name)?;
-                if let Some((_, fits)) = verdicts.iter().find(|it| it.0 == (place, role)) {
-                    return fits.then_some(place);
-                }
-                let fits = match role {
-                    Time => stamp(value, calendar).is_some(),
-                    Role::Level => level_in_words(name, value).is_some() || value.is_u64(),
-                    Message | Host => value.is_string(),
-                    Sign => true,
-                };
-                verdicts.push(((place, role), fits));
-                fits.then_some(place)
+    fn logger_of(&mut self, flat: &Flat, stamp_of: impl Fn(&Value) -> Option<Stamp>) -> Logger {
+        // How many of its members each logger has found, and whether in its order; and a bit for each of those.
+        let (mut scores, mut found) = ([(0u8, true); LOGGERS.len()], [0u8; LOGGERS.len()]);
+        for (place, (name, value)) in flat.0.iter().enumerate() {
+            let is_first = |_: &_| flat.get(name).is_some_and(|it| it.0 == place);
+            let Some(uses) = USES.get(name.as_str()).filter(is_first) else {
+                continue;
+            };
+            // Many loggers share a name, and its value is read once.
+            let fitting = uses.chunk_by(|a, b| a.0 == b.0).filter(|it| match it[0].0 {
+                Time => stamp_of(value).is_some(),
+                Role::Level => level_in_words(name, value).is_some() || value.is_u64(),
+                Message | Host => value.is_string(),
+                Sign => true,
             });
-            let (count, is_in_order, _) =
-                found.fold((0, true, 0), |(count, is_in_order, last), place| {
-                    (count + 1, is_in_order && place >= last, place)
-                });
-            (count, is_in_order)
-        });
+            for &(_, logger, member) in fitting.flatten() {
+                let (count, is_in_order) = scores[logger];
+                scores[logger] = (count + 1, is_in_order && found[logger] >> member == 0);
+                found[logger] |= 1 << member;
+            }
+        }
         // A logger writes its level, or else its first member, before the program's.
         let first_place = |logger: Logger| {
             let found = (logger.iter()).filter_map(|it| Some((it.1 != LEVEL, flat.get(it.0)?.0)));

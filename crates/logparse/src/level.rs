@@ -99,8 +99,12 @@ fn of_capitals(word: &str) -> Option<Level> {
 /// The first word that spells a level, in capitals or after one of the [`KEYS`], and is no part of a
 /// URL, wherever it stands. Only other lines can show that it is of the header.
 pub fn loose(text: &str) -> Option<LooseLevel> {
-    let head = &text[..text.floor_char_boundary(LOOSE_BYTES)];
-    let mut starts = (head.match_indices(|it: char| it.is_ascii_alphabetic())).map(|it| it.0);
+    let bytes = text.as_bytes();
+    let mut starts = (0..bytes.len().min(LOOSE_BYTES)).filter(|&at| match bytes[at..] {
+        [b'A'..=b'Z', b'A'..=b'Z', ..] => true,
+        [b'A'..=b'Z' | b'a'..=b'z', ..] => matches!(bytes[..at], [.., b'=' | b':' | b'"' | b'\'']),
+        _ => false,
+    });
     starts.find_map(|start| {
         let (before, rest) = text.split_at(start);
         (!before.ends_with(is_in_word)).then(|| loose_at(before, rest))?

@@ -1,7 +1,8 @@
 //! Keeps the order of lines that have one time, by storing them a nanosecond apart.
 
-use std::{collections::HashMap, mem};
+use std::mem;
 
+use ahash::HashMap;
 use stratum_model::Nanos;
 
 /// A time that returns after twice as many others counts from its start again. That is 18 hours of

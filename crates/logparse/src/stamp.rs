@@ -139,6 +139,9 @@ impl Stamp {
 impl Calendar {
     /// The time with which `text` begins.
     pub fn stamp(self, text: &str) -> Option<Stamp> {
+        // Nothing is shorter than a clock, or begins otherwise.
+        matches!(text.as_bytes(), [first, _, _, _, _, _, _, ..] if first.is_ascii_alphanumeric())
+            .then_some(())?;
         let after_weekday = WEEKDAYS.iter().find_map(|day| {
             let rest = text.strip_prefix(day)?;
             let rest = rest.strip_prefix(", ").or(rest.strip_prefix(' '))?;
@@ -174,8 +177,9 @@ impl Calendar {
                 rest: text,
                 ..Parts::default()
             };
-            form.bytes()
-                .try_for_each(|code| parts.read(code, self.zone))?;
+            for code in form.bytes() {
+                parts.read(code, self.zone)?;
+            }
             if parts.rest.starts_with(|it: char| it.is_ascii_digit()) {
                 return None;
             }
@@ -253,6 +257,7 @@ struct Parts<'t> {
 
 impl Parts<'_> {
     /// One letter of a form.
+    #[inline(always)]
     fn read(&mut self, code: u8, default_zone: TimeZone) -> Option<()> {
         match code {
             b'Y' => self.year = Some(self.number(4, 4).filter(|it| (1900..2262).contains(it))?),
@@ -296,16 +301,16 @@ impl Parts<'_> {
         Some(())
     }
 
+    #[inline(always)]
     fn number(&mut self, digits_min: usize, digits_max: usize) -> Option<u32> {
-        let start = self.rest.bytes().take(digits_max);
-        let count = start.take_while(u8::is_ascii_digit).count();
-        let (number, rest) = (count >= digits_min).then(|| self.rest.split_at(count))?;
-        self.rest = rest;
-        Some(
-            number
-                .bytes()
-                .fold(0, |sum, it| sum * 10 + u32::from(it - b'0')),
-        )
+        let (mut number, mut count) = (0, 0);
+        while count < digits_max
+            && let Some(digit @ b'0'..=b'9') = self.rest.as_bytes().get(count)
+        {
+            (number, count) = (number * 10 + u32::from(digit - b'0'), count + 1);
+        }
+        self.rest = &self.rest[count..];
+        (count >= digits_min).then_some(number)
     }
 
     fn read_fraction(&mut self) {

@@ -36,6 +36,10 @@ impl TimeZone {
 
     /// A reading that summer time skipped is from a clock that has not been set forward yet.
     pub(crate) fn instants(self, reading: NaiveDateTime) -> Option<Instants> {
+        if let Self::Offset(offset) = self {
+            let first = reading.and_local_timezone(offset).single()?;
+            return Some(Instants { first, again: None });
+        }
         // No zone is a day from UTC, or changes its offset twice in two days.
         let [before, after] = [-1, 1].map(|days| {
             let offset = self.offset_at(reading.and_utc() + TimeDelta::days(days));

@@ -53,7 +53,7 @@ fn read_pairs(object: &str) -> serde_json::Result<Attributes<'static>> {
     let Members(members) = serde_json::from_str(object)?;
     let stated = members.into_iter().filter(|it| it.1.get() != "null");
     Ok(Vec::from_iter(stated.map(|(name, value)| {
-        (name.into(), value_of(json_scalar(value.get())))
+        (name.into_owned().into(), value_of(json_scalar(value.get())))
     })))
 }
 
