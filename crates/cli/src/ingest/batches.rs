@@ -8,7 +8,12 @@ use std::{
 
 use stratum_logparse::Sequel;
 
-use super::{noise::Sieve, request::Encoder, source::Lines, stop};
+use super::{
+    noise::Sieve,
+    request::{Encoder, Request},
+    source::Lines,
+    stop,
+};
 use crate::output::counted;
 
 const RECORDS_MAX: u64 = 20_000;
@@ -21,25 +26,35 @@ pub fn is_full(records: u64, bytes: usize) -> bool {
     records >= RECORDS_MAX || bytes >= BYTES_MAX
 }
 
-/// Calls `send` with each request and the number of its records. If reading fails, the lines before
+/// Calls `send` with each request. If reading fails, the lines before
 /// that are sent. If some bytes are no text, all others are, and then it fails.
 pub fn cut(
     lines: Lines,
     encoder: &mut Encoder,
     is_pipe: bool,
-    mut send: impl FnMut(Vec<u8>, u64) -> io::Result<()>,
+    mut send: impl FnMut(Request) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut sieve, mut noise_bytes) = (Sieve::default(), 0);
     // While anything waits to be sent.
     let mut due: Option<Instant> = None;
     let mut is_stopped;
+    let mut run = Vec::new().into_iter();
     loop {
-        let wait = due.map_or(LINGER, |it| it.saturating_duration_since(Instant::now()));
-        is_stopped = is_pipe && stop::is_reading_over();
+        let wait = || due.map_or(LINGER, |it| it.saturating_duration_since(Instant::now()));
+        is_stopped = is_pipe && run.len() == 0 && stop::is_reading_over();
         let next = match is_pipe {
             _ if is_stopped => Err(RecvTimeoutError::Disconnected),
-            true => lines.pieces.recv_timeout(wait),
-            false => lines.pieces.recv().map_err(RecvTimeoutError::from),
+            _ if let Some(piece) = run.next() => Ok(piece),
+            _ => match lines
+                .runs
+                .recv_timeout(if is_pipe { wait() } else { Duration::MAX })
+            {
+                Ok(next) => {
+                    run = next.into_iter();
+                    continue;
+                }
+                Err(pause) => Err(pause),
+            },
         };
         let mut sink = |piece: &[u8], noise: usize| {
             encoder.push_from(piece, noise);
@@ -55,13 +70,13 @@ pub fn cut(
         }
         let is_full = is_full(encoder.records(), encoder.bytes());
         if has_ended || (encoder.records() > 0 && (is_full || pause.is_some())) {
-            let (request, records) = encoder.take_request(match pause {
+            let request = encoder.take_request(match pause {
                 None => Sequel::Lines,
                 Some(RecvTimeoutError::Timeout) => Sequel::Pause,
                 Some(RecvTimeoutError::Disconnected) => Sequel::End,
             });
-            if records > 0 {
-                send(request, records)?;
+            if request.records() > 0 {
+                send(request)?;
             }
             due = None;
         }

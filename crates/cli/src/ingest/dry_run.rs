@@ -38,7 +38,7 @@ fn show(path: &Path, options: parsing::Options) -> Result<()> {
         })
     };
     let (lines, mut number) = (Lines::of_pipe(path.to_owned(), ProgressBar::hidden()), 1);
-    for piece in &lines.pieces {
+    for piece in lines.runs.iter().flatten() {
         parser.push(&piece, number);
         number += u64::from(piece.ends_with(b"\n"));
         if parser.records() >= PARSED_LINES_MAX {

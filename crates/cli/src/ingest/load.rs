@@ -12,12 +12,15 @@ use std::{
 
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::mpsc,
+    task::{JoinSet, spawn_blocking},
+};
 
 use super::{
     batches,
     file_identity::{self, Context, Identified, Verdict},
-    request::Encoder,
+    request::{Encoder, Request},
     setup::{Setup, raise_open_files_limit, state_failure},
     source::{Lines, Source},
     stop,
@@ -193,28 +196,33 @@ impl Load {
         is_pipe: bool,
         progress: ProgressBar,
     ) -> Loaded {
-        let (sender, mut exports) = mpsc::channel(1);
+        let (sender, mut requests) = mpsc::channel(1);
         // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting
         // for stdin.
         thread::spawn(move || {
-            let send = |request: Vec<u8>, records| {
-                let export = Continue(Export::new(&request, records, is_pipe));
-                (sender.blocking_send(export)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+            let send = |request| {
+                (sender.blocking_send(Continue(request)))
+                    .map_err(|_| io::ErrorKind::BrokenPipe.into())
             };
             let outcome = batches::cut(lines, &mut encoder, is_pipe, send);
             (sender.blocking_send(Break((outcome, encoder.unread_times())))).ok();
         });
 
         let (mut in_flight, mut end, retries) = (JoinSet::new(), None, Retries::new());
-        let send = |export: Export| {
+        let send = |request: Request| {
             let (client, retries) = (self.setup.client.clone(), retries.clone());
-            async move { retries.retry(|| export.send(&client)).await }
+            let records = request.records();
+            let export = spawn_blocking(move || Export::new(&request.encode(), records, is_pipe));
+            async move {
+                let export = export.await.expect("encoding does not panic");
+                retries.retry(|| export.send(&client)).await
+            }
         };
         while end.is_none() || !in_flight.is_empty() {
             tokio::select! {
-                next = exports.recv(), if end.is_none() && in_flight.len() < REQUESTS_IN_FLIGHT_MAX => {
+                next = requests.recv(), if end.is_none() && in_flight.len() < REQUESTS_IN_FLIGHT_MAX => {
                     match next.expect("the reader says when it has ended") {
-                        Continue(export) => drop(in_flight.spawn(send(export))),
+                        Continue(request) => drop(in_flight.spawn(send(request))),
                         Break(ended) => end = Some(ended),
                     }
                 }

@@ -35,6 +35,15 @@ pub struct Encoder {
     uids: Option<Uids>,
 }
 
+/// A closed request. Encoding it costs as much as reading its lines did, and any thread can do that.
+pub struct Request {
+    records: Vec<Record<Option<Uid>>>,
+    service: String,
+    host: Option<String>,
+    resource: Vec<(&'static str, String)>,
+    file_name: Option<String>,
+}
+
 impl Encoder {
     /// The node accepts logs up to `age_max` old.
     pub fn new(
@@ -95,15 +104,31 @@ impl Encoder {
         self.parser.push(&piece[start..], uid);
     }
 
-    /// Closes the open request, and counts its records. If lines follow, some may wait for the next.
-    pub fn take_request(&mut self, sequel: Sequel) -> (Vec<u8>, u64) {
+    /// Closes the open request. If lines follow, some may wait for the next.
+    pub fn take_request(&mut self, sequel: Sequel) -> Request {
         let records = self.parser.take(sequel);
-        let count = records.len() as u64;
         parsing::announce_zone(self.calendar.zone, self.parser.last_local_time());
+        Request {
+            records,
+            service: self.service.clone(),
+            host: self.host.clone(),
+            resource: self.resource.clone(),
+            file_name: self.file_name.clone(),
+        }
+    }
+}
+
+impl Request {
+    pub fn records(&self) -> u64 {
+        self.records.len() as u64
+    }
+
+    /// As OTLP's protobuf.
+    pub fn encode(self) -> Vec<u8> {
         // The node gives these their times, in the order of the request. So only neighbours share a group.
         let mut untimed: Vec<(Origin, Vec<LogRecord>)> = Vec::new();
         let mut timed: BTreeMap<Origin, Vec<LogRecord>> = BTreeMap::new();
-        for mut record in records {
+        for mut record in self.records {
             let origin = (record.content.service.take(), record.content.host.take());
             let (uid, is_timed) = (record.tag.take(), record.time.is_some());
             let mut log = log_of(record);
@@ -150,7 +175,7 @@ impl Encoder {
         let request = ExportLogsServiceRequest {
             resource_logs: resource_logs.collect(),
         };
-        (request.encode_to_vec(), count)
+        request.encode_to_vec()
     }
 }
 

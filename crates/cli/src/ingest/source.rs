@@ -30,7 +30,9 @@ use super::{
     writers,
 };
 
-const LINES_AHEAD_MAX: usize = 256;
+/// A file's lines are handed over so many bytes at once. One by one, each would wake a thread.
+const RUN_BYTES: usize = 16 << 10;
+const RUNS_AHEAD_MAX: usize = 256;
 /// After each read, so much of the file's start and of its end must be as they were.
 const WITNESS_BYTES: u64 = 4096;
 /// gzip ends with the length of its text, which has no more zeros unless that is empty.
@@ -54,7 +56,7 @@ pub struct Source {
 /// Each with its line break, if it has one. They come from a thread, so that whoever takes them can
 /// stop waiting.
 pub struct Lines {
-    pub pieces: Receiver<Vec<u8>>,
+    pub runs: Receiver<Vec<Vec<u8>>>,
     /// Whether an unfinished last line is to be left for a later run. If so, it tells the user.
     pub leaves_last_line: Arc<dyn Fn() -> bool + Send + Sync>,
     reader: JoinHandle<io::Result<()>>,
@@ -187,7 +189,7 @@ impl Source {
         let leaves_last_line = Arc::new(move || *may_grow);
         Lines {
             leaves_last_line: leaves_last_line.clone(),
-            ..Lines::from(move |send| {
+            ..Lines::from(RUN_BYTES, move |send| {
                 self.check_packing()?;
                 let mut pieces = Pieces::of(progress.wrap_read(self.pass()), false)?;
                 while let Some(piece) = pieces.next().transpose()? {
@@ -308,12 +310,13 @@ impl Read for Pass {
     }
 }
 
-type Sink<'a> = &'a dyn Fn(Vec<u8>) -> io::Result<()>;
+type Sink<'a> = &'a mut dyn FnMut(Vec<u8>) -> io::Result<()>;
 
 impl Lines {
     /// Of stdin, which is `-`, or of a pipe with a name, such as the shell's `<(command)`.
     pub fn of_pipe(path: PathBuf, progress: ProgressBar) -> Self {
-        Self::from(move |send| {
+        // No line waits for the next, which may be long in coming.
+        Self::from(0, move |send| {
             let raw: Box<dyn Read> = match path == Path::new("-") {
                 true => Box::new(io::stdin()),
                 false => Box::new(File::open(path)?),
@@ -322,18 +325,30 @@ impl Lines {
         })
     }
 
-    fn from(read: impl FnOnce(Sink) -> io::Result<()> + Send + 'static) -> Self {
-        let (sender, pieces) = mpsc::sync_channel(LINES_AHEAD_MAX);
-        let send = move |piece| sender.send(piece).map_err(|_| ErrorKind::BrokenPipe.into());
-        let reader = thread::spawn(move || read(&send));
+    fn from(run_bytes: usize, read: impl FnOnce(Sink) -> io::Result<()> + Send + 'static) -> Self {
+        let (sender, runs) = mpsc::sync_channel(RUNS_AHEAD_MAX);
+        let reader = thread::spawn(move || {
+            let (mut run, mut bytes) = (Vec::new(), 0);
+            let outcome = read(&mut |piece| {
+                bytes += size_of_val(&piece) + piece.len();
+                run.push(piece);
+                if bytes >= run_bytes {
+                    bytes = 0;
+                    (sender.send(mem::take(&mut run))).map_err(|_| ErrorKind::BrokenPipe)?;
+                }
+                Ok(())
+            });
+            sender.send(run).ok();
+            outcome
+        });
         Self {
-            pieces,
+            runs,
             leaves_last_line: Arc::new(|| false),
             reader,
         }
     }
 
-    /// Once `pieces` has ended: whether that was the end of the text.
+    /// Once `runs` has ended: whether that was the end of the text.
     pub fn finish(self) -> io::Result<()> {
         (self.reader.join()).unwrap_or_else(|_| Err(io::Error::other("reading it met a bug")))
     }
@@ -419,7 +434,7 @@ mod tests {
             let lines = Source::open(file.path())
                 .unwrap()
                 .lines("".into(), ProgressBar::hidden());
-            let read = Vec::from_iter(lines.pieces.iter().flatten());
+            let read = Vec::from_iter(lines.runs.iter().flatten().flatten());
             (
                 String::from_utf8_lossy(&read).into_owned(),
                 lines.finish().is_ok(),

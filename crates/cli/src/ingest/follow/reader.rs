@@ -148,7 +148,8 @@ impl Reader {
         if self.text().lines() < self.position {
             return;
         }
-        let (request, records) = self.encoder.take_request(sequel);
+        let request = self.encoder.take_request(sequel);
+        let (records, request) = (request.records(), request.encode());
         batch.request.extend(request);
         batch.records += records;
         if self.encoder.records() == 0 && !self.encoder.holds_cut_line() {

@@ -96,7 +96,7 @@ fn only_the_cut_lines_that_come_after_the_upgrade_are_joined() {
         for piece in file.source.pieces().unwrap() {
             encoder.push_from(&piece.unwrap(), 0);
         }
-        assert_eq!(encoder.take_request(Sequel::End).1, expected);
+        assert_eq!(encoder.take_request(Sequel::End).records(), expected);
         disk.append("0.log", cut);
     }
 }
