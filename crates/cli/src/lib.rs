@@ -22,6 +22,7 @@ mod preview;
 mod purge;
 mod scope;
 mod search;
+mod slices;
 mod sql;
 mod status;
 mod suspects;
@@ -70,8 +71,19 @@ pub enum Command {
 }
 
 impl Command {
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn run(self) -> ExitCode {
+    pub fn run(self) -> ExitCode {
+        let mut runtime = match self {
+            // It decodes several pages at once, and reads on while stdout holds it up.
+            Self::Search(_) => tokio::runtime::Builder::new_multi_thread(),
+            _ => tokio::runtime::Builder::new_current_thread(),
+        };
+        let runtime = runtime.worker_threads(4).enable_all().build();
+        runtime
+            .expect("threads can be started")
+            .block_on(self.dispatch())
+    }
+
+    async fn dispatch(self) -> ExitCode {
         let done = match self {
             Self::Search(args) => search::run(args).await,
             Self::Patterns(args) => patterns::run(args).await,

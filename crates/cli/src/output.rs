@@ -21,6 +21,9 @@ pub fn is_terminal() -> bool {
 
 /// With control characters spelt out, as `\n` or `\u{1b}`.
 pub fn inert(text: &str) -> String {
+    if is_printable_ascii(text) {
+        return text.to_owned();
+    }
     let mut shown = String::with_capacity(text.len());
     for character in text.chars() {
         if character.is_control() {
@@ -34,6 +37,9 @@ pub fn inert(text: &str) -> String {
 
 /// The same JSON, with the control characters escaped that JSON allows in a string as they are.
 pub fn inert_json(json: &str) -> String {
+    if is_printable_ascii(json) {
+        return json.to_owned();
+    }
     let mut shown = String::with_capacity(json.len());
     for character in json.chars() {
         match character {
@@ -42,6 +48,11 @@ pub fn inert_json(json: &str) -> String {
         }
     }
     shown
+}
+
+/// Without a branch for each byte, so that many are tested at once.
+fn is_printable_ascii(text: &str) -> bool {
+    (text.bytes()).fold(true, |all, it| all & matches!(it, b' '..=b'~'))
 }
 
 /// Asks a person, whose answer is no unless it is yes.

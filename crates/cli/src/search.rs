@@ -1,7 +1,11 @@
 //! `stratum search`. Rows are printed oldest first, so the newest are by the prompt and a tail
 //! carries on from them.
 
-use std::io::{self, IsTerminal, Write};
+use std::{
+    io::{self, IsTerminal, Write},
+    sync::Arc,
+    time::Instant,
+};
 
 use console::{Style, style};
 use itertools::Itertools;
@@ -13,6 +17,7 @@ use crate::{
     failure::{Failure, Result},
     output::{self, inert},
     scope::{Scope, search_command},
+    slices::{Page, SlicedSearch},
     sql, trace,
 };
 
@@ -44,16 +49,6 @@ pub struct Args {
     is_tabular: bool,
 }
 
-#[derive(Deserialize)]
-struct Page {
-    rows: Vec<Box<RawValue>>,
-    next: Option<String>,
-    snapshot: u64,
-    stats: Stats,
-    sql: String,
-    trace_id: Option<String>,
-}
-
 /// What the node says of the query's steps. Only it parses the query.
 #[derive(Default, Deserialize)]
 struct Steps {
@@ -80,6 +75,7 @@ pub async fn run(mut args: Args) -> Result<()> {
         false => Steps::default(),
     };
     args.is_tabular = steps.tabular;
+    let args = Arc::new(args);
     if steps.tabular && !args.follow {
         // A step's `limit` says how many rows are wanted, on a terminal too.
         let limit = args.limit.unwrap_or(match is_a_glance && !steps.ordered {
@@ -122,6 +118,18 @@ pub async fn run(mut args: Args) -> Result<()> {
             .filter(|_| count == 0 && !args.scope.json && !args.scope.spans)
         {
             has_trace = draw_if_found(&client, id).await?;
+        }
+        if (limit, count) == (0, 0)
+            && !is_ordered
+            && let Some(search) =
+                SlicedSearch::of(&client, &request, *args.scope.timeout, &page).await
+        {
+            let (args, started) = (args.clone(), Instant::now());
+            let draw = move |page: &Page, out: &mut Vec<u8>| args.write(out, page.rows.iter());
+            let printed = search.print(draw, &mut output::stdout()).await?;
+            (count, page.next) = (printed.rows, None);
+            spent = (started.elapsed().as_millis() as u64, printed.bytes_read);
+            break page;
         }
         count += page.rows.len();
         spent = (
@@ -313,14 +321,19 @@ impl Args {
             } else if self.is_tabular {
                 writeln!(out, "{}", sql::tab_separated(&sql::cells_of(row)?))?;
             } else {
-                writeln!(
-                    out,
-                    "{}",
-                    self.line(serde_json::from_str(row.get())?, is_terminal)
-                )?;
+                writeln!(out, "{}", self.line(self.printable(row)?, is_terminal))?;
             }
         }
         out.flush()
+    }
+
+    /// Most of a row is its attributes and its resource, which are decoded only to be printed.
+    fn printable(&self, row: &RawValue) -> serde_json::Result<Map<String, Value>> {
+        let stratum_logparse::Members(members) = serde_json::from_str(row.get())?;
+        (members.into_iter())
+            .filter(|(_, value)| self.verbose || !value.get().starts_with(['{', 'n']))
+            .map(|(key, value)| Ok((key.into(), serde_json::from_str(value.get())?)))
+            .collect()
     }
 
     /// In a pipe it is always one line. On a terminal a stack trace keeps its shape.
@@ -338,7 +351,7 @@ impl Args {
         };
         let [time, level, service, body, trace_id, host] =
             ["time", level, "service", body, "trace_id", "host"]
-                .map(|key| row.shift_remove(key).unwrap_or_default());
+                .map(|key| row.swap_remove(key).unwrap_or_default());
         let text = |value: &Value| inert(value.as_str().unwrap_or("-"));
         let level = text(&level);
         let colour = match &*level {

@@ -80,6 +80,27 @@ async fn every_command_and_route_says_that_it_is_stale() {
     }
 }
 
+/// Thin times, a burst that no histogram divides, and rows ahead of the clock.
+#[tokio::test]
+async fn a_search_of_several_slices_prints_each_row_once_and_in_order() {
+    let (shell, start) = (Shell::new().await, now() - 1800 * SECOND);
+    let thin = (0..14_000).map(|it| start + it / 20 * SECOND);
+    let burst = (0..12_000).map(|it| start + 1000 * SECOND + it / 3);
+    let times = thin.chain(burst).chain([now() + HOUR; 5]);
+    let logs = Vec::from_iter(
+        times
+            .enumerate()
+            .map(|(number, time)| log(time, &format!("init() {number}"))),
+    );
+    let expected = String::from_iter((0..logs.len()).map(|it| format!("{it}\n")));
+    shell.bed.store(&logs_of("web", logs)).await;
+    // The second is no valid query, and so a mistake in any range without a match.
+    for query in ["", "init()"] {
+        let outcome = shell.run(&["search", query, "--timeout=4m"]).await;
+        assert!(last_words(&outcome.out) == expected, "{}", outcome.err);
+    }
+}
+
 #[tokio::test]
 async fn a_search_says_once_how_far_its_relations_looked() {
     let shell = Shell::new().await;
