@@ -374,6 +374,19 @@ async fn loki_is_told_of_an_entry_that_is_not_stored() {
 }
 
 #[tokio::test]
+async fn an_entry_with_endless_metadata_fails_alone() {
+    let node = ready_node().await;
+    let entries = [1024, 1025, 50_000].map(|pairs| {
+        let metadata = Json::from_iter((0..pairs).map(|it| (format!("k{it}"), "")));
+        json!([now(&node).to_string(), pairs.to_string(), metadata])
+    });
+    let push = json!({ "streams": [{ "values": entries }] }).to_string();
+    let reply = send(&node, LOKI, &[JSON], push).await;
+    assert_eq!(reply.status, 400);
+    assert_eq!(logs(&node, "body").await, json!([["1024"]]));
+}
+
+#[tokio::test]
 async fn a_uid_in_one_of_lokis_streams_hides_no_entry_of_another() {
     let node = ready_node().await;
     let values = json!([[now(&node), "started", { "log.record.uid": "1" }]]);

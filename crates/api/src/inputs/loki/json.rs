@@ -15,7 +15,7 @@ use stratum_ingest::{Intake, WriteError};
 use stratum_logparse::{Members, json_scalar, value_of};
 use stratum_model::Attributes;
 
-use super::streams::{Entry, Streams};
+use super::streams::{Entry, METADATA_PAIRS_MAX, Streams};
 use crate::inputs::mended_bytes;
 
 #[derive(Deserialize)]
@@ -38,7 +38,9 @@ pub fn decode(request: &[u8], intake: &mut Intake) -> Result<(), WriteError> {
     for_each(push.streams, |stream| {
         let Stream { stream, values } = serde_json::from_str(stream.get()).map_err(malformed)?;
         let labels = stream.map_or("{}", RawValue::get);
-        streams.begin(labels.len(), || read_pairs(labels).map_err(malformed))?;
+        streams.begin(labels.len(), || {
+            read_pairs(labels, usize::MAX).map_err(malformed)
+        })?;
         for_each(values, |entry| {
             streams.push(entry.get().len(), || read_entry(entry.get()))
         })
@@ -49,12 +51,12 @@ fn malformed(error: serde_json::Error) -> WriteError {
     WriteError::Malformed(format!("not Loki's JSON: {error}"))
 }
 
-fn read_pairs(object: &str) -> serde_json::Result<Attributes<'static>> {
+fn read_pairs(object: &str, count_max: usize) -> serde_json::Result<Attributes<'static>> {
     let Members(members) = serde_json::from_str(object)?;
     let stated = members.into_iter().filter(|it| it.1.get() != "null");
-    Ok(Vec::from_iter(stated.map(|(name, value)| {
-        (name.into_owned().into(), value_of(json_scalar(value.get())))
-    })))
+    Ok(Vec::from_iter(stated.take(count_max).map(
+        |(name, value)| (name.into_owned().into(), value_of(json_scalar(value.get()))),
+    )))
 }
 
 fn read_entry(entry: &str) -> Option<Entry<'static>> {
@@ -73,7 +75,7 @@ fn read_entry(entry: &str) -> Option<Entry<'static>> {
         metadata: if metadata == "null" {
             Vec::new()
         } else {
-            read_pairs(metadata).ok()?
+            read_pairs(metadata, METADATA_PAIRS_MAX + 1).ok()?
         },
     })
 }

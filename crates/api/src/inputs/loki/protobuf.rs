@@ -9,7 +9,7 @@
 use stratum_ingest::WriteError;
 use stratum_model::{Attributes, Nanos, SECOND, Value};
 
-use super::streams::{Entry, Streams};
+use super::streams::{Entry, METADATA_PAIRS_MAX, Streams};
 use crate::inputs::wire::{Field, Fields, Malformed};
 
 pub fn decode(request: &[u8], streams: &mut Streams) -> Result<(), WriteError> {
@@ -92,7 +92,7 @@ fn read_entry(entry: &[u8]) -> Result<Entry<'_>, Malformed> {
     };
     let stamp = last(entry, 1)?.map_or(Ok(&[][..]), Field::bytes)?;
     let part = |number| Ok(last(stamp, number)?.map_or(Ok(0), Field::varint)? as Nanos);
-    let metadata = fields(entry, 3).map(|pair| {
+    let metadata = fields(entry, 3).take(METADATA_PAIRS_MAX + 1).map(|pair| {
         let pair = pair?.bytes()?;
         Ok((text(pair, 1)?, Value::Text(text(pair, 2)?)))
     });

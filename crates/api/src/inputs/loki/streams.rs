@@ -20,10 +20,14 @@ const SERVICE_LABELS: [&str; 10] = [
 const HOST_LABELS: [&str; 3] = ["host", "hostname", "host_name"];
 const LEVEL_LABELS: [&str; 3] = ["level", "severity", "detected_level"];
 
+/// Of an entry's metadata, where Loki allows 128. An empty pair is two bytes as sent, and 200 in memory.
+pub const METADATA_PAIRS_MAX: usize = 1024;
+
 pub struct Entry<'a> {
     /// 0 if it states none.
     pub time: Nanos,
     pub line: Cow<'a, str>,
+    /// A reader may stop one beyond [`METADATA_PAIRS_MAX`].
     pub metadata: Attributes<'a>,
 }
 
@@ -89,6 +93,9 @@ impl<'i> Streams<'i> {
             ));
         }
         match read_entry() {
+            Some(entry) if entry.metadata.len() > METADATA_PAIRS_MAX => {
+                self.writer.intake().reject(Rejection::TooLarge)
+            }
             Some(entry) => self.store(entry)?,
             None => self.writer.intake().reject(Rejection::Unreadable),
         }

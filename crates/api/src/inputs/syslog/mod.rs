@@ -4,6 +4,9 @@
 //! random idempotency key, and tries again until it is stored. Meanwhile it reads no more, so that TCP holds the
 //! true sender up.
 //!
+//! A connection has a *place*, which stands for the memory of one write, only while it has bytes that are not
+//! stored. So idle senders hold up nobody.
+//!
 //! Invariant: a message that was read is lost only if the node ends before it can store it.
 
 mod frames;
@@ -16,6 +19,10 @@ use chrono::Utc;
 use http::{
     HeaderValue, Request,
     header::{AUTHORIZATION, InvalidHeaderValue},
+};
+use nix::sys::{
+    resource::{Resource, getrlimit},
+    socket::{setsockopt, sockopt::KeepAlive},
 };
 use stratum_ingest::{Intake, Sent, WriteError};
 use stratum_logparse::{Calendar, LINE_BYTES_MAX, Message, TimeZone, text_of_bytes};
@@ -37,7 +44,9 @@ use super::{
 };
 use crate::{AppState, access::Scope, failure::Failure};
 
-/// A connection's share of the node's memory: four times what it reads for one write.
+/// Connections may have one in so many of the files that the process may open.
+const FILES_PER_CONNECTION: u64 = 16;
+/// A busy connection's share of the node's memory: four times what it reads for one write.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 4 * LINE_BYTES_MAX as u64;
 /// A write begins once a connection has been silent for so long, or has sent for ten times as long.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -64,15 +73,18 @@ impl Syslog {
 
     /// After `stop`, it ends once all that has arrived is stored.
     pub async fn serve(self, listener: TcpListener, memory_bytes: u64, stop: CancellationToken) {
-        let places = Arc::new(Semaphore::new(
-            (memory_bytes / MEMORY_BYTES_PER_CONNECTION) as usize,
-        ));
+        let busy_max = memory_bytes / MEMORY_BYTES_PER_CONNECTION;
+        let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE).unwrap_or_default();
+        // An idle connection's task takes some KiB.
+        let open_max = (files_max / FILES_PER_CONNECTION).clamp(busy_max, 8 * busy_max);
+        let [places, sockets] =
+            [busy_max, open_max].map(|it| Arc::new(Semaphore::new(it as usize)));
         let connections = TaskTracker::new();
         let mut closing = pin!(async {
             stop.cancelled().await;
             sleep(PAUSE).await;
         });
-        while let Ok(place) = places.clone().acquire_owned().await {
+        while let Ok(socket) = sockets.clone().acquire_owned().await {
             // Connections that wait are taken even after `stop`: the kernel has accepted their messages.
             let accepted = select! {
                 biased;
@@ -83,10 +95,12 @@ impl Syslog {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
-            let (this, stop) = (self.clone(), stop.clone());
+            // Or a peer that has vanished would keep its socket for ever.
+            setsockopt(&stream, KeepAlive, &true).ok();
+            let (this, places, stop) = (self.clone(), places.clone(), stop.clone());
             connections.spawn(async move {
-                this.receive(stream, stop).await;
-                drop(place);
+                this.receive(stream, &places, stop).await;
+                drop(socket);
             });
         }
         drop(listener);
@@ -94,12 +108,16 @@ impl Syslog {
         connections.wait().await;
     }
 
-    async fn receive(self, mut stream: TcpStream, stop: CancellationToken) {
+    async fn receive(self, mut stream: TcpStream, places: &Semaphore, stop: CancellationToken) {
         let (mut frames, mut has_ended) = (Frames::default(), false);
+        let mut place = None;
         loop {
             select! {
                 _ = stream.readable() => {}
                 () = stop.cancelled() => {}
+            }
+            if place.is_none() {
+                place = places.acquire().await.ok();
             }
             let is_stopping = stop.is_cancelled();
             if is_stopping {
@@ -120,6 +138,9 @@ impl Syslog {
                 break;
             }
             self.store(&mut frames, false).await;
+            if frames.buffer.is_empty() {
+                (frames.buffer, place) = Default::default();
+            }
         }
         // Before the last write, during which the kernel would accept what nobody reads.
         drop(stream);
@@ -253,6 +274,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn idle_connections_hold_up_no_other() {
+        let node = ready_node().await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _senders = [sender_to(&listener).await, sender_to(&listener).await];
+        let syslog = Syslog::new(node.clone(), None).unwrap();
+        let serving = syslog.serve(
+            listener,
+            MEMORY_BYTES_PER_CONNECTION,
+            CancellationToken::new(),
+        );
+        let stored = async {
+            while rows(&node, "SELECT count(*) FROM logs").await[0][0] != 2 {
+                sleep(PAUSE).await;
+            }
+        };
+        select! {
+            () = serving => panic!("it was not stopped"),
+            outcome = timeout(Duration::from_secs(300), stored) => outcome.expect("both are stored"),
+        }
+    }
+
+    #[tokio::test]
     async fn a_sender_is_cut_off_once_nothing_more_is_read() {
         let (node, listener) = (
             ready_node().await,
@@ -262,7 +305,10 @@ mod tests {
         node.ingester().unwrap().drain().await;
         let mut sender = sender_to(&listener).await;
         let (stream, _) = listener.accept().await.unwrap();
-        let receiving = Syslog::new(node, None).unwrap().receive(stream, stopped());
+        let places = Semaphore::new(1);
+        let receiving = Syslog::new(node, None)
+            .unwrap()
+            .receive(stream, &places, stopped());
         let sending = async {
             sleep(20 * PAUSE).await;
             while sender.write_all(b"<14>up\n").await.is_ok() {
