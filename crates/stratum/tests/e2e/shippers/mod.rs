@@ -171,6 +171,22 @@ async fn winston_delivers_to_the_loki_route_in_either_encoding() {
 }
 
 #[tokio::test]
+async fn the_collectors_exporter_for_elasticsearch_delivers() {
+    let (mut rig, folder) = (Rig::start().await, TempDir::new().unwrap());
+    let file = folder.path().join("app.log");
+    let input = tokio::fs::File::create(&file).await.unwrap();
+    let _collector = spawn(
+        command(tool(".tools/collector"))
+            .arg("--config")
+            .arg(beside("shippers/collector.yaml"))
+            .env("FILE", &file)
+            .envs([("URL", &rig.url()), ("KEY", &rig.write_key)]),
+    );
+    rig.ship_through_a_crash(input).await;
+    rig.assert_each_line_is_read().await;
+}
+
+#[tokio::test]
 async fn rsyslog_stores_each_line_once() {
     let (mut rig, folder, root) = (
         Rig::start().await,
