@@ -14,7 +14,7 @@ The promises were taken from [inputs.md](../docs/inputs.md), and tried on real n
 | Twelve bulk requests of 37 KB in gzip, each with 500,000 bad items | A node of 256 MiB took 554 MiB, for replies that nothing charged | A long reply is written as it is sent |
 | UTF-16 to `/api/v1/lines` | Rows of nonsense, with a 200 | A 400, if it has a byte order mark |
 
-[Four smaller faults](bugs/N-edges-of-the-new-inputs.md) are open.
+[Four smaller faults](bugs/N-edges-of-the-new-inputs.md) have a page of their own.
 
 ## What held
 
