@@ -175,8 +175,9 @@ def routes(args: argparse.Namespace) -> None:
         for route, (path, media_type, encode) in ROUTES.items():
             bodies = [encode(it, LAYOUTS[layout]) for it in batches]
             micros: dict[str, list[float]] = {it: [] for it in args.servers}
-            for args.stratum in args.servers * args.repeats:
-                micros[args.stratum].append(ingester_cpu(args, path, media_type, bodies, len(sent)) / len(sent) * 1e6)
+            for server in args.servers * args.repeats:
+                args.stratum = server
+                micros[server].append(ingester_cpu(args, path, media_type, bodies, len(sent)) / len(sent) * 1e6)
             for server, runs in micros.items():
                 median = sorted(runs)[len(runs) // 2]
                 ratio = median / of_otlp.setdefault(server, median)
@@ -193,7 +194,8 @@ def timed(name: str, command: list[str], output: Path) -> None:
 def commands(args: argparse.Namespace) -> None:
     for layout in args.layouts or ["logfmt", "json"]:
         text = "".join(LAYOUTS[layout](it) + "\n" for it in logs(args.lines))
-        for args.stratum in args.servers * args.repeats:
+        for server in args.servers * args.repeats:
+            args.stratum = server
             with tempfile.TemporaryDirectory() as folder, bucket(args, f"{folder}/bucket") as variables:
                 file, output = Path(folder, "shop.log"), Path(folder, "output")
                 file.write_text(text)

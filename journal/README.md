@@ -57,6 +57,7 @@ One file for each decision that would be costly to undo: the problem, the option
 | [ingest.md](ingest.md), [write-cost.md](write-cost.md) | decoding, admission and acks; what a record costs to write |
 | [file-identity.md](file-identity.md) | which lines of a loaded file are the same lines, however they are read |
 | [following.md](following.md), [the-collector-without-files.md](the-collector-without-files.md) | shipping files as they grow, and why the Collector no longer does |
+| [input-speed.md](input-speed.md) | where the time of `stratum ingest`, a long `stratum search` and the parser goes |
 | [parsing-at-the-server.md](parsing-at-the-server.md), [lines-that-were-lost-or-misread.md](lines-that-were-lost-or-misread.md) | one parser for every input, without touching identity; cut lines, archives within text, and zones |
 | [retries.md](retries.md) | which repeats are retries, and where their ids are kept |
 | [acks.md](acks.md) | flushing at once while a budget of PUTs lasts |
