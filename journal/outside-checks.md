@@ -288,7 +288,7 @@ No seed was run twice. The load average was about 50 to 125, and these runs shar
 | | what happened on 77ead25 |
 | --: | --- |
 | 38 | `stratum ingest` [stored a shorter copy of a file again](bugs/N-equal-openings-of-a-file.md) once the longer file had been truncated or deleted, and said so. Of five small cases (65101), four doubled 644 to 900 lines, and 3207f60 was exact in all five. In two, the file grew and was loaded between a rotation's copy and its truncation. In two, the notes knew an equal, longer file that was gone |
-| 39 | During a rolling upgrade, nodes of 3207f60 [refused the new nodes' cursors](bugs/N-a-restore-reuses-snapshot-numbers.md) with a 400 that is not retryable: 27 pages and 22 tails in 11 s, which is every such cursor that reached an old node. New nodes refused no cursor of either form, and no answer was wrong. It is a cost of the fix of 35, and [the guide](../docs/guide.md#6-upgrading) warns of it, but a valid query is promised a retryable status |
+| 39 | During a rolling upgrade, nodes of 3207f60 [refused the new nodes' cursors](bugs/N-a-restore-reuses-snapshot-numbers.md) with a 400 that is not retryable: 27 pages and 22 tails in 11 s, which is every such cursor that reached an old node. New nodes refused no cursor of either form, and no answer was wrong. It is a cost of the fix of 35, and [the guide](../docs/upgrading.md) warns of it, but a valid query is promised a retryable status |
 
 The set `files` shares its notes with its earlier runs, whose lines were the same, so 65007 was probably of the second kind. A first try at a small case (65100) ran both builds on one folder of notes, and both doubled 644 lines, so it compares nothing. Its overlapping loads held.
 
@@ -369,7 +369,7 @@ A row now has a minor column only where that says something. The wrong guess, fr
 **`stratum-lab bench`** on `dense` and on `wide`, at a scale of 0.005 with 40 people, on 7e62735f: no answer was wrong, failed or stale.
 
 ## An upgrade from c796b1d under load
-The steps were those of [the guide](../docs/guide.md#6-upgrading), [the loader](../docs/cli.md#loading-again) and the Collector, in that order.
+The steps were those of [the guide](../docs/upgrading.md), [the loader](../docs/cli.md#loading-again) and the Collector, in that order.
 Meanwhile four clients sent seven kinds of request and repeated them, whole and cut. A program sent logs and spans through the Collector, which also tailed three files.
 `stratum ingest` loaded four growing files every 2 s. logrotate rotated the files three times. The old Collector was stopped in an outage, with requests in its queue.
 
@@ -464,7 +464,7 @@ The earlier runs stand as they were judged. That check names the first five dele
 
 In seed 52115 the recorder itself waited for all nodes to be ready while another fault had paused one. It now waits before the next fault may strike. The set `usual` has none of these changes.
 
-**The outside sweep of SQL against PostgreSQL** was run with two exemptions changed, which a second engineer checked. Both are right by [the interface](../docs/interface.md), and nothing else in it changed.
+**The outside sweep of SQL against PostgreSQL** was run with two exemptions changed, which an independent review checked. Both are right by [the interface](../docs/interface.md), and nothing else in it changed.
 
 - `concat` and `concat_ws` of a boolean are now exempt beside a list or bytes too. That is **looser than the original,** since it would pass any wrong answer to those forms.
   So the 62 statements that it newly excuses were compared again, with `true` and `false` read as `t` and `f`, and so were the 669 that the original excuses. All agreed.

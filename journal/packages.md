@@ -32,3 +32,18 @@ No checked answer was wrong. Writes gain about 5%, and queries nothing that show
 
 **The aim of 90 MB is missed.** Of 168 MB of machine code in the release build, 37 are copies of sqlparser's generic code. Fat LTO, and one walk of the syntax tree for all of `dialect`'s visitors, have not been tried.
 Tokio's `test-util` is in the packages too, because SlateDB turns it on.
+
+## The first runs from a fresh clone
+
+Each was run once, at commit 1c871104, at the lowest priority on 16 cores that other work kept busy.
+
+| | wall | CPU | result |
+|---|--:|--:|---|
+| `make dist` | 18 min | 99 min | A binary of 167 MB; an archive and a .deb of 59 MB each, and an image of 64 MB. The .deb's binary ran the demo and the guide |
+| `cargo install --locked --git file://…` | 15 min | 148 min | A binary without the web UI |
+
+A binary without the UI said so only to a browser, so it now logs that at its start too. `cargo tree` shows no test-only feature in the package but Tokio's, and SlateDB's `fail-parallel` with its fail points off.
+
+`make demo` now builds only the server and the lab. It still passes `--workspace`, so that the dependencies have the features with which `make test` will want them. The time saved was not measured.
+
+Following the manual as a new user found three mistakes that no test could, since no test runs its examples: the first example of retention rules failed for want of `--url`, the runbook spelt `--role` as `--roles`, and the guide's key for people could not save a dashboard.

@@ -27,7 +27,7 @@ The simulation found two faults in the first attempt, both in recovery. A file's
   One with 256 MiB took 690,000 a second, and peaked at 258 MiB. Later runs give [the wait for an ack](cost-of-fixes.md), and [`--scenario overload`](bugs/N-acks-fall-under-overload.md).
 - **The list of segments** was one row of the ledger, with about 90 bytes for each million ids. It is now [a tree](bugs/N-the-list-of-id-segments-grows.md), of which that row is the top.
 - **Each segment has a Bloom filter** of 2 bytes for each id, [for ids that are scattered](bugs/N-random-uids-without-a-time.md). That is 4 more stored bytes for each record.
-- **Upgrading:** there is no way back. [The guide](../docs/guide.md#6-upgrading) says what to do.
+- **Upgrading:** there is no way back. [The guide](../docs/upgrading.md) says what to do.
 
 ## Under the checker
 

@@ -14,7 +14,7 @@ The old release does not know the numbering in the catalog's head, and writes th
 A node that has a numbering keeps it when the old release writes a version without one, and writes it again when it leads (`State::follow`).
 
 ## Limits
-A node that starts under the old leader numbers as that does, and refuses the others' numbers, as an old node would. [The guide](../../docs/guide.md#6-upgrading) says to keep each tail on one node meanwhile.
+A node that starts under the old leader numbers as that does, and refuses the others' numbers, as an old node would. [The guide](../../docs/upgrading.md) says to keep each tail on one node meanwhile.
 
 ## Review
 A second engineer went on to the end of that upgrade on real nodes, and found that [their numbers could stay apart](N-numbers-stay-split-after-an-upgrade.md).
