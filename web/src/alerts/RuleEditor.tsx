@@ -10,6 +10,7 @@ import { Choice } from "../ui/Choice";
 import { Loading } from "../ui/Notice";
 import { Link, navigate } from "../url/navigation";
 import { AlertList } from "./AlertList";
+import { RuleChart } from "./RuleChart";
 
 /** A preview is some hundred searches, so it waits longer for typing to end than one does. */
 const PREVIEW_PAUSE_MS = 700;
@@ -133,6 +134,7 @@ export function RuleEditor({
           </p>
         )}
       </form>
+      <RuleChart rule={rule} />
       {children}
       <Preview rule={{ ...rule, description: undefined }} />
     </>

@@ -14,10 +14,7 @@ export function Dashboards() {
   if (name || all.length === 0)
     return (
       <Notice title={name ? "No dashboard has this name" : "There is no dashboard yet"}>
-        <p>
-          Make a chart in <Link to={{ view: "logs", params: { q: "| stats count() by service, time()" } }}>Logs</Link>,
-          press the bookmark beside the search, and add it to a dashboard.
-        </p>
+        <HowToMakeOne />
       </Notice>
     );
   return (
@@ -32,6 +29,17 @@ export function Dashboards() {
           </li>
         ))}
       </ul>
+      <h3>A new dashboard</h3>
+      <HowToMakeOne />
     </div>
+  );
+}
+
+function HowToMakeOne() {
+  return (
+    <p>
+      Make a chart in <Link to={{ view: "logs", params: { q: "| stats count() by service, time()" } }}>Logs</Link>,
+      press the bookmark beside the search, and add it to a dashboard.
+    </p>
   );
 }

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { draftAt, splitSteps } from "./query";
-import { readStats, rowsQuery, unordered, withAllGroups, writeSort, writeStats } from "./steps";
+import { byTime, readStats, rowsQuery, unordered, withAllGroups, writeSort, writeStats } from "./steps";
 
 test("a pipe starts a step where the server says that it does", () => {
   expect(splitSteps('a|b "c | limit" /d | sort/|stats count() | lim')).toEqual([
@@ -63,4 +63,10 @@ test.each([
 test("a live tail's rows are in no order, but their groups may be", () => {
   expect(unordered("a | parse json | sort time | limit 5")).toBe("a | parse json");
   expect(unordered("a | stats count() by b | sort b")).toBe("a | stats count() by b | sort b");
+});
+
+test("a rule's query is drawn by time, whether or not it has groups", () => {
+  expect(byTime("a | stats count() by b | where count>1", "5m")).toBe("a | stats count() by b, time(5m)");
+  expect(byTime("| stats count_if(reset by peer)", "1h")).toBe("| stats count_if(reset by peer) by time(1h)");
+  expect(byTime("a", "5m")).toBeUndefined();
 });

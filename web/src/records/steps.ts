@@ -21,6 +21,15 @@ export function withAllGroups(query: string): string {
   return stats < 0 ? query : joinSteps(parts.filter((step, index) => index <= stats || keyword(step) === "fields"));
 }
 
+/** The query's groups in each `step` of time, without any later steps. Undefined if it has no `stats`. */
+export function byTime(query: string, step: string): string | undefined {
+  const parts = splitSteps(query);
+  const at = parts.findIndex(isStats);
+  if (at < 0) return undefined;
+  const hasGroups = /\sby\s/i.test(parts[at]!.replace(/"(?:\\.|[^"\\])*"|\([^()]*\)/g, ""));
+  return joinSteps([...parts.slice(0, at), `${parts[at]}${hasGroups ? "," : " by"} time(${step})`]);
+}
+
 /** One measure, by at most one field and perhaps by time. What is absent is empty. */
 export interface SimpleStats {
   measure: string;

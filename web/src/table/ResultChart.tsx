@@ -18,6 +18,8 @@ interface Props {
   /** With this, a drag over lines selects their times and does not zoom. */
   onSelect?(interval: Interval): void;
   selectionHint?: string;
+  /** Heights at which to draw a dashed line across a chart over time. */
+  limits?: number[];
 }
 
 export function ResultChart({ table, ...rest }: Props) {
@@ -65,7 +67,13 @@ function LineChart({ chart, ...rest }: { chart: Lines } & Omit<Props, "table">) 
 const isPartOfStep = (ms = 0, stepMs?: number, elapsed?: Interval) =>
   Boolean(elapsed && stepMs && (ms < elapsed.fromMs || ms + stepMs > elapsed.toMs));
 
-function LinePanel({ chart, panel, elapsed, onSelect }: { chart: Lines; panel: Panel } & Omit<Props, "table">) {
+function LinePanel({
+  chart,
+  panel,
+  elapsed,
+  onSelect,
+  limits = [],
+}: { chart: Lines; panel: Panel } & Omit<Props, "table">) {
   const [{ times, stepMs }, { title, isDuration, lines, omitted }] = [chart, panel];
   const chosenZone = timeZone.use();
   const zone = chart.isWallClock ? "utc" : chosenZone;
@@ -87,7 +95,10 @@ function LinePanel({ chart, panel, elapsed, onSelect }: { chart: Lines; panel: P
     );
     return gaps;
   };
-  const data = useMemo((): uPlot.AlignedData => [times, ...heights], [chart]);
+  const data = useMemo(
+    (): uPlot.AlignedData => [times, ...heights, ...limits.map((limit) => times.map(() => limit))],
+    [chart, limits.join()],
+  );
   const tip = (_: number, at: number) => (
     <>
       <p className="muted">
@@ -139,6 +150,7 @@ function LinePanel({ chart, panel, elapsed, onSelect }: { chart: Lines; panel: P
                   showsAll ? null : lonely(heights[index]!),
               },
             })),
+            ...limits.map(() => ({ dash: [6, 4], stroke: paint("--error"), width: 1, points: { show: false } })),
           ],
           scales: { y: { range: (_, min, max) => [Math.min(0, min), Math.max(0, max * 1.05) || 1] } },
           cursor: { y: false, drag: { x: true, setScale: !onSelect } },

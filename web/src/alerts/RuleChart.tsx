@@ -1,0 +1,63 @@
+// A rule's measure over its last windows, with its limits, to choose those by.
+
+import { useQuery } from "@tanstack/react-query";
+import { pause } from "../api/request";
+import type { AlertRule } from "../api/saved";
+import * as api from "../api/search";
+import { byTime } from "../records/steps";
+import { ResultChart } from "../table/ResultChart";
+import { Caveats } from "../ui/Cost";
+import { Loading } from "../ui/Notice";
+
+/** Few enough that a rule with thousands of groups stays within a search's limit on those. */
+const WINDOWS = 24;
+const TYPING_PAUSE_MS = 700;
+
+export function RuleChart({ rule }: { rule: AlertRule }) {
+  const [, length, unit] = /^(\d+)([smhd])$/.exec(rule.window ?? "") ?? [];
+  const query = length && byTime(rule.query, rule.window);
+  if (!query) return null;
+  const { signal = "logs", filters = [] } = rule;
+  const scope = api.rounded({ signal, query, filters, from: `now-${WINDOWS * +length}${unit}`, to: "now" });
+  return (
+    <>
+      <h3>
+        The last {WINDOWS} windows of {rule.window}
+      </h3>
+      <div className="pane rule-chart">
+        <Measure scope={scope} limits={[rule.above, rule.below].filter((it) => it != null)} />
+      </div>
+    </>
+  );
+}
+
+function Measure({ scope, limits }: { scope: api.Scope; limits: number[] }) {
+  const { data, error } = useQuery({
+    queryKey: ["rule-chart", scope],
+    queryFn: ({ signal }) => pause(TYPING_PAUSE_MS).then(() => api.table(scope, signal)),
+    select: firstMeasure,
+  });
+  // The preview below says what is wrong with the rule itself.
+  if (error) return <p className="muted">This search could not be drawn.</p>;
+  if (!data) return <Loading>Searching</Loading>;
+  if (data.rows.length === 0) return <p className="muted">Nothing matches.</p>;
+  return (
+    <>
+      <Caveats answers={[data]} />
+      <ResultChart key={limits.join()} table={data} elapsed={api.elapsed(data)} limits={limits} />
+    </>
+  );
+}
+
+/** A rule judges no other. */
+function firstMeasure(table: api.StatsTable): api.StatsTable {
+  const groups = table.roles?.filter((role) => role === "group" || role === "time").length ?? 0;
+  const cut = <T,>(all: T[]) => all.slice(0, groups + 1);
+  return {
+    ...table,
+    columns: cut(table.columns),
+    types: cut(table.types),
+    roles: table.roles && cut(table.roles),
+    rows: table.rows.map(cut),
+  };
+}
