@@ -23,6 +23,7 @@ use super::{
 use crate::bed::{BINARY, Bed, eventually, forgetful_node, node};
 use crate::operation::starting::check_refusal;
 use crate::records::{CENSUS, attributes, census_of, log, logs_of, now, numbered};
+use crate::removal::{leaky, purge_the_secret, until_purge_is};
 
 const UNMERGING: &str = "ingest,query,catalog";
 const WRITERS: usize = 3;
@@ -422,5 +423,30 @@ async fn a_file_that_only_the_last_commit_holds_is_verified_and_backed_up() {
         let rows = json!(fleet.sql(CENSUS).await.unwrap().rows);
         assert_eq!(rows, census_of(512 * sent.len() as u64));
         fleet.send(export).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_copy_carries_through_a_purge_that_had_begun_and_takes_no_retry_of_its_records() {
+    let mut bed = Bed::start([UNMERGING, "compact"].map(forgetful_node)).await;
+    bed.cluster.nodes[1].terminate().await.unwrap();
+    let export = leaky("pay", now() - crate::records::HOUR, 100);
+    bed.store(&export).await;
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [while_running, once_removed] = folders.each_ref().map(|it| Store::folder(it.path()).url);
+    back_up(&bed.cluster, &once_removed, &bed).await;
+    let purge = purge_the_secret(&bed).await;
+    back_up(&bed.cluster, &while_running, &bed).await;
+    bed.cluster.start_stopped().await.unwrap();
+    until_purge_is(&bed, &purge, "removed").await;
+    back_up(&bed.cluster, &once_removed, &bed).await;
+
+    for folder in &folders {
+        bed.cluster.kill_all();
+        bed.cluster = folder_cluster(folder.path(), "all", 1).await;
+        until_purge_is(&bed, &purge, "removed").await;
+        bed.store(&export).await;
+        let counts = bed.rows("SELECT count(*), count(attributes['card']) FROM logs");
+        assert_eq!(counts.await, json!([[90, 0]]));
     }
 }
