@@ -120,11 +120,40 @@ async fn compare_many(fixture: &mut Fixture, plain: &SessionContext) {
     }
 }
 
-async fn check_purges(seed: u64) {
-    let (mut fixture, tenant) = (
-        store_with_grace(seed, Duration::from_secs(4), 3).await,
-        &Tenant::default(),
+async fn begin_purge(fixture: &Fixture, signal: Signal, predicate: Predicate) {
+    let tenant = &Tenant::default();
+    let request = ScanRequest::new(signal, TimeRange::ALL, predicate, Output::Rows(Vec::new()));
+    let found = fixture.engine.find_to_purge(
+        tenant,
+        request,
+        Duration::MAX,
+        Some(|writer, _, rows| {
+            rows.iter()
+                .for_each(|row| writer.add(row, Default::default()))
+        }),
     );
+    let matches = found.await.unwrap().value;
+    assert!(
+        fixture
+            .engine
+            .begin_purge(tenant, matches)
+            .await
+            .unwrap()
+            .rows
+            > 0
+    );
+}
+
+async fn until_removed(fixture: &Fixture) {
+    until(fixture, "they are removed", |it| {
+        it.all_purges()
+            .all(|it| it.purge_state() != Some(PurgeState::Running))
+    })
+    .await;
+}
+
+async fn check_purges(seed: u64) {
+    let mut fixture = store_with_grace(seed, Duration::from_secs(4), 3).await;
     let (plain, held) = (fixture.plain(), hold_derived_objects(&fixture).await);
     let _compactors = [(); 2].map(|()| start_compactor(&fixture));
     let declined = Predicate::Matches(Fixed::Body.into(), Pattern::Tokens("declined".into()));
@@ -153,33 +182,9 @@ async fn check_purges(seed: u64) {
     for purges in rounds {
         for (signal, predicate) in purges {
             remove(&plain, signal, &predicate).await;
-            let request =
-                ScanRequest::new(signal, TimeRange::ALL, predicate, Output::Rows(Vec::new()));
-            let found = fixture.engine.find_to_purge(
-                tenant,
-                request,
-                Duration::MAX,
-                Some(|writer, _, rows| {
-                    rows.iter()
-                        .for_each(|row| writer.add(row, Default::default()))
-                }),
-            );
-            let matches = found.await.unwrap().value;
-            assert!(
-                fixture
-                    .engine
-                    .begin_purge(tenant, matches)
-                    .await
-                    .unwrap()
-                    .rows
-                    > 0
-            );
+            begin_purge(&fixture, signal, predicate).await;
         }
-        until(&fixture, "they are removed", |it| {
-            it.all_purges()
-                .all(|it| it.purge_state() != Some(PurgeState::Running))
-        })
-        .await;
+        until_removed(&fixture).await;
         compare_many(&mut fixture, &plain).await;
     }
     drop(held);
@@ -201,6 +206,40 @@ async fn no_answer_counts_a_purged_row() {
 }
 
 /// Those that `selector` picks have expired, if they are from before the gap.
+#[tokio::test(flavor = "multi_thread")]
+async fn flushed_files_in_the_window_do_not_stand_in_for_a_purged_one() {
+    let mut fixture = Fixture::new(1).await;
+    // Ahead of the clock, so that they are recent however slowly the test runs.
+    fixture.start += 3 * stratum_model::DAY;
+    for minute in 0..10 {
+        fixture
+            .flush(Signal::Logs, 300, minute..minute + 1, 200)
+            .await;
+    }
+    fixture.fan_out_with(
+        [],
+        crate::Config {
+            window_bytes: 1 << 30,
+            ..config()
+        },
+    );
+    let (plain, start) = (fixture.plain(), fixture.time(0));
+    let sql =
+        format!("SELECT host, count(*) FROM logs WHERE time >= {start} GROUP BY 1 ORDER BY 1");
+    assert!(compare(&fixture, &plain, &sql).await);
+    fixture
+        .merge(fixture.entries(Signal::Logs, Kind::Data).await, false)
+        .await;
+    assert!(compare(&fixture, &plain, &sql).await);
+
+    let predicate = Predicate::equals(Fixed::Host, "cart-1");
+    remove(&plain, Signal::Logs, &predicate).await;
+    begin_purge(&fixture, Signal::Logs, predicate).await;
+    let _compactor = start_compactor(&fixture);
+    until_removed(&fixture).await;
+    assert!(compare(&fixture, &plain, &sql).await);
+}
+
 fn policy(fixture: &Fixture, selector: &Selector) -> RetentionPolicy {
     let age = fixture.catalog.clock().unwrap().now - fixture.start - 110 * MINUTE;
     let rule = |selector: Selector, age: i64| RetentionRule {
