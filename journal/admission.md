@@ -84,3 +84,35 @@ Only a limit that does not wait for the debt could stop that, and it would slow 
 
 **`check --scenario overload` failed** in its one run: 70,667 records a second, which is 64% of a peak of 111,200. Its peak is the best of three bursts of 10 s, before any debt is felt. The promise is of the rate that can be merged and summarized, which it does not measure.
 So the promise is neither shown nor refuted, and the check was left as it is.
+
+## A slow start for backlogs gained nothing
+
+Beyond its first 250,000 records on a node, a backlog beside live records was held to 15,000 a second for each core, doubling every 20 s. The storm above, once each, on a busy machine:
+
+| | without | with |
+|---|--:|--:|
+| records acked a second while the backlog loads | 131,980 | 144,368 |
+| people's p99 ms: then; in and after the storm | 1,854; 2,264 | 1,535; 2,384 |
+| quiet senders' worst ack p99, ms | 4,119 | 3,580 |
+| acknowledged in the storm, of the survivors' capacity | 74% | 87% |
+| records acked a second after it | 49,381 | 27,032 |
+
+No less of the backlog got in, and what the storm gained was lost after it. So it was not kept. This storm is so small that a quarter of its backlog came before the limit began, and a larger one was not run.
+
+## Why the overload check fails
+
+**The check is right, and the guess above was wrong:** the compactors' debt was zero throughout a failed run, so its peak is a rate that they can take. The servers' own queues set the strain.
+Each second they admitted about 40 requests, refused 110 unread, and read 165 only to refuse them at their first record. The threads of connections took 28% of the core, against 15% at the peak.
+The budget for such waste never applied: it is 15% of the cores that a node started with, and the check confines three nodes to one.
+
+A cure was tried: while a node's own queue is over half a second, that budget is 5% of the time that its admitted records take. These are all the runs, of seed 1, in thousands of records a second:
+
+| | peak | under overload | |
+|---|--:|--:|---|
+| 1c871104, fully optimised | 95 | 71 | **74%** |
+| the same, under `perf` | 101 | 73 | **73%** |
+| with less optimisation, on a quieter machine, under `perf` | 96 | 93 | 97% |
+| that, with the cure | 89 | 101 | 114% |
+| again | 87 | 83 | 96% |
+
+The control passed too, so the cure is not shown to be one. It also refuses large requests blindly sooner. It was not kept.

@@ -46,15 +46,64 @@ In the first minute, from empty nodes, the commonest kinds had medians of 0.6 to
 
 Next time the bucket needs 16 shards, and machines that send nothing. Alert rules, the loss of nodes and a run of 30 minutes have not been tried. The two clusters took 52 core-hours.
 
-## The third run: where do slow acks come from?
+## The third run: the 14 s were the rig's
 
-**The questions,** written before it. With 16 shards, and senders on machines of their own:
+**The questions,** written before it: is the slow tail of acks the rig's or the server's? Who reads nine times the ingested bytes? What does the crowd meet that the replay does not show?
 
-1. Is the ack p99 of 14 s the rig's or the server's, and in which step of a write does the time go?
-2. Who reads nine times the ingested bytes when nobody asks?
-3. What do the crowd and 3,000 alert rules meet that the replay does not show?
+Commit 1c871104, once, on 230 cores. The bucket had 16 shards of 4 cores, and the senders four machines of their own. Query nodes were pinned to 4 of 7 cores. The thin month had 20M records.
+The host took up to 3 cores from some machines, and 2 of its 4 from one of the two registrars.
 
-## The long run
+| | records/s | ack p50, p99 ms | p99 s: one term; one service; rows; a trace or an id |
+|---|--:|--:|--:|
+| no queries, 2 minutes | 1.90M | 1,075, 2,442 | |
+| then 200 people and 200 dashboards, 3 minutes | 1.89M | 1,143, 2,629 | 17.5; 8.9; 14.5; 10.8 |
 
-**The questions,** written before it. Do the rate, the acks, the backlog and people's waits stay level for 20 minutes, beside 3,000 alert rules? What does the loss of a writer and a query node cost?
-Do four registrars of 6 cores, in place of two of 4, shorten the acks' tail?
+The final count was exact, and none of 1,900 checked answers was wrong. One histogram timed out.
+
+**Who reads the bucket when nobody asks,** in MB/s, by the shards' and the nodes' counters. 122 MB/s stay.
+
+| | read | written | |
+|---|--:|--:|---|
+| the local tier | 515 | | It copies every object that is written, also those that are replaced within a minute |
+| writers | 504 | 509 | They write flushes 177, first merges 118, later merges 90, summaries 35, merges of summaries 58 and of indexes 27 |
+| registrars | 93 | 258 | Ids, in two copies at each level. Two minutes later it was 172 and 403 |
+
+So nothing reads in a loop: each of about four generations is read once to make the next, and once by the tier. The surprise is the registrars, which come to write nearly as much as all the writers.
+Whether that levels off was not seen. None of this was changed.
+
+**What the replay lacks.** A mean query spent about 1,500 of its 1,750 ms in the queue for a core, and used 65 ms of one. 865 reads of the tier a second were late, and 937 of 3,142 GETs a second were hedges.
+Query nodes read 1.2 GB/s where their answers claimed 0.26, and each opened about 330 connections a second. Two whose host took 2 cores called themselves not ready now and then.
+
+## The fourth run: alert rules, and two nodes destroyed
+
+**The questions,** written before it: does all stay level for 20 minutes, beside 3,000 alert rules? What does the loss of a writer and a query node cost? Do more registrars shorten the acks' tail?
+**There was time for only four minutes, so the first is still open.**
+
+Commit a8b39a2f, whose speed should be that of the third run, once, on 248 cores. It had a leader and four registrars of 6 cores, each query node's router was kept off that node's cores, the month had 10M records, and 30 s of warm-up were not counted.
+The host took next to nothing. One of ten writers and one of six query nodes were destroyed as minute 3 began, and stayed away.
+
+| minute | records/s | ack p99 ms | the worst kind's p99 ms | backlog, files |
+|---|--:|--:|--:|--:|
+| 1 | 1.90M | 1,546 | 2,816 | 952 |
+| 2 | 1.89M | 1,608 | 2,175 | 907 |
+| 3, the loss | 1.91M | 1,668 | 12,021 | 896 |
+| 4 | 1.90M | 1,405 | 8,366 | 1,073 |
+
+Over all four, the p99s were 2.7 s for one term, 2.0 for one service, 3.6 for rows and 2.8 for a trace or an id. No everyday query failed, none of 2,972 checked answers was wrong, and the final count was exact.
+One scan was given up with nothing to show. Before the loss the five surviving nodes evaluated 86 rules a second, which is their share. At the end 346 rules were firing and 2,654 were not, which nothing checked.
+
+**Queries were several times quicker than in the third run, with the same design.** The quiet host, the router's cores, the warm-up and the thinner month were not tried apart. So one run on such machines says little about waits.
+
+**Where an ack's time goes,** by the writers' own spans (`--trace-to`), as p50 and p99 in ms:
+
+| | third run: two registrars of 4 cores | fourth: four of 6 |
+|---|--:|--:|
+| until a flush begins, from its first traced request | 270, 499 | 215, 447 |
+| selecting ids, and asking the registrars | 202, **1,213** | 37, 196 |
+| encoding, with its queue | 158, 1,024 | 131, **841** |
+| the upload | 125, 542 | 114, 350 |
+| the claim and the commit | 317, 765 | 230, 549 |
+| the whole ack, at the sender | 1,143, 2,629 | 753, 1,546 |
+
+So the registrars lacked processor in the third run: the busier one used over 2 of its 4 cores, half of that in the kernel, and the host took half of the other's. **The target of 1 s is still missed.** The longest tail is now encoding,
+presumably because it shares its priority with live merges and summaries, which come in bursts of several threads. That was not tried. The two clusters took 120 core-hours, of which about 45 were idle.
