@@ -44,6 +44,7 @@ INSERTS_IN_FLIGHT_MAX = 6
 QUERIES_IN_FLIGHT_MAX = 8 * CORES
 # ClickHouse refuses a cache that holds too few segments.
 CACHE_BYTES_MIN = 16 << 20
+WHOLE_ROWS = "SETTINGS asterisk_include_materialized_columns = 1"
 
 # While history is loaded, a partition is settled when it is one part. Later, when no merge runs.
 BACKLOGS = {True: "files - uniqExact(table, partition)", False: "(SELECT count() FROM system.merges)"}
@@ -104,6 +105,11 @@ class Engine:
     def query(self, sql, form="JSONCompact"):
         with self.connection() as connection:
             return connection.query(sql, form).bytes()
+
+    def preload(self) -> None:
+        """Reads every column of every table, which leaves them in a cache that is large enough."""
+        tables = self.query("SELECT DISTINCT table FROM system.parts WHERE database = 'otel'", "TSV").decode().split()
+        list(self.readers.map(lambda table: self.query(f"SELECT sum(ignore(*)) FROM `{table}` {WHOLE_ROWS}"), tables))
 
     def status(self):
         status = json.loads(self.query(STATUS.format(backlog=BACKLOGS[self.is_new]), "JSONEachRow"))
@@ -194,9 +200,12 @@ def main():
     parser.add_argument("--cache-size", type=int, default=0)
     parser.add_argument("--memory", type=int, required=True)
     parser.add_argument("--set", action="append", default=[], help="a setting for every query, like max_threads=16")
+    parser.add_argument("--preload", action="store_true", help="read all tables into the cache before serving")
     args, _only_for_stratum = parser.parse_known_args()
 
     engine = Engine(args)
+    if args.preload and args.cache_size:
+        engine.preload()
     host, port = args.http.rsplit(":", 1)
     server = Server((host, int(port)), Handler)
     server.routes = {
