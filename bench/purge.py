@@ -12,6 +12,8 @@ import subprocess
 import time
 import urllib.request
 
+from scans import cpu_seconds
+
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--stratum", default="target/release/stratum")
 parser.add_argument("--lab", default="target/release/stratum-lab")
@@ -21,9 +23,12 @@ parser.add_argument("--also", action="append", default=[], metavar="SEARCH")
 parser.add_argument("--settle", type=float, default=600, help="the most seconds to wait for merges")
 parser.add_argument("--port", type=int, default=19340, help="the first of four")
 parser.add_argument("--log", default=os.devnull, help="a file for the node's log")
+parser.add_argument("--dir", help="an empty folder for the bucket, which is otherwise in memory")
 args = parser.parse_args()
 
 URL = f"http://127.0.0.1:{args.port + 1}"
+# Otherwise the bucket would also hold all that the load's merges have replaced.
+SHORT_LIFETIMES = ["--snapshot-lifetime=30s", "--query-timeout-max=60s", "--stale-limit=15s"]
 ENV = {
     "AWS_ENDPOINT_URL": f"http://127.0.0.1:{args.port}",
     "AWS_ACCESS_KEY_ID": "stratum-lab",
@@ -50,11 +55,6 @@ def until(is_done, seconds_max):
     return float("inf")
 
 
-def cpu_seconds():
-    with open(f"/proc/{node.pid}/stat") as stat:
-        return sum(map(int, stat.read().split()[13:15])) / os.sysconf("SC_CLK_TCK")
-
-
 def settle():
     return until(lambda: call("/api/v1/status")["compaction_backlog"] == 0, args.settle)
 
@@ -64,24 +64,25 @@ def value(sql):
 
 
 def purge(query):
-    expected, cpu, began = value("SELECT count(*) FROM logs"), cpu_seconds(), time.monotonic()
+    expected, cpu, began = value("SELECT count(*) FROM logs"), cpu_seconds(node.pid), time.monotonic()
     begun = call("/api/v1/purges", {"query": query, "from": "now-400d"})
     found = time.monotonic() - began
     removed = found + until(lambda: call(f"/api/v1/purges/{begun['id']}")["state"] != "running", 600)
-    rewriting, expected = cpu_seconds() - cpu, expected - begun["rows"]
+    rewriting, expected = cpu_seconds(node.pid) - cpu, expected - begun["rows"]
     assert value("SELECT count(*) FROM logs") == expected
     print(f"{query}: {begun['rows']} logs in {begun['files']} files of {begun['bytes'] / 1e6:.0f} MB")
     print(f"  found in {found:.1f} s, removed after {removed:.1f} s and {rewriting:.1f} CPU-s", flush=True)
     derived = settle()
     assert value("SELECT count(*) FROM logs") == expected
-    print(f"  derived again in {derived:.1f} s and {cpu_seconds() - cpu - rewriting:.1f} CPU-s", flush=True)
+    print(f"  derived again in {derived:.1f} s and {cpu_seconds(node.pid) - cpu - rewriting:.1f} CPU-s", flush=True)
 
 
 ports = [f"--{name}=127.0.0.1:{port}" for port, name in enumerate(["http", "grpc", "peer"], args.port + 1)]
-bucket = subprocess.Popen([args.lab, "s3", f"--listen=127.0.0.1:{args.port}"], stdout=subprocess.PIPE)
+folder = [f"--dir={args.dir}"] if args.dir else []
+bucket = subprocess.Popen([args.lab, "s3", f"--listen=127.0.0.1:{args.port}", *folder], stdout=subprocess.PIPE)
 assert bucket.stdout
 bucket.stdout.readline()
-serve = [args.stratum, "serve", "--store=s3://stratum/store", "--memory=8GiB", "--cache-size=1GiB", *ports]
+serve = [args.stratum, "serve", "--store=s3://stratum/store", "--memory=8GiB", "--cache-size=1GiB", *SHORT_LIFETIMES, *ports]
 node = subprocess.Popen(serve, env=ENV, stdout=open(args.log, "w"), stderr=subprocess.STDOUT)
 try:
     until(lambda: urllib.request.urlopen(URL + "/ready"), 60)

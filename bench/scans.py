@@ -12,8 +12,10 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from urllib.request import Request, urlopen
 
@@ -27,8 +29,8 @@ WARM_QUERIES = 5
 SENDERS = 64
 
 
-def call(url, body=None):
-    request = Request(url, body and json.dumps(body).encode(), {"Content-Type": "application/json"})
+def call(url, body=None, method=None):
+    request = Request(url, body and json.dumps(body).encode(), {"Content-Type": "application/json"}, method=method)
     with urlopen(request, timeout=120) as reply:
         return json.loads(reply.read())
 
@@ -53,11 +55,11 @@ def wait_for(condition, seconds):
 
 @contextmanager
 def running(command, announcement, env=None):
-    """Yields what the pattern `announcement` finds in the program's output."""
+    """Yields the program's process id, and what the pattern `announcement` finds in its output."""
     with tempfile.NamedTemporaryFile() as log:
         process = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | (env or {}))
         try:
-            yield wait_for(lambda: re.findall(announcement, Path(log.name).read_text()), 30)
+            yield process.pid, wait_for(lambda: re.findall(announcement, Path(log.name).read_text()), 180)
         finally:
             process.terminate()
             process.wait()
@@ -67,18 +69,66 @@ def running(command, announcement, env=None):
 def bucket(args, folder, *flags):
     """Yields the variables that lead a node to it."""
     command = [args.lab, "s3", "--listen=127.0.0.1:0", "--threads=8", f"--dir={folder}", *flags]
-    with running(pinned(args.cores[8:], command), r"(?s)^.*AWS_SECRET_ACCESS_KEY=.*\n") as [output]:
+    with running(pinned(args.cores[8:], command), r"(?s)^.*AWS_SECRET_ACCESS_KEY=.*\n") as (_, [output]):
         yield dict(re.findall(r"(AWS_\w+)=(\S+)", output))
+
+
+@dataclass
+class Server:
+    url: str
+    grpc_url: str
+    pid: int
+
+
+def cpu_seconds(pid: int) -> float:
+    """Of a process and its children, living or ended."""
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15]
+    children = subprocess.run(["pgrep", "-P", str(pid)], capture_output=True).stdout.split()
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK") + sum(cpu_seconds(int(child)) for child in children)
 
 
 @contextmanager
 def node(args, variables, cores, *flags):
+    with serving(args, variables, cores, *flags) as server:
+        yield server.url
+
+
+@contextmanager
+def serving(args: argparse.Namespace, variables: dict[str, str], cores: list[int], *flags: str) -> Iterator[Server]:
     with tempfile.TemporaryDirectory() as cache:
         ports = [f"--{port}=127.0.0.1:0" for port in ("http", "grpc", "peer")]
         command = [args.stratum, "serve", "--store=s3://bench/store", "--memory=8GiB", f"--cache-dir={cache}"]
-        with running(pinned(cores, [*command, *ports, *flags]), r"http=(\S+) ", variables) as [address]:
-            wait_for(lambda: urlopen(f"http://{address}/ready").status == 200, 60)
-            yield f"http://{address}"
+        with running(pinned(cores, [*command, *ports, *flags]), r"http=(\S+) grpc=(\S+) ", variables) as (pid, [(http, grpc)]):
+            wait_for(lambda: urlopen(f"http://{http}/ready").status == 200, 60)
+            yield Server(f"http://{http}", f"grpc://{grpc}", pid)
+
+
+@contextmanager
+def live_company(args: argparse.Namespace, *query_flags: str) -> Iterator[tuple[Server, Server]]:
+    """Yields a writer and a query node, which hold an hour of 3,000 services' lifelike records while more arrive."""
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        bucket(args, folder) as variables,
+        serving(args, variables, args.cores[4:], "--role=ingest,compact,catalog") as writer,
+        serving(args, variables, args.cores[:4], "--role=query", "--cache-size=2GiB", *query_flags) as querier,
+    ):
+        data = ["--benchmark=wide", f"--records={args.records}", "--span=1h", f"--rate={args.rate}", "--settle-max=30s"]
+        sender = [args.lab, "bench", f"--url={querier.url}", f"--ingest-url={writer.url}", "--engineers=0", "--duration=1d", *data]
+        with running(pinned(args.cores[8:], sender), "measuring"):
+            yield writer, querier
+
+
+def parse_company_args(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--stratum", default="target/release/stratum")
+    parser.add_argument("--lab", default="target/release/stratum-lab")
+    parser.add_argument("--records", default="5M", help="of history")
+    parser.add_argument("--rate", default="50k", help="live records a second")
+    args = parser.parse_args()
+    args.cores = sorted(os.sched_getaffinity(0))
+    if len(args.cores) < 10:
+        parser.error("this needs ten cores")
+    return args
 
 
 def pinned(cores, command):
