@@ -4,7 +4,7 @@
 //! ids, so masking those leaves one template. Some also print free text, such as a name, a list or
 //! a document, and there each *variant* is a template of its own. Variants are drawn from a Pareto
 //! distribution without a last rank, so the templates in `n` rows grow as `n^0.65` and never level
-//! off. journal/lifelike-logs.md holds the result against real logs.
+//! off. journal/lifelike-benchmarks.md holds the result against real logs.
 
 use std::fmt::{Result, Write};
 
