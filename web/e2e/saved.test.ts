@@ -77,3 +77,27 @@ test("a rule is made from a chart, previewed, and fires", async () => {
   await press(page, "Save");
   await page.getByRole("list", { name: "Rules" }).getByText("firing").waitFor();
 });
+
+test("a rule's chart names its limit, and reads only the rule's services, as its link to Explore does", async () => {
+  const rule = {
+    query: "| stats count() by service",
+    window: "1h",
+    every: "1h",
+    below: 2,
+    services: ["c*t", "p.y", "a b/c"],
+  };
+  const saving = await fetch(`${cluster.pageUrl}/api/v1/saved/alerts/Quiet`, {
+    method: "PUT",
+    body: JSON.stringify(rule),
+  });
+  expect(saving.ok).toBe(true);
+  const page = await open("/alerts");
+  await page.getByText("below 2 in 1h").waitFor();
+  await page.getByRole("link", { name: "Quiet" }).click();
+  const legend = () => page.locator(".rule-chart .chart-panel .legend > span").allInnerTexts();
+  await expect.poll(legend).toEqual(["cart", "below 2"]);
+  await page.getByLabel("Above").fill("9");
+  await expect.poll(legend).toEqual(["cart", "above 9", "below 2"]);
+  await page.getByRole("link", { name: "Open in Explore" }).click();
+  await expectTotal(page, "4 logs");
+});

@@ -7,7 +7,7 @@ import * as api from "../api/saved";
 import { filtersOf } from "../records/filters";
 import { useSaved } from "../saved/queries";
 import { Failure, Loading, Notice } from "../ui/Notice";
-import { whole } from "../ui/numbers";
+import { figure, whole } from "../ui/numbers";
 import { amend, Link, useRoute } from "../url/navigation";
 import { AlertList } from "./AlertList";
 import { RuleEditor } from "./RuleEditor";
@@ -86,7 +86,8 @@ export function Alerts() {
           <li key={name}>
             <State of={statusOf(name)} />
             <Link to={{ view: "alerts", params: { name } }}>{name}</Link>
-            <span className="grow clip mono muted">{document.query}</span>
+            <span className="clip mono muted">{document.query}</span>
+            <span className="grow rule-condition">{conditionOf(document)}</span>
             <span className="clip">
               {statusOf(name)
                 ?.firing.slice(0, 5)
@@ -101,6 +102,16 @@ export function Alerts() {
       )}
     </div>
   );
+}
+
+/** Such as "above 50 or no data in 5m". */
+function conditionOf({ above, below, no_data, window }: api.AlertRule): string {
+  const causes = [
+    above != null && `above ${figure(above)}`,
+    below != null && `below ${figure(below)}`,
+    no_data && "no data",
+  ];
+  return `${causes.filter(Boolean).join(" or ")} in ${window}`;
 }
 
 const State = ({ of }: { of?: api.RuleStatus }) =>

@@ -5,6 +5,7 @@ import { pause } from "../api/request";
 import type { AlertRule } from "../api/saved";
 import * as api from "../api/search";
 import { byTime } from "../records/steps";
+import type { Limits } from "../table/chart";
 import { ResultChart } from "../table/ResultChart";
 import { Caveats } from "../ui/Cost";
 import { Loading } from "../ui/Notice";
@@ -21,17 +22,21 @@ export function RuleChart({ rule }: { rule: AlertRule }) {
   const scope = api.rounded({ signal, query, filters, from: `now-${WINDOWS * +length}${unit}`, to: "now" });
   return (
     <>
-      <h3>
-        The last {WINDOWS} windows of {rule.window}
-      </h3>
+      <h3>The last {WINDOWS} windows</h3>
       <div className="pane rule-chart">
-        <Measure scope={scope} limits={[rule.above, rule.below].filter((it) => it != null)} />
+        <Measure scope={scope} limits={rule} />
       </div>
+      {rule.every !== rule.window && (
+        <p className="muted rule-note">
+          Each point is one {rule.window} by the clock. The rule’s window slides, so it can reach values that no point
+          has.
+        </p>
+      )}
     </>
   );
 }
 
-function Measure({ scope, limits }: { scope: api.Scope; limits: number[] }) {
+function Measure({ scope, limits }: { scope: api.Scope; limits: Limits }) {
   const { data, error } = useQuery({
     queryKey: ["rule-chart", scope],
     queryFn: ({ signal }) => pause(TYPING_PAUSE_MS).then(() => api.table(scope, signal)),
@@ -44,7 +49,7 @@ function Measure({ scope, limits }: { scope: api.Scope; limits: number[] }) {
   return (
     <>
       <Caveats answers={[data]} />
-      <ResultChart key={limits.join()} table={data} elapsed={api.elapsed(data)} limits={limits} />
+      <ResultChart key={`${limits.above} ${limits.below}`} table={data} elapsed={api.elapsed(data)} limits={limits} />
     </>
   );
 }

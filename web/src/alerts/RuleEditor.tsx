@@ -4,6 +4,7 @@ import { skipToken, useQuery } from "@tanstack/react-query";
 import { useState, type ReactNode } from "react";
 import { pause } from "../api/request";
 import * as api from "../api/saved";
+import { onlyServices } from "../records/filters";
 import { exploreRoute, useChange } from "../saved/queries";
 import { duration } from "../time/format";
 import { Choice } from "../ui/Choice";
@@ -28,6 +29,8 @@ export function RuleEditor({
   const [draft, setDraft] = useState(item);
   const change = useChange(() => navigate({ view: "alerts", params: {} }));
   const rule = draft.document;
+  // A search has no `services`, so it needs a filter to read what the rule does.
+  const asSearch = rule.services ? { ...rule, filters: [...(rule.filters ?? []), onlyServices(rule.services)] } : rule;
   const edit = (changes: Partial<api.AlertRule>) => setDraft({ ...draft, document: { ...rule, ...changes } });
   const length = (key: "window" | "every" | "for", label: string) => (
     <label>
@@ -102,7 +105,8 @@ export function RuleEditor({
           {rule.filters?.map((filter) => (
             <code key={filter}>{filter}</code>
           ))}
-          <Link to={exploreRoute(rule, {})}>Open in Explore</Link>
+          {rule.services && <span className="muted">Only in {rule.services.join(", ")}</span>}
+          <Link to={exploreRoute(asSearch, {})}>Open in Explore</Link>
         </div>
         <div className="rule-row">
           {limit("above", "Above")}
@@ -134,7 +138,7 @@ export function RuleEditor({
           </p>
         )}
       </form>
-      <RuleChart rule={rule} />
+      <RuleChart rule={asSearch} />
       {children}
       <Preview rule={{ ...rule, description: undefined }} />
     </>

@@ -29,6 +29,8 @@ export interface AlertRule extends Searching {
   above?: number;
   below?: number;
   no_data?: boolean;
+  /** The only services that it reads. In a name, `*` stands for any text. */
+  services?: string[];
   for?: string;
   description?: string;
 }

@@ -34,6 +34,12 @@ export const only = (name: string, value: string) => `${name}:${/^\d/.test(value
 /** The same for a field that the search parses. */
 export const onlyParsed = (key: string, value: string) => OF_PARSED + only(spellName(key), value);
 
+/** For these services. In a name, `*` stands for any text, and all else for itself. */
+export function onlyServices(names: string[]): string {
+  const literal = (text: string) => text.replace(/[^\w-]/gu, (it) => `\\x{${it.codePointAt(0)!.toString(16)}}`);
+  return `service:/^(${names.map((name) => name.split("*").map(literal).join(".*")).join("|")})$/`;
+}
+
 /** Of a filter that is one term. */
 export function opposite(filter: string): string {
   const start = filter.startsWith(OF_PARSED) ? OF_PARSED : "";

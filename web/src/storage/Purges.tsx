@@ -120,7 +120,7 @@ function Confirmation({ asked, found, onClose, onBegun }: Props) {
   if (found.rows === 0) {
     return (
       <Dialog title="Nothing matches" onClose={onClose}>
-        <p>There is nothing to purge. Logs and spans are purged apart.</p>
+        <p>There is nothing to purge. Logs and spans need separate purges.</p>
       </Dialog>
     );
   }
@@ -140,13 +140,13 @@ function Confirmation({ asked, found, onClose, onBegun }: Props) {
           ))}
         </ul>
         <p>
-          <b>This cannot be undone.</b> It writes {plural(found.files, "file")} of {bytes(found.bytes)} again. It does
-          not reach backups, or the old versions that a bucket may keep.
+          <b>This cannot be undone.</b> It rewrites {plural(found.files, "file")} of {bytes(found.bytes)}. It does not
+          reach backups, or the old versions that a bucket may keep.
         </p>
         {isTooLarge && (
           <p className="bad" role="alert">
-            One purge takes {whole(found.rows_max)} records. Choose a shorter range, or use stratum purge, which divides
-            the range by itself.
+            One purge takes at most {whole(found.rows_max)} records. Choose a shorter range, or use stratum purge, which
+            divides the range by itself.
           </p>
         )}
         <Refused error={purging.error} />

@@ -90,7 +90,7 @@ function Amounts<Row extends api.Amount>({ of, rows, total, children: name }: Pr
         <tbody>
           {rows.slice(0, SHOWN_MAX).map((it, index) => (
             <tr key={index}>
-              <th className="clip" style={{ backgroundSize: `${cssShare(it.bytes / (total || 1))} 2px` }}>
+              <th className="clip" style={{ backgroundSize: `${cssShare(it.bytes / (rows[0]!.bytes || 1))} 22px` }}>
                 {name(it)}
               </th>
               <td>{whole(it.records)}</td>

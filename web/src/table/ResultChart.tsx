@@ -9,7 +9,16 @@ import { Notice } from "../ui/Notice";
 import { cssShare, figure, plural, whole } from "../ui/numbers";
 import { Plot, Swatch } from "../ui/Plot";
 import { EARLIER } from "./beside";
-import { heightOf, toChart, type Bars, type Drawable, type Lines, type Panel } from "./chart";
+import {
+  heightOf,
+  isPartOfStep,
+  toChart,
+  type Bars,
+  type Drawable,
+  type Limits,
+  type Lines,
+  type Panel,
+} from "./chart";
 
 interface Props {
   table: Drawable;
@@ -18,12 +27,16 @@ interface Props {
   /** With this, a drag over lines selects their times and does not zoom. */
   onSelect?(interval: Interval): void;
   selectionHint?: string;
-  /** Heights at which to draw a dashed line across a chart over time. */
-  limits?: number[];
+  /** Each is a dashed line across a chart over time. */
+  limits?: Limits;
 }
 
 export function ResultChart({ table, ...rest }: Props) {
-  const chart = useMemo(() => toChart(table, rest.elapsed), [table, rest.elapsed?.fromMs, rest.elapsed?.toMs]);
+  const { elapsed, limits } = rest;
+  const chart = useMemo(
+    () => toChart(table, elapsed, limits),
+    [table, elapsed?.fromMs, elapsed?.toMs, limits?.above, limits?.below],
+  );
   if (chart.kind === "lines") return <LineChart chart={chart} {...rest} />;
   if (chart.kind === "bars") return <BarChart chart={chart} />;
   return chart.kind === "ambiguous" ? (
@@ -48,7 +61,7 @@ function LineChart({ chart, ...rest }: { chart: Lines } & Omit<Props, "table">) 
   const { times, stepMs, panels, untimed } = chart;
   const notes = [
     rest.onSelect && (rest.selectionHint ?? "Drag over a rise to find its cause."),
-    isPartOfStep(times.at(-1), stepMs, rest.elapsed) && "The last point is of only part of a step.",
+    isPartOfStep(times.at(-1), stepMs, rest.elapsed) && "The last interval is incomplete.",
     !stepMs && "The answer does not say what lies between its points.",
   ];
   return (
@@ -64,17 +77,15 @@ function LineChart({ chart, ...rest }: { chart: Lines } & Omit<Props, "table">) 
   );
 }
 
-const isPartOfStep = (ms = 0, stepMs?: number, elapsed?: Interval) =>
-  Boolean(elapsed && stepMs && (ms < elapsed.fromMs || ms + stepMs > elapsed.toMs));
-
 function LinePanel({
   chart,
   panel,
   elapsed,
   onSelect,
-  limits = [],
+  limits: { above, below } = {},
 }: { chart: Lines; panel: Panel } & Omit<Props, "table">) {
   const [{ times, stepMs }, { title, isDuration, lines, omitted }] = [chart, panel];
+  const limits = Object.entries({ above, below }).flatMap(([side, height]) => (height == null ? [] : { side, height }));
   const chosenZone = timeZone.use();
   const zone = chart.isWallClock ? "utc" : chosenZone;
   const isPart = (ms?: number) => isPartOfStep(ms, stepMs, elapsed);
@@ -96,14 +107,14 @@ function LinePanel({
     return gaps;
   };
   const data = useMemo(
-    (): uPlot.AlignedData => [times, ...heights, ...limits.map((limit) => times.map(() => limit))],
-    [chart, limits.join()],
+    (): uPlot.AlignedData => [times, ...heights, ...limits.map(({ height }) => times.map(() => height))],
+    [chart, above, below],
   );
   const tip = (_: number, at: number) => (
     <>
       <p className="muted">
         {fullTime(times[at] ?? 0, zone)}
-        {isPart(times[at]) && ", part of a step"}
+        {isPart(times[at]) && ", incomplete"}
       </p>
       {lines.map(({ name, cells }, index) => (
         <p key={index}>
@@ -124,7 +135,16 @@ function LinePanel({
             {name}
           </span>
         ))}
-        {omitted > 0 && <b>{whole(omitted)} smaller lines are not drawn.</b>}
+        {limits.map(({ side, height }) => (
+          <span key={side} className="chart-limit">
+            {side} {showMeasure(height, isDuration)}
+          </span>
+        ))}
+        {omitted > 0 && (
+          <b>
+            {whole(omitted)} {limits.length > 0 ? "more" : "smaller"} lines are not drawn.
+          </b>
+        )}
       </div>
       <Plot
         label="Chart"

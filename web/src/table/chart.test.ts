@@ -3,7 +3,7 @@ import type { Shape } from "../api/search";
 import type { Table } from "../api/sql";
 import { figure } from "../ui/numbers";
 import { beside } from "./beside";
-import { toChart } from "./chart";
+import { toChart, type Limits, type Lines } from "./chart";
 
 const [MINUTE_MS, WEEK_MS] = [60_000, 7 * 86_400_000];
 const at = (minute: number, weeks = 1) =>
@@ -164,3 +164,17 @@ test("durations of the same rows share an axis", () =>
   expect(toChart(without(0))).toMatchObject({
     panels: [{ title: "count" }, { isDuration: true, lines: [{ name: "p99(duration)" }, { name: "avg(duration)" }] }],
   }));
+
+test("the line that passes a limit is drawn, however many others are larger", () => {
+  const line = (host: string, counts: number[]) =>
+    counts.flatMap((count, minute) => (count ? [[host, at(minute), count]] : []));
+  // The last step has only begun, so its low counts pass no limit.
+  const steady = [..."abcdefghijk"].flatMap((host) => line(host, [40, 40, 40, 0]));
+  const table = stats([...steady, ...line("spike", [9, 60, 9, 1]), ...line("dip", [30, 2, 30, 9])]);
+  const names = (limits: Limits) =>
+    (toChart(table, minutes(0, 3.1), limits) as Lines).panels[0]!.lines.map((it) => it.name);
+  expect(names({})).toEqual([..."abcdefghij"]);
+  expect(names({ above: 50 })[0]).toBe("spike");
+  expect(names({ below: 5 })[0]).toBe("dip");
+  expect(names({ above: 50, below: 5 }).slice(0, 2)).toEqual(["spike", "dip"]);
+});

@@ -66,12 +66,25 @@ interface Layout {
   measures: number[];
 }
 
-/** `elapsed` is the part of the answer's range that has happened. */
-export function toChart(table: Drawable, elapsed?: Interval): Chart {
+/** The heights at which an alert rule fires. */
+export interface Limits {
+  above?: number;
+  below?: number;
+}
+
+/** Whether the step that begins at `ms` reaches beyond what has elapsed. */
+export const isPartOfStep = (ms = 0, stepMs?: number, elapsed?: Interval) =>
+  Boolean(elapsed && stepMs && (ms < elapsed.fromMs || ms + stepMs > elapsed.toMs));
+
+/**
+ * `elapsed` is the part of the answer's range that has happened.
+ * Of too many lines it keeps the largest, or with `limits` those that go furthest towards one or beyond it.
+ */
+export function toChart(table: Drawable, elapsed?: Interval, limits: Limits = {}): Chart {
   const layout = table.roles ? statedLayout(table) : layoutOfSql(table);
   if (layout.measures.length === 0) return { kind: "no number" };
   if (layout.time < 0) return toBars(table, layout);
-  return isUnique(table, layout) ? toLines(table, layout, elapsed) : { kind: "ambiguous" };
+  return isUnique(table, layout) ? toLines(table, layout, elapsed, limits) : { kind: "ambiguous" };
 }
 
 const placesWhere = ({ columns }: Table, holds: (at: number) => boolean) => [...columns.keys()].filter(holds);
@@ -127,7 +140,7 @@ function toBars(table: Table, layout: Layout): Bars {
   return { kind: "bars", labels, measures, omitted: table.rows.length - rows.length };
 }
 
-function toLines(table: Drawable, layout: Layout, elapsed?: Interval): Lines {
+function toLines(table: Drawable, layout: Layout, elapsed: Interval | undefined, { above, below }: Limits): Lines {
   const { columns, types, units, roles, rows } = table;
   const timed = rows.filter((row) => !Number.isNaN(timeOf(row, layout)));
   const groups = new Map<string, unknown[][]>();
@@ -150,6 +163,22 @@ function toLines(table: Drawable, layout: Layout, elapsed?: Interval): Lines {
     });
   };
 
+  /** How far a line passes a limit at its worst. Part of a step has fewer rows, so it is not held to `below`. */
+  const excessOf = (rows: unknown[][], measure: number) => {
+    if (above == null && below == null) return 0;
+    const excesses = cellsOf(rows, measure)
+      .map(heightOf)
+      .flatMap((height, at) =>
+        height === null
+          ? []
+          : [
+              height - (above ?? Infinity),
+              isPartOfStep(times[at], stepMs, elapsed) ? -Infinity : (below ?? -Infinity) - height,
+            ],
+      );
+    return Math.max(-Number.MAX_VALUE, ...excesses);
+  };
+
   const [{ labels }, measures] = [layout, withEarlier(table, layout)];
   const isDuration = (at: number) => units?.[at] === "ns";
   const together = measures.filter(([at]) => labels.length === 0 && isDuration(at!));
@@ -163,11 +192,12 @@ function toLines(table: Drawable, layout: Layout, elapsed?: Interval): Lines {
         measures.map((weeks) => {
           const drawn = weeks.filter((at) => rows.some((row) => heightOf(row[at]) !== null));
           const size = sum(drawn.map((at) => sizeOf(rows, at)));
-          return { key: labels.length > 0 ? group : String(weeks[0]), rows, weeks, drawn, size };
+          const excess = excessOf(rows, weeks[0]!);
+          return { key: labels.length > 0 ? group : String(weeks[0]), rows, weeks, drawn, size, excess };
         }),
       )
       .filter(({ drawn }) => drawn.length > 0)
-      .sort((a, b) => b.size - a.size);
+      .sort((a, b) => b.excess - a.excess || b.size - a.size);
     const largest = series.slice(0, LINES_MAX);
     colors = withColors(
       largest.map(({ key }) => key),
