@@ -34,6 +34,10 @@ fail() {
     exit 1
 }
 
+# Checked before any room is reserved, since a reservation outlasts the script.
+program=${OTELCOL:-otelcol-contrib}
+command -v "$program" >/dev/null || fail "cannot find $program: install the OpenTelemetry Collector, or name it in OTELCOL"
+
 config=${1:-$(dirname "$0")/collector.yaml}
 directory=$(sed -En "s/^ +directory: *[\"']?([^\"'#]*[^\"'# ]).*/\1/p" "$config" | sort -u)
 [[ $directory == /* && $directory != *[$'\n$']* ]] || fail "$config must have one directory, as an absolute path"
@@ -283,7 +287,7 @@ watch() {
 run_collector() {
     export "${settings[@]}"
     # It dies with this script, even if that has only just been killed.
-    exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ "${OTELCOL:-otelcol-contrib}" "${flags[@]}"
+    exec setpriv --pdeathsig KILL sh -c '[ "$PPID" = "$0" ] && exec "$@"' $$ "$program" "${flags[@]}"
 }
 
 # A signal would end the Collector as it starts. But a Go program that inherits SIGINT as ignored ignores it until it is

@@ -198,6 +198,18 @@ async fn the_script_starts_nothing_without_that_room() {
     assert!(output.ends_with("lower STRATUM_QUEUE_BYTES\n"), "{output}");
 }
 
+#[test]
+fn the_script_reserves_nothing_without_a_collector() {
+    let collector = Collector::new("otlp_grpc");
+    let mut script = Command::new(repository().join("deploy/collector.sh"));
+    script.arg(collector.folder().join("0.yaml"));
+    script.env("OTELCOL", collector.folder().join("absent"));
+    script.env("STRATUM_QUEUE_BYTES", "134217728");
+    let said = String::from_utf8(script.output().unwrap().stderr).unwrap();
+    assert!(said.ends_with("name it in OTELCOL\n"), "{said}");
+    assert!(!collector.folder().join("state").exists());
+}
+
 /// What the script itself says as it refuses to start.
 fn refusal_of_the_script(collector: &Collector, queue_bytes: &str) -> String {
     let mut script = Command::new(repository().join("deploy/collector.sh"));
