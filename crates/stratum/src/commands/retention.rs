@@ -178,8 +178,11 @@ async fn change(args: Args) -> anyhow::Result<()> {
     }
     way.set(retention, &body).await?;
     tokio::time::sleep(SPREAD_TIME).await;
+    if let Some(rules) = body["rules"].as_array() {
+        println!("Rules now in force: {}.", rules.len());
+    }
     println!(
-        "The retention is now {}. Records that have been expired for longer than the grace period stay so.",
+        "The retention is now {}. Records that expired more than a grace period ago do not come back.",
         in_words(retention)
     );
     Ok(())

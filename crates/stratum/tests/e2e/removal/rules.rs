@@ -138,7 +138,9 @@ async fn after_the_grace_they_are_gone_for_good() {
         "--dry-run",
     ];
     assert!(run(&bed, &change).1.contains("expire 1 record at once"));
-    assert_eq!(run(&bed, &change[..4]).0, 0);
+    let changed = run(&bed, &change[..4]);
+    assert_eq!(changed.0, 0);
+    assert!(changed.1.contains("Rules now in force: 1."), "{changed:?}");
     eventually("it is dropped", status, |it| it["rows"] == 1).await;
 
     set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
