@@ -56,8 +56,8 @@ ask)
     bench wide 24-31 "${wide[@]}" "${crowd[@]}" "${warm[@]}" --alone 0 --rate 10k &
     ;;
 write)
-    bench write-dense 0-15 --benchmark dense --records 5M --span 7m "${idle[@]}" --settle-max 30s &
-    bench write-wide 16-31 --benchmark wide --records 5M --span 7m "${idle[@]}" --settle-max 30s &
+    bench write-dense 0-15 --benchmark dense --records 5M --span 7m "${idle[@]}" --settle-max 20s &
+    bench write-wide 16-31 --benchmark wide --records 5M --span 7m "${idle[@]}" --settle-max 20s &
     ;;
 *) echo "The step is load, ask or write." >&2 && exit 2 ;;
 esac
