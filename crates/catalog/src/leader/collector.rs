@@ -230,7 +230,7 @@ impl Collector {
         let finish = (self.garbage.erasure).finish_sweep(&self.context, purges, &leftovers);
         if has_seen_all && finish.await? {
             self.garbage.want_checkpoint(true);
-            copies.renew_the_one_with_data();
+            copies.release_old_ones();
         }
         bucket.remove_unfinished(grace).await
     }

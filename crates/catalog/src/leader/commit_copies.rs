@@ -224,8 +224,10 @@ impl CommitCopies {
         }
     }
 
-    /// Has the next version's copy take the place of any that is kept in `data/commits/`.
-    pub fn renew_the_one_with_data(&self) {
+    /// For when a listing has shown old copies. The next version's copy takes the place of any that is kept in
+    /// `data/commits/`, and the next sweep looks for others: a PUT that timed out may arrive after its removal.
+    pub fn release_old_ones(&self) {
+        self.has_leftovers.store(true, Relaxed);
         let is_kept = self.kept_with_data.lock().is_some();
         self.owes_one_with_data.fetch_or(is_kept, Relaxed);
     }

@@ -134,3 +134,25 @@ async fn a_purge_is_not_erased_while_a_file_of_another_history_is_kept() {
         .unwrap();
     until_purge_is(&bed, &purge, "erased").await;
 }
+
+/// A PUT that timed out may still arrive, after its retry's copy has been superseded and deleted.
+#[tokio::test]
+async fn a_commits_copy_that_arrives_late_holds_up_no_erasure() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let read_a_copy = async || {
+        let folder = format!("{}commits/", Store::S3_PREFIX);
+        let path = bed.bucket.objects(&folder).await.ok()?.pop()?.path;
+        Some((bed.bucket.read(&path).await.ok()?, path))
+    };
+    let copy = eventually("a commit is copied", read_a_copy, Option::is_some).await;
+    let (bytes, path) = copy.unwrap();
+    let is_there = async || bed.bucket.read(&path).await.is_ok();
+    eventually("it is superseded", is_there, |it| !it).await;
+    bed.put(&path[Store::S3_PREFIX.len()..], bytes.to_vec())
+        .await;
+
+    bed.store(&leaky("pay", now(), 100)).await;
+    let purge = purge_the_secret(&bed).await;
+    until_purge_is(&bed, &purge, "erased").await;
+    assert!(!is_there().await);
+}
