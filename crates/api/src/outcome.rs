@@ -144,7 +144,7 @@ impl Record {
         let what = match self.status {
             200..300 => return,
             HUNG_UP => "an export's client hung up before its answer",
-            503 => {
+            429 | 503 => {
                 let is_overload = self.failure.as_ref().is_some_and(|it| it.is_overload);
                 let cause = if is_overload { "overload" } else { "outage" };
                 metrics::counter!("stratum_exports_refused_total", "cause" => cause).increment(1);

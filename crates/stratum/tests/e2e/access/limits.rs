@@ -36,6 +36,12 @@ async fn writes_beyond_the_rate_wait_for_it() {
     assert!(refusal.to_string().contains("write_bytes_per_second"));
     let metrics = operator.metrics().await.unwrap();
     assert!(metrics.contains("stratum_exports_refused_total{cause=\"overload\"} 1\n"));
+    let bulk = acme.post("/_bulk").body("{\"create\":{}}\n{}\n");
+    let bulk = bulk.header("content-type", "application/x-ndjson");
+    assert_eq!(bulk.send().await.unwrap().status(), 429);
+    let metrics = operator.metrics().await.unwrap();
+    assert!(metrics.contains("stratum_exports_refused_total{cause=\"overload\"} 2\n"));
+    assert!(!metrics.contains("stratum_exports_dropped_total{status=\"429\"}"));
     assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5000));
     for export in [&first, &second] {
         globex.send(export).await.unwrap();
