@@ -40,19 +40,19 @@ groups:
       - alert: StratumAcksSlow
         # A 499 is a client that has hung up, as the Collector does after 5 s by default.
         expr: |
-          histogram_quantile(0.99, sum by (le) (rate(stratum_request_seconds_bucket{route=~"/v1/.*|.*/Export", status="200"}[5m]))) > 5
-            or sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status="499"}[5m]))
-              / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status=~"200|499"}[5m])) > 0.01
+          histogram_quantile(0.99, sum by (le) (rate(stratum_request_seconds_bucket{route=~"/v1/.*|.*/(Export|lines|push|_bulk)", status="200"}[5m]))) > 5
+            or sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)", status="499"}[5m]))
+              / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)", status=~"200|499"}[5m])) > 0.01
         for: 10m
         labels: { severity: page }
         annotations: { summary: "One write in a hundred waits over 5 s for its ack, or is given up by its sender." }
 
       - alert: StratumWritesRefused
         expr: |
-          sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export", status=~"429|503"}[5m]))
-            / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export"}[5m])) > 0.05
+          sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)", status=~"429|503"}[5m]))
+            / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)"}[5m])) > 0.05
             or sum(rate(stratum_streams_refused_total[5m]))
-              / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/Export"}[5m])) > 0.05
+              / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)"}[5m])) > 0.05
         for: 10m
         labels: { severity: page }
         annotations: { summary: "Over 5% of writes are told to retry, so senders' queues are filling." }
@@ -95,8 +95,8 @@ groups:
 
       - alert: StratumQueriesFailing
         expr: |
-          sum(rate(stratum_request_seconds_count{route=~"/api/.*", status=~"429|5.."}[5m]))
-            / sum(rate(stratum_request_seconds_count{route=~"/api/.*"}[5m])) > 0.05
+          sum(rate(stratum_request_seconds_count{route=~"/api/.*", route!="/api/v1/lines", status=~"429|5.."}[5m]))
+            / sum(rate(stratum_request_seconds_count{route=~"/api/.*", route!="/api/v1/lines"}[5m])) > 0.05
         for: 10m
         labels: { severity: page }
         annotations: { summary: Over 5% of queries fail through no mistake of their own. }

@@ -110,3 +110,19 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="StratumNoLeader"}', value: 1 }
+
+  - name: refused lines are writes, and no queries
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stratum"}', values: 1x20 }
+      - { series: stratum_catalog_leader, values: 1x20 }
+      - { series: 'stratum_request_seconds_count{route="/v1/logs", status="200"}', values: 0+940x20 }
+      # It takes all three to pass 5%.
+      - { series: 'stratum_request_seconds_count{route="/api/v1/lines", status="503"}', values: 0+20x20 }
+      - { series: 'stratum_request_seconds_count{route="/loki/api/v1/push", status="503"}', values: 0+20x20 }
+      - { series: 'stratum_request_seconds_count{route="/{index}/_bulk", status="429"}', values: 0+20x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="StratumWritesRefused"}', value: 1 }
