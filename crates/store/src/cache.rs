@@ -235,7 +235,8 @@ impl Cache {
         reason = "foyer gives out its files only as raw descriptors"
     )]
     pub async fn erase(&self) -> std::io::Result<()> {
-        self.entries.clear().await.map_err(std::io::Error::other)?;
+        // Having forgotten its entries it writes to every block, which fails on a full disk.
+        self.entries.clear().await.ok();
         self.inserted_bytes.store(0, Relaxed);
         let Some(disk) = self.disk.clone() else {
             return Ok(());
@@ -374,6 +375,29 @@ mod tests {
         let cache = overflowing(file.path()).await;
         let _under_way = cache.loads.try_acquire_many(8).unwrap();
         assert_eq!(cache.load(extent(3).0).await, None);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_disk_that_takes_no_more_writes_is_erased() {
+        use std::os::fd::AsRawFd;
+
+        use nix::{
+            fcntl::{FcntlArg, SealFlag, fcntl},
+            sys::memfd::{MFdFlags, memfd_create},
+        };
+
+        let file = memfd_create("cache", MFdFlags::MFD_ALLOW_SEALING).unwrap();
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let is_blank = || std::fs::read(&path).unwrap().iter().all(|it| *it == 0);
+        let cache = overflowing(path.as_ref()).await;
+        assert!(!is_blank());
+        fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_WRITE)).unwrap();
+        cache.erase().await.unwrap();
+        assert!(is_blank());
+        for (key, _) in (0..40).map(extent) {
+            assert!(cache.in_memory(&key).is_none() && !cache.may_be_on_disk(&key));
+        }
     }
 
     #[tokio::test]
