@@ -49,8 +49,10 @@ fn batch(hour: u64, number: u64, batches: u64, noise_bytes: usize) -> Export {
 
 async fn settled_store(batches: u64, noise_bytes: usize) -> Bed {
     let bed = Bed::start([
-        node("ingest,query,catalog").env("STRATUM_CACHE_SIZE", "0"),
+        node("ingest,query").env("STRATUM_CACHE_SIZE", "0"),
         node("compact").env("STRATUM_MEMORY", "160MiB"),
+        // It is never restarted. A new leader reads ids from data files, which would count as a query's GETs.
+        node("catalog"),
     ])
     .await;
     // Of yesterday. Were the date read for each batch, a run across midnight would fill two days.
