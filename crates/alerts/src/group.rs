@@ -38,6 +38,8 @@ pub struct Reading {
     pub is_complete: bool,
     /// The name of that measure, if it met values and gave no number in any group.
     pub not_a_number: Option<String>,
+    /// The values are nanoseconds.
+    pub is_duration: bool,
 }
 
 impl Rule {
@@ -204,6 +206,7 @@ fn reading(table: &Table, rows: &[&Vec<Value>], hidden: Option<usize>) -> Readin
         not_a_number: (has_met_values && !has_a_number).then(|| table.columns[measure].clone()),
         value_without_rows,
         is_complete: table.all_groups,
+        is_duration: matches!(table.units.get(measure), Some(Some(unit)) if unit == "ns"),
     }
 }
 

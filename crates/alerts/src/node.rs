@@ -41,6 +41,7 @@ pub struct Question {
 pub struct Table {
     pub columns: Vec<String>,
     pub roles: Vec<String>,
+    pub units: Vec<Option<String>>,
     pub rows: Vec<Vec<Value>>,
     /// No step has dropped a group, so one that is not listed has no rows.
     pub all_groups: bool,

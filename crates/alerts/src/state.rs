@@ -1,6 +1,9 @@
 //! What is pending and firing, and how a reading changes that. No I/O, no clocks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -241,15 +244,16 @@ impl RuleState {
         memory: &mut Reservation,
     ) -> Vec<Alert> {
         let definition = &rule.definition;
-        let minds_silence =
-            reading.is_complete && breach(rule, reading.value_without_rows, false).is_some();
+        let minds_silence = reading.is_complete
+            && breach(rule, reading, reading.value_without_rows, false).is_some();
         let mut all = BTreeMap::from_iter(self.series.drain(..).map(|it| (it.labels.clone(), it)));
         // If nothing matches and no group is known, the rule as a whole is silent.
         let is_watched = |it: &Series| !it.labels.is_empty() && at - it.seen < SILENCE_MAX;
         let is_all_silent = reading.values.is_empty() && !all.values().any(is_watched);
         let needs_watching = |labels: &Labels| match reading.values.get(labels) {
             Some(&value) => {
-                breach(rule, Some(value), true).is_some() || (minds_silence && !labels.is_empty())
+                breach(rule, reading, Some(value), true).is_some()
+                    || (minds_silence && !labels.is_empty())
             }
             None => minds_silence,
         };
@@ -288,8 +292,8 @@ impl RuleState {
             let is_silent = minds_silence
                 && (is_watched(&series) || (is_all_silent && series.labels.is_empty()));
             let value = measured.or(reading.value_without_rows);
-            let summary =
-                breach(rule, value, measured.is_some()).filter(|_| measured.is_some() || is_silent);
+            let summary = breach(rule, reading, value, measured.is_some())
+                .filter(|_| measured.is_some() || is_silent);
             series.breached = summary.as_ref().map(|_| series.breached.unwrap_or(at));
             let is_due = series
                 .breached
@@ -326,8 +330,12 @@ impl RuleState {
                 self.fail(rule, why, at)
             }
             false => match &reading.not_a_number {
-Some(measure) => self.fail(rule, &format!("`{measure}` finds values, but no number"), at),
-None => self.failure.take().map(|it| it.ended_at(at)), },
+                Some(measure) => {
+                    let why = format!("`{measure}` finds values, but no number");
+                    self.fail(rule, &why, at)
+                }
+                None => self.failure.take().map(|it| it.ended_at(at)),
+            },
         });
         changes
     }
@@ -346,16 +354,20 @@ None => self.failure.take().map(|it| it.ended_at(at)), },
 }
 
 /// In words, how a group meets the rule's condition, if it does.
-fn breach(rule: &Rule, value: Option<f64>, has_rows: bool) -> Option<String> {
+fn breach(rule: &Rule, reading: &Reading, value: Option<f64>, has_rows: bool) -> Option<String> {
     let (rule, window) = (&rule.definition, rule.definition.window);
+    let shown = |number: f64| match Duration::try_from_secs_f64(number / 1e9) {
+        Ok(duration) if reading.is_duration => format!("{duration:?}"),
+        _ => number.to_string(),
+    };
+    let passes = |value, side: &str, limit| {
+        let [value, limit] = [value, limit].map(shown);
+        Some(format!("{value} is {side} {limit}, over {window}"))
+    };
     match (value, rule.above, rule.below) {
         _ if rule.no_data && !has_rows => Some(format!("no data for {window}")),
-        (Some(value), Some(limit), _) if value > limit => {
-            Some(format!("{value} is above {limit}, over {window}"))
-        }
-        (Some(value), _, Some(limit)) if value < limit => {
-            Some(format!("{value} is below {limit}, over {window}"))
-        }
+        (Some(value), Some(limit), _) if value > limit => passes(value, "above", limit),
+        (Some(value), _, Some(limit)) if value < limit => passes(value, "below", limit),
         _ => None,
     }
 }

@@ -76,6 +76,7 @@ impl Node for TestNode {
         Ok(Table {
             columns: vec!["service".into(), "count".into()],
             roles: vec!["group".into(), "count".into()],
+            units: vec![None, None],
             rows: counts
                 .into_iter()
                 .map(|(service, count)| vec![service.into(), (!has_texts).then_some(count).into()])

@@ -28,8 +28,7 @@ export function RuleChart({ rule }: { rule: AlertRule }) {
       </div>
       {rule.every !== rule.window && (
         <p className="muted rule-note">
-          Each point is one {rule.window} by the clock. The rule’s window slides, so it can reach values that no point
-          has.
+          Each point covers a fixed {rule.window}. The rule’s window slides, so it can reach values that no point has.
         </p>
       )}
     </>

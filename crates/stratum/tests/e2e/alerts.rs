@@ -10,7 +10,7 @@ use tokio::process::{Child, Command};
 
 use crate::access::KeyFile;
 use crate::bed::{BINARY, Bed, eventually, node};
-use crate::records::{log, logs_of, now};
+use crate::records::{log, logs_of, now, span, spans_of};
 
 struct Alertmanager {
     port: Port,
@@ -197,4 +197,21 @@ async fn a_save_does_not_overwrite_one_that_it_has_not_seen_and_tenants_are_apar
     assert_eq!(put("d", "if-match", tag).await.status(), 412);
     assert_eq!(get(&acme, PATH).await, json!({ "query": "c" }));
     assert_eq!(other.get(PATH).send().await.unwrap().status(), 404);
+}
+
+#[tokio::test]
+async fn an_alert_on_latency_states_durations_with_their_units() {
+    let bed = Bed::single().await;
+    let two_minutes_ago = now() - 120_000_000_000;
+    bed.store(&spans_of("pay", [span(1, 1, "charge", two_minutes_ago)]))
+        .await;
+    let rule = json!({
+        "signal": "spans", "query": "| stats max(duration) by service",
+        "window": "1h", "every": "30s", "above": 250e3,
+    });
+    let asking = bed.client(0).post("/api/v1/alerts/preview");
+    let asking = asking.json(&json!({ "rule": rule, "from": "now-10m", "to": "now" }));
+    let preview: Value = asking.send().await.unwrap().json().await.unwrap();
+    let summary = &preview["alerts"][0]["summary"];
+    assert_eq!(summary, "1ms is above 250µs, over 1h", "{preview}");
 }
