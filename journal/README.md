@@ -106,6 +106,7 @@ These eight, in order, explain why Stratum has its shape.
 | [local-tier.md](local-tier.md), [query-waits.md](query-waits.md) | copying each new object to one query node; the queue for a core, the lease, hedging and outages |
 | [throttling.md](throttling.md) | a bucket that says to slow down, and why a refusal is not damage |
 | [other-stores.md](other-stores.md), [packages.md](packages.md) | GCS, Azure, R2 and Ceph behind one client; how each package is tested |
+| [new-user.md](new-user.md) | what following the manual found that no test had |
 
 ## SQL
 

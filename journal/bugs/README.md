@@ -536,7 +536,7 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-some-dated-layouts-count-as-untimed.md) | `stratum ingest` takes some dated layouts for untimed, and stores them again after rotation | fixed for every layout whose time is read | `ingest::file_identity::tests::histories` |
 | [SE12](SE12-mistyped-values-that-are-still-taken-literally.md) | Some mistyped values are still taken literally, and other corners of searches | fixed | see its file |
 | [N](N-a-backup-of-a-partly-restored-store.md) | A backup of a store that was just partly restored lacks its last commit | fixed | see its file |
-| [N](N-a-fast-crash-loop-ranks-after-its-callers.md) | A fast crash loop ranks after its callers | open | see its file |
+| [N](N-a-fast-crash-loop-ranks-after-its-callers.md) | A fast crash loop ranks after its callers | fixed | `suspects::so_does_one_that_crashes_every_few_seconds_but_not_a_job_that_always_ends_fatally` |
 | [N](N-an-old-recover-misreads-parsed-rows.md) | the last release's `recover` forgets the retries of rows that this one parsed | open | see its file |
 | [N](N-equal-times-of-lines-interleave.md) | Lines of one time interleave across requests | fixed for `/api/v1/lines` | see its file |
 | [N](N-exact-dependencies-fail-on-a-busy-store.md) | `/api/dependencies` fails on a few million spans | open | see its file |
