@@ -45,6 +45,7 @@ counters! {
     files_in_range,
     files_skipped,
     files_in_window,
+    match_lists_from_cache,
     files_opened,
     row_groups_skipped_by_footer,
     row_groups_skipped_by_bloom,

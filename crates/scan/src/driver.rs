@@ -124,6 +124,7 @@ async fn all_at_once<O: Reducer>(
             let step = match planner.is_worth_two_reads(&candidates, 0)
                 || planner.tests_traces_first(&candidates, planned_bytes)
             {
+                _ if pruner.scan.listed_files.is_some() => Step::List,
                 true => Step::FilterFirst,
                 false => Step::Whole,
             };

@@ -127,15 +127,6 @@ impl Filter {
         }
     }
 
-    /// For rows that are known to pass, if they are in its times.
-    pub(crate) fn untested(&self) -> Self {
-        Self {
-            trace_tests: Vec::new(),
-            other_tests: Vec::new(),
-            ..self.clone()
-        }
-    }
-
     /// Holds the time of every row that passes.
     pub(crate) fn bounds(&self) -> TimeRange {
         self.window.intersection(self.condition.times())

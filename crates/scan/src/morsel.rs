@@ -55,8 +55,10 @@ pub enum Step {
     Find,
     /// They were found so, and are delivered if they still reach the bar.
     Reread,
+    /// They are filtered, and delivered as [lists](Morsel::list_matches).
+    List,
 }
-stratum_wire::enumeration!(Step { 0 Whole, 1 FilterFirst, 2 Find, 3 Reread });
+stratum_wire::enumeration!(Step { 0 Whole, 1 FilterFirst, 2 Find, 3 Reread, 4 List });
 
 impl Step {
     /// Those of [`Self::extents`] that are fetched before anything is filtered.
@@ -129,21 +131,6 @@ impl Morsel {
             bytes,
             account: scan.query.account.clone(),
             reads: scan.query.reads.clone(),
-        }
-    }
-
-    /// One with other rows in their place, which is as urgent.
-    pub(crate) fn with(&self, candidates: Vec<Candidate>) -> Self {
-        Self {
-            account: self.account.clone(),
-            reads: self.reads.clone(),
-            ..Self::new(
-                &self.scan,
-                self.top_k.clone(),
-                candidates,
-                self.step,
-                self.bytes,
-            )
         }
     }
 

@@ -277,6 +277,7 @@ impl Pruner {
     /// Whether it is for this pruner to list a file.
     fn is_listed(&self, file: &Entry) -> bool {
         self.taken.as_ref().is_none_or(|it| !it.has(file))
+            && (self.scan.listed_files.as_ref()).is_none_or(|it| it.contains(&file.object.unique))
     }
 
     fn may_match(&self, file: &Entry) -> bool {

@@ -8,7 +8,7 @@ use stratum_model::{Entry, Signal, StoredSpan};
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Result, Scan, Scatter, aggregate::Aggregation, projection::Projection,
+    Morsel, Result, Scan, Scatter, Step, aggregate::Aggregation, projection::Projection,
     pruner::Candidate,
 };
 
@@ -62,7 +62,10 @@ impl Reducer for Batcher {
         match self {
             Self::Rows(projection) => {
                 let interrupt = morsel.scan.query.interrupt.clone();
-                let project = |rows: &mut _| projection.project(rows, &interrupt);
+                let project = |rows: &mut _| match morsel.step {
+                    Step::List => morsel.list_matches(rows),
+                    _ => projection.project(rows, &interrupt),
+                };
                 morsel
                     .send_each(&projection.columns, results, project)
                     .await

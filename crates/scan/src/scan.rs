@@ -1,6 +1,6 @@
 //! A request, compiled for one query, and the ways to run it.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use arrow::array::RecordBatch;
 use futures::{
@@ -32,6 +32,8 @@ pub struct Scan {
     pub(crate) share: Share,
     /// Where summaries have found the rows that are wanted.
     pub(crate) located: Option<Arc<Located>>,
+    /// If it yields match lists: the only files that it reads, by the random parts of their names.
+    pub(crate) listed_files: Option<Arc<HashSet<u64>>>,
     /// False where rollups and summaries still count rows that were purged. They may then rule rows out,
     /// but nothing may rely on a row being there because they say so.
     pub trusts_counts: bool,
@@ -67,6 +69,7 @@ impl Scan {
             top,
             share: Share::All,
             located: None,
+            listed_files: None,
             trusts_counts: true,
         })
     }
@@ -111,12 +114,13 @@ impl Scan {
                 stream::select(from_rollups, self.read_share(sources.rows)).boxed()
             }
             (_, Some(plan), Batcher::Groups(aggregation)) => {
-                let edges = self.dense_edges(&plan);
+                let edges = self.edges_to_read_apart(aggregation, &plan);
                 let answered = edges.iter().copied().fold(plan.counted, TimeRange::hull);
                 let from_rows = self.read_share(Share::Besides(Counter::Summaries, answered));
-                let others = [SummaryScan::run(self, aggregation, plan, None), from_rows];
-                let from_edges = edges.into_iter().map(|edge| self.read_edge(edge));
-                stream::select_all(from_edges.chain(others)).boxed()
+                let read_edge = |edge| self.read_edge(aggregation, &plan, edge);
+                let mut all = Vec::from_iter(edges.into_iter().map(read_edge));
+                all.extend([SummaryScan::run(self, aggregation, plan, None), from_rows]);
+                stream::select_all(all).boxed()
             }
             _ => self.read_share(sources.rows),
         }

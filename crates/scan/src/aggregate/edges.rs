@@ -9,6 +9,8 @@
 //! | all, as is usual for a negated word | the times and the levels |
 //! | some | all that the request tests |
 //!
+//! What is tested is remembered for nearby bounds (`match_lists`).
+//!
 //! Invariant: an edge's summarized rows are read by two scans, of which one names some services and the
 //! other leaves out exactly those. Rows that are not summarized are no business of this module.
 
@@ -24,14 +26,14 @@ use futures::{
 };
 use itertools::{Itertools, izip};
 use stratum_format::{Column, Fixed, Severity};
-use stratum_model::TimeRange;
+use stratum_model::{Entry, TimeRange};
 use stratum_plan::{
     Counter, Measure, Output, Predicate, ScanRequest, Share,
     summaries::{Located, Place, SummaryPlan},
 };
 use stratum_summary::Resolution;
 
-use super::{SummaryScan, Unsettled};
+use super::{Aggregation, SummaryScan, Unsettled};
 use crate::{Result, Scan, reducer::Batcher};
 
 type States = BoxStream<'static, Result<RecordBatch>>;
@@ -41,43 +43,74 @@ const PERIOD_ROWS_MIN: f64 = 300_000.0;
 /// Each task that a peer gets has their names. The busiest so many have most of the rows.
 const UNTESTED_SERVICES_MAX: usize = 400;
 
-fn period_of(edge: TimeRange) -> TimeRange {
+pub(super) fn period_of(edge: TimeRange) -> TimeRange {
     TimeRange::window(edge.min, Resolution::TenSeconds.length())
 }
 
 impl Scan {
-    /// Those beside the times that `plan` counts which are worth [narrowing](Self::read_edge).
-    pub(crate) fn dense_edges(&self, plan: &SummaryPlan) -> Vec<TimeRange> {
-        let is_of_one_term =
-            plan.has_one_condition() && plan.leaves.iter().any(|it| it.term.is_some());
-        if !is_of_one_term || self.filter.services().is_some() {
-            return Vec::new();
-        }
+    /// Those beside the times that `plan` counts for which [`Self::read_edge`] does better than a plain scan.
+    pub(crate) fn edges_to_read_apart(
+        &self,
+        aggregation: &Aggregation,
+        plan: &SummaryPlan,
+    ) -> Vec<TimeRange> {
         let is_worth_it = |&edge: &TimeRange| {
-            !edge.is_empty() && self.summarized_rows_in(period_of(edge)) >= PERIOD_ROWS_MIN
+            !edge.is_empty()
+                && self.summarized_files_in(edge).next().is_some()
+                && (aggregation.can_count_lists(self, edge) || self.is_worth_narrowing(plan, edge))
         };
         let edges = self.request.times.without(plan.counted).into_iter();
         edges.filter(is_worth_it).collect()
     }
 
-    /// As if each file's rows were spread evenly over its times.
-    fn summarized_rows_in(&self, times: TimeRange) -> f64 {
+    fn is_worth_narrowing(&self, plan: &SummaryPlan, edge: TimeRange) -> bool {
+        let period = period_of(edge);
+        // As if each file's rows were spread evenly over its times.
+        let rows = self
+            .summarized_files_in(period)
+            .map(|it| it.rows_in(period));
+        plan.has_one_condition()
+            && plan.leaves.iter().any(|it| it.term.is_some())
+            && self.filter.services().is_none()
+            && rows.sum::<f64>() >= PERIOD_ROWS_MIN
+    }
+
+    pub(super) fn summarized_files_in(
+        &self,
+        times: TimeRange,
+    ) -> impl Iterator<Item = &Arc<Entry>> {
         let (query, signal) = (&self.query, self.filter.signal);
         let partitions = query.snapshot.partitions(&query.tenant, signal, times);
-        let files = partitions
-            .filter(|it| it.summarized)
-            .flat_map(|it| it.files_in(times));
-        files.map(|file| file.rows_in(times)).sum()
+        (partitions.filter(|it| it.summarized)).flat_map(move |it| it.files_in(times))
     }
 
     /// The states of the summarized rows of an edge.
-    pub(crate) fn read_edge(&self, edge: TimeRange) -> States {
-        let scan = self.clone();
-        let planned = async move { scan.narrowed_scans(edge).await };
+    pub(crate) fn read_edge(
+        &self,
+        aggregation: &Arc<Aggregation>,
+        plan: &SummaryPlan,
+        edge: TimeRange,
+    ) -> States {
+        if !self.is_worth_narrowing(plan, edge) {
+            return self.within(edge).read_summarized(aggregation);
+        }
+        let (scan, aggregation) = (self.clone(), aggregation.clone());
+        let planned = async move { scan.narrowed_scans(&aggregation, edge).await };
         stream::once(planned).try_flatten().boxed()
     }
 
-    async fn narrowed_scans(&self, edge: TimeRange) -> Result<States> {
+    fn read_summarized(self, aggregation: &Arc<Aggregation>) -> States {
+        match aggregation.can_count_lists(&self, self.request.times) {
+            true => aggregation.count_lists(self),
+            false => self.read_share(Share::Instead(Counter::Summaries, self.request.times)),
+        }
+    }
+
+    async fn narrowed_scans(
+        &self,
+        aggregation: &Arc<Aggregation>,
+        edge: TimeRange,
+    ) -> Result<States> {
         let (predicate, period) = (&self.request.predicate, period_of(edge));
         let labels = [Fixed::Service, Fixed::severity(self.filter.signal)].map(Column::Fixed);
         let is_of_label = |test: &&Predicate| test.columns().all(|it| labels.contains(&it));
@@ -104,7 +137,7 @@ impl Scan {
             };
             let mut scan = Scan::new(self.query.clone(), request, self.counters.clone())?;
             scan.located = located.map(Arc::new);
-            Ok(scan.read_share(Share::Instead(Counter::Summaries, edge)))
+            Ok(scan.read_summarized(aggregation))
         };
         let located = Some(passing.into_iter().collect());
         if names.is_empty() {

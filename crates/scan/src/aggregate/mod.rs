@@ -1,10 +1,11 @@
 //! The first half of a `GROUP BY`, done inside the scan, where it need not always read the rows.
 //!
-//! It yields partial states, which the second half adds up. They come from four places:
+//! It yields partial states, which the second half adds up. They come from five places:
 //!
 //! - `rollups` or `summaries`, for the periods that the plan gives them;
 //! - `blocks`, for the newest files, which the window holds;
-//! - `cache`, for a morsel that a request of the same shape has aggregated before, or searched (`cut`);
+//! - `cache`, for a morsel that a request of the same shape has aggregated before;
+//! - `match_lists`, for the `edges` of exact ranges;
 //! - `partial`, which aggregates a morsel's rows: by their dictionary codes where it can
 //!   (`weighted`), and else by DataFusion's operator (`operators`).
 //!
@@ -13,13 +14,13 @@
 mod abbreviate;
 mod blocks;
 mod cache;
-mod cut;
 mod deduplicate;
 mod distinct;
 mod edges;
 mod extremes;
 mod float_sums;
 mod histogram;
+mod match_lists;
 mod operators;
 mod partial;
 mod percentile;

@@ -21,8 +21,8 @@ use super::{
     widened::weighted_sums,
 };
 use crate::{
-    Columns, Compiler, Interrupt, Morsel, Result, Selected, buckets::Buckets, compacted,
-    morsel::Reading, projection::Projection, pruner::Candidate, slices,
+    Compiler, Interrupt, Morsel, Result, Selected, buckets::Buckets, compacted, morsel::Reading,
+    projection::Projection, pruner::Candidate, slices,
 };
 
 /// A morsel's states are *bulky* if they take more, as when nearly every row is a group.
@@ -97,13 +97,6 @@ impl Aggregation {
         morsel: &Morsel,
         results: &mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
-        if let Some(key) = self.key_of_matches(morsel) {
-            let states = Box::pin(self.aggregate_cut(morsel, key)).await?;
-            if states.num_rows() > 0 {
-                let _ = results.send(states).await;
-            }
-            return Ok(());
-        }
         let (output, mut postponed) = (|it: &_| self.columns(it), None);
         let unless_bulky = async {
             let mut reading = morsel.read(&output);
@@ -113,11 +106,7 @@ impl Aggregation {
                 postponed = Some((turns, first, reading));
                 return Ok((self.concat(&[])?, false));
             }
-            Ok((
-                self.aggregate(morsel, first, reading, |_, _| Ok(()))
-                    .await?,
-                true,
-            ))
+            Ok((self.aggregate(morsel, first, reading).await?, true))
         };
         let (mut states, was_cached) = match self.place(morsel) {
             None => (unless_bulky.await?.0, false),
@@ -133,9 +122,7 @@ impl Aggregation {
         let _turn;
         if let Some((turns, first, mut reading)) = postponed {
             _turn = reading.without_core(turns.acquire()).await;
-            states = self
-                .aggregate(morsel, first, reading, |_, _| Ok(()))
-                .await?;
+            states = self.aggregate(morsel, first, reading).await?;
             self.cache(morsel, slice::from_ref(&states))?;
         }
         if states.get_array_memory_size() > BULKY_BYTES {
@@ -237,24 +224,16 @@ impl Aggregation {
 
     /// `next` is what the `reading` gave last. Its permit lasts to the end, or every morsel in flight
     /// could be left waiting with its rows decoded.
-    ///
-    /// `narrow` may drop some of the selected rows of each candidate.
-    pub(super) async fn aggregate(
+    async fn aggregate(
         &self,
         morsel: &Morsel,
         mut next: Option<(usize, Selected)>,
         mut reading: Reading<'_>,
-        mut narrow: impl FnMut(usize, &mut Selected) -> Result<()>,
     ) -> Result<RecordBatch> {
         let query = &morsel.scan.query;
         let takes_weights = self.measures.iter().all(Measure::takes_weights);
         let (mut states, mut uncounted) = (Vec::new(), Vec::new());
         while let Some((place, mut rows)) = next {
-            narrow(place, &mut rows)?;
-            if rows.len() == 0 {
-                next = reading.next().await?;
-                continue;
-            }
             if let Some(buckets) = self.buckets {
                 rows.round_times(buckets, morsel.candidates[place].wanted_times())?;
             }

@@ -44,6 +44,7 @@ use tokio::{
 
 use self::classes::{BucketClass, Classified};
 pub use self::task::{SegmentSums, SegmentTask};
+pub(super) use self::terms::time_column;
 use super::{Aggregation, Cached, weighted::Weighted};
 use crate::{
     Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce, search::as_regex,

@@ -194,7 +194,7 @@ impl SummaryScan {
     }
 }
 
-pub(super) fn time_column(times: impl Iterator<Item = i64>) -> (Column, ArrayRef) {
+pub fn time_column(times: impl Iterator<Item = i64>) -> (Column, ArrayRef) {
     let times = TimestampNanosecondArray::from_iter_values(times).with_timezone("UTC");
     (Column::Fixed(Fixed::Time), Arc::new(times))
 }
