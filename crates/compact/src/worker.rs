@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use stratum_catalog::{Catalog, CatalogError, SwapOutcome};
 use stratum_format::FormatError;
 use stratum_memory::job::{Account, Pool};
-use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, SECOND, Setback, TimeRange};
+use stratum_model::{DAY, Entry, Kind, Nanos, ObjectName, Setback, TimeRange};
 use stratum_store::{Store, StoreError};
 use stratum_summary::SummaryOptions;
 use tokio::{
@@ -262,16 +262,12 @@ impl Worker {
         Err(JobError::Unfetched { objects, error })
     }
 
-    /// How fast the store has taken rows on the job's day. A job of late rows could not tell from its
-    /// own how dense their neighbours are.
+    /// How fast the store has taken rows on the job's day.
     async fn rows_per_second(&self, job: &Job) -> Result<f64, CatalogError> {
         let (first, snapshot) = (&job.inputs[0], self.catalog.recent_snapshot().await?);
         let day = TimeRange::window(first.times.hull().min, DAY);
-        let (mut rows, mut times) = (0, TimeRange::EMPTY);
-        for file in snapshot.entries(&first.object.tenant, first.signal, Kind::Data, day) {
-            (rows, times) = (rows + file.rows, times.hull(file.times.hull()));
-        }
-        Ok(rows as f64 / (times.max.abs_diff(times.min) as f64 / SECOND as f64).max(1.0))
+        let files = snapshot.entries(&first.object.tenant, first.signal, Kind::Data, day);
+        Ok(crate::policy::rows_per_second(files))
     }
 
     /// Whether a job could still be planned with it.

@@ -27,6 +27,7 @@ mod levels;
 mod limits;
 mod pools;
 mod ranges;
+mod rate;
 mod setbacks;
 #[cfg(test)]
 mod simulation;
@@ -43,6 +44,7 @@ use job::{Files, bytes};
 pub(crate) use job::{Job, Step};
 pub(crate) use limits::Limits;
 use limits::memory_to_merge;
+pub(crate) use rate::rows_per_second;
 pub(crate) use setbacks::Setbacks;
 use stratum_model::{DAY, Entry, Kind, Nanos};
 use waiting::{
