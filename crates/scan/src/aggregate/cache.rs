@@ -34,6 +34,22 @@ struct Worker {
     lock: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// Others wait for the work on a key until this is dropped.
+pub(super) struct Turn {
+    _lock: OwnedMutexGuard<()>,
+    /// They find the lock only as long as this lives.
+    _worker: Arc<Worker>,
+}
+
+impl Worker {
+    fn try_turn(self: &Arc<Self>) -> Option<Turn> {
+        Some(Turn {
+            _lock: self.lock.clone().try_lock_owned().ok()?,
+            _worker: self.clone(),
+        })
+    }
+}
+
 /// States, or what they are made from. It is cheap to clone.
 pub trait Cached: Any + Clone + Send + Sync {
     fn memory_bytes(&self) -> usize;
@@ -118,13 +134,9 @@ impl AggregateCache {
     /// Waits for whoever is working out the same key, or else has later ones wait until the result is dropped.
     /// If the first fails, or its states are not kept, the others all go ahead at once. A small query does
     /// not wait for a large one, which may not get the processor for long.
-    pub(super) async fn turn(
-        &self,
-        key: Digest,
-        account: &Arc<Account>,
-    ) -> Option<OwnedMutexGuard<()>> {
+    pub(super) async fn turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn> {
         let worker = self.worker_of(key, account);
-        let first = worker.lock.clone().try_lock_owned().ok();
+        let first = worker.try_turn();
         while first.is_none()
             && worker.account.is_large() <= account.is_large()
             && timeout(LOOK_PERIOD, worker.lock.lock()).await.is_err()
@@ -185,5 +197,36 @@ impl Scan {
             Some(cache) => cache.get_or_compute(key, account, compute).await,
             None => Ok((compute.await?, false)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use stratum_memory::Governor;
+
+    use super::*;
+    use crate::CpuScheduler;
+
+    impl Cached for u8 {
+        fn memory_bytes(&self) -> usize {
+            1
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_that_miss_at_once_share_the_work() {
+        let cache = AggregateCache::new(1 << 20).unwrap();
+        let scheduler = CpuScheduler::new(1, Duration::from_secs(100), None, Governor::unlimited());
+        let ask = async |number: u8| {
+            let compute = async {
+                tokio::time::sleep(10 * LOOK_PERIOD).await;
+                Ok(number)
+            };
+            let account = scheduler.open_account();
+            (cache.get_or_compute(Digest::of(0), &account, compute).await).unwrap()
+        };
+        let answers = join_all([1, 2, 3].map(ask)).await;
+        assert_eq!(answers, [(1, false), (1, true), (1, true)]);
     }
 }
