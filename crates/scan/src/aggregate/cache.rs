@@ -135,12 +135,22 @@ impl AggregateCache {
     /// If the first fails, or its states are not kept, the others all go ahead at once. A small query does
     /// not wait for a large one, which may not get the processor for long.
     pub(super) async fn turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn> {
-        let worker = self.worker_of(key, account);
+        let worker = self.worker_of((key, account.is_large()), account);
         let first = worker.try_turn();
         while first.is_none()
             && worker.account.is_large() <= account.is_large()
             && timeout(LOOK_PERIOD, worker.lock.lock()).await.is_err()
         {}
+        first
+    }
+
+    /// As [`Self::turn`], for so much work that it may be what makes a query large. Any query waits for any other.
+    pub(super) async fn long_turn(&self, key: Digest, account: &Arc<Account>) -> Option<Turn> {
+        let worker = self.worker_of((key, true), account);
+        let first = worker.try_turn();
+        if first.is_none() {
+            drop(worker.lock.lock().await);
+        }
         first
     }
 
@@ -165,8 +175,8 @@ impl AggregateCache {
         Ok(states)
     }
 
-    fn worker_of(&self, key: Digest, account: &Arc<Account>) -> Arc<Worker> {
-        let (key, mut working) = ((key, account.is_large()), self.working.lock());
+    fn worker_of(&self, key: Work, account: &Arc<Account>) -> Arc<Worker> {
+        let mut working = self.working.lock();
         if let Some(worker) = working.get(&key).and_then(Weak::upgrade) {
             return worker;
         }

@@ -123,7 +123,10 @@ impl EdgeCount {
         if files.is_empty() {
             return Ok(());
         }
-        let _turn = (self.cache().turn(self.fingerprint, &scan.query.account)).await;
+        let _turn = (self
+            .cache()
+            .long_turn(self.fingerprint, &scan.query.account))
+        .await;
         self.count_cached(&mut files, &results).await?;
         match files.is_empty() {
             true => Ok(()),
