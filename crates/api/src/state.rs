@@ -34,7 +34,7 @@ use crate::{
 /// queue grows with the node's threads, and those with its memory, up to an eighth of it. So this
 /// bound need not.
 const LARGE_STREAMS_MAX: usize = 3;
-/// A node that is running so many rounded searches passes further ones to their homes.
+/// A node that is running so many rounded searches or counts passes further ones to their homes.
 const KEPT_SEARCHES_MAX: usize = 2;
 /// For the bodies of all queries together. The largest fits twice.
 const BODY_BYTES_MIN: usize = 8 << 20;

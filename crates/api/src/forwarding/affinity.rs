@@ -1,4 +1,4 @@
-//! A busy node passes a rounded search to that search's *home*.
+//! A busy node passes a rounded search, or a count, to its *home*.
 //!
 //! In an incident many people watch the same panels, and a load balancer spreads them over all the
 //! nodes. At one node they share their runs (`Engine::shared_scan`) and its caches.
@@ -32,6 +32,8 @@ use crate::{
 const SILENCE_MAX: Duration = Duration::from_millis(750);
 /// A reply is held whole, outside the budget for replies, until it is seen to be fresh.
 const REPLY_BYTES_MAX: usize = 2 << 20;
+/// With exact bounds these share no run, but they share the matches in the periods that their bounds cut.
+const COUNTING_PATHS: [&str; 2] = ["/api/v1/search/histogram", "/api/v1/search/values"];
 
 #[derive(Deserialize)]
 struct Marks {
@@ -60,7 +62,7 @@ pub async fn pass_to_home_if_busy(
         next.run(Request::from_parts(head.clone(), body.clone().into()))
             .await
     };
-    let Some(key) = key_of(&body) else {
+    let Some(key) = key_of(head.uri.path(), &body) else {
         return here().await;
     };
     let place = queries.kept_searches.try_acquire();
@@ -91,12 +93,13 @@ pub async fn pass_to_home_if_busy(
     }
 }
 
-/// What stays the same whenever a rounded search of the newest snapshot is asked. `None` for any other request.
-fn key_of(body: &[u8]) -> Option<Vec<u8>> {
+/// What stays the same whenever such a search of the newest snapshot is asked. `None` for any other request.
+fn key_of(path: &str, body: &[u8]) -> Option<Vec<u8>> {
     let mut fields: Map<String, Value> = serde_json::from_slice(body).ok()?;
     fields
         .retain(|name, value| !value.is_null() && !["from", "to", "timeout_ms"].contains(&&**name));
     fields.sort_keys();
     let is_pinned = fields.contains_key("snapshot") || fields.contains_key("cursor");
-    (fields.get("round")? == true && !is_pinned).then(|| Value::Object(fields).to_string().into())
+    let gains = COUNTING_PATHS.contains(&path) || fields.get("round")? == true;
+    (gains && !is_pinned).then(|| Value::Object(fields).to_string().into())
 }
