@@ -640,7 +640,9 @@ impl Engine {
                 TimeRange::since(now - newest::AGE_MAX),
             );
             let files = Vec::from_iter(snapshot.unsummarized(tenant, signal, times));
-            newest::cheap_end(now, |times| files.iter().map(|it| it.rows_in(times)).sum())
+            newest::cheap_end(now, |times| {
+                files.iter().map(|it| newest::rows_read(it, times)).sum()
+            })
         })?;
         (end <= now).then(|| end.max(newest::earliest_end(now)))
     }

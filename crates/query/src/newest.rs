@@ -4,7 +4,8 @@
 //! 170,000 rows a second those are millions, and most of what any search costs. A search that ends
 //! "now" and may be rounded ends before them instead, unless they are few.
 
-use stratum_model::{Nanos, SECOND, TimeRange};
+use stratum_format::Group;
+use stratum_model::{Entry, Nanos, SECOND, TimeRange};
 
 /// What summaries count by.
 const PERIOD: Nanos = 10 * SECOND;
@@ -18,8 +19,17 @@ pub(crate) fn earliest_end(now: Nanos) -> Nanos {
     TimeRange::window(now - AGE_MAX, PERIOD).max + 1
 }
 
+/// How many of a file's rows are read for those within `times`. A large merged file is sorted by service, so
+/// even its first moments are in all of its row groups. The window has the late rows of other files.
+pub(crate) fn rows_read(file: &Entry, times: TimeRange) -> f64 {
+    match file.covered && file.rows > Group::ROWS_MAX as u64 && file.times.overlaps(times) {
+        true => file.rows_in(TimeRange::since(times.min)),
+        false => file.rows_in(times),
+    }
+}
+
 /// The last start of a period before which few of the newest rows are not summarized. `None` if all
-/// of those are few. `rows_in` guesses how many there are within some times.
+/// of those are few. `rows_in` guesses how many are read for some times.
 pub(crate) fn cheap_end(now: Nanos, rows_in: impl Fn(TimeRange) -> f64) -> Option<Nanos> {
     let earliest = earliest_end(now);
     let rows_before = |end: Nanos| {
@@ -35,7 +45,8 @@ pub(crate) fn cheap_end(now: Nanos, rows_in: impl Fn(TimeRange) -> f64) -> Optio
 
 #[cfg(test)]
 mod tests {
-    use stratum_model::TimeRanges;
+    use stratum_format::{RowsBuilder, encode_file};
+    use stratum_model::{Kind, Log, ObjectName, Signal, TimeRanges, Version};
 
     use super::*;
 
@@ -45,6 +56,27 @@ mod tests {
         let times = TimeRanges::covering([TimeRange { min, max }]);
         let end = cheap_end(max, |it| (thousands * 1000) as f64 * times.share_in(it));
         assert_eq!(end, expected.map(|it| it * SECOND), "{since} {thousands}");
+    }
+
+    #[test]
+    fn ends_before_a_large_merged_file_however_little_of_it_would_be_counted() {
+        let mut rows = RowsBuilder::new(Signal::Logs);
+        rows.push_log(&Log::default());
+        let object = ObjectName {
+            tenant: Default::default(),
+            kind: Kind::Data,
+            began: Version(0),
+            unique: 0,
+        };
+        let (min, max) = (79 * SECOND, 89 * SECOND);
+        let file = Entry {
+            covered: true,
+            rows: 1_000_000,
+            times: TimeRange { min, max }.into(),
+            ..encode_file(&[rows.finish()]).unwrap().entry(object)
+        };
+        let end = cheap_end(103 * SECOND, |times| rows_read(&file, times));
+        assert_eq!(end, Some(70 * SECOND));
     }
 
     #[test]
