@@ -441,7 +441,7 @@ impl Client {
         }
     }
 
-    /// A mistake that the node finds in `query` is shown in its place.
+    /// A mistake that the node finds in `query` is shown in its place, if a query is given.
     fn refusal(&self, status: StatusCode, body: &[u8], query: &str) -> Failure {
         let json: Value = serde_json::from_slice(body).unwrap_or_default();
         let in_json = ["/error", "/errors/0/msg"]
@@ -460,7 +460,9 @@ impl Client {
         // It may quote a stored value.
         let message = message.lines().map(inert).join("\n");
         match status.as_u16() {
-            400 if let Ok(at) = Range::deserialize(&json["at"]) => {
+            400 if !query.is_empty()
+                && let Ok(at) = Range::deserialize(&json["at"]) =>
+            {
                 Failure::Mistake(message + &underline(query, at))
             }
             400 => Failure::Mistake(message),

@@ -141,7 +141,8 @@ async fn saved_things_survive_a_recovery_and_are_in_a_backup() {
     let said = String::from_utf8_lossy(&applied.stderr);
     assert!(
         applied.status.code() == Some(2)
-            && said.contains("all.json: searches/bad: query, at character 8"),
+            && said.contains("all.json: searches/bad: query, at character 8")
+            && !said.contains('^'),
         "{said}"
     );
 
