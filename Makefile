@@ -36,7 +36,7 @@ OUT ?= target/dist
 unpacked:
 	rm -rf "$(OUT)/$(ARCHIVE)" && mkdir -p "$(OUT)/$(ARCHIVE)"
 	strip -o "$(OUT)/$(ARCHIVE)/stratum" "$(BINARY)"
-	cp -RL README.md CHANGELOG.md LICENSE docs deploy "$(OUT)/$(ARCHIVE)"
+	cp -RL README.md CHANGELOG.md ARCHITECTURE.md CONTRIBUTING.md LICENSE docs journal deploy "$(OUT)/$(ARCHIVE)"
 
 archive: unpacked
 	cd "$(OUT)" && tar -czf $(ARCHIVE).tar.gz $(ARCHIVE)

@@ -11,6 +11,8 @@ The alert arrived with its link, `stratum suspects` named the right service from
 | The README's first load refused 5,173 of 5,628 lines as older than the retention | Test logs are fresh, and a real `/var/log` is not | The trial starts with `--retention 10y` |
 | The guide's Prometheus job named hosts that the guide's certificate does not | Found by reading | It sets `server_name` |
 | `stratum retention 30d --rule …` answered only "The retention is now 30 days" | The test read the exit code | It counts the rules too |
+| `stratum apply` drew a caret under an empty line for a mistake in a query | The test read only the message above it | It leaves the caret out |
+| In a package, the manual's links to the journal and to ARCHITECTURE.md led nowhere | Links were only checked in the checkout | The packages have those too. Links to source files still need the checkout |
 | A rule on latency said "1230000000 is above 500000000" | No test read such an alert's text | It says "1.23s is above 500ms". The unit comes from the search's answer, and is not guessed from a name |
 | The demo's rule fired for `payments`, the true cause, while its chart left `payments` out among "1,369 smaller lines" | It takes over ten groups | See below |
 | A rule's chart, and its link to Explore, ignored the rule's `services` | Found by reading | Both get a filter for them |
