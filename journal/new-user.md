@@ -33,4 +33,4 @@ Drawing the sliding window would take a search for each point, so the page expla
 
 - A limit on a duration is still typed in nanoseconds, and the list of rules shows it so. The chart's legend shows it with its unit.
 - A rule whose window has two units, such as `1h30m`, has no chart.
-- A node that was stopped three seconds after its start logged an `ERROR` of SlateDB's, about a flush that the stop had cut short.
+- Both times that it was watched, a lone node on a folder logged an `ERROR` of SlateDB's as it stopped, about a flush that the stop had cut short. After a restart its record was there.

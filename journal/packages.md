@@ -47,3 +47,6 @@ A binary without the UI said so only to a browser, so it now logs that at its st
 `make demo` now builds only the server and the lab. It still passes `--workspace`, so that the dependencies have the features with which `make test` will want them. The time saved was not measured.
 
 Following the manual as a new user found three mistakes that no test could, since no test runs its examples: the first example of retention rules failed for want of `--url`, the runbook spelt `--role` as `--roles`, and the guide's key for people could not save a dashboard.
+
+Both commands were run once more at 24e027ac, on 20 cores that were far busier. `make dist` took 39 minutes and 91 of CPU. Its binary had 167.6 MB, the archive 59.5, the .deb 59.4 and the image 64.3, before the journal was added to them.
+`cargo install` shared that build's profile and folder, so it only compiled two crates and linked, in 37 minutes of CPU. Its binary stored and found a line. The archive then went through [the whole guide](new-user.md).
