@@ -94,6 +94,7 @@ mod keys;
 mod like_patterns;
 mod lists;
 mod literals;
+mod long_repeats;
 mod map_keys;
 mod names;
 mod nested;
@@ -151,6 +152,7 @@ pub use self::{
     json::register_json,
     keys::FLOAT_KEY,
     like_patterns::UNDOTTED,
+    long_repeats::{shrink_patterns, shrink_patterns_in},
     names::{Guess, Tables, resolve_names, select_sort_keys},
     operators::Operators,
     ordered_input::check_keys_past_unnest,
@@ -258,6 +260,7 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
         lists::LIST_TO_TEXT,
         lists::POSITIONS,
         lists::TO_LIST,
+        long_repeats::RESPELL,
         padding::IF_FULL,
         padding::IF_TRIMMED,
         padding::IF_UNLIKE,

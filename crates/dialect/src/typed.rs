@@ -102,7 +102,10 @@ impl AnalyzerRule for TypedCorrections {
     }
 }
 
-fn expressions(node: LogicalPlan, corrections: &[Correction]) -> Result<Transformed<LogicalPlan>> {
+pub(super) fn expressions(
+    node: LogicalPlan,
+    corrections: &[Correction],
+) -> Result<Transformed<LogicalPlan>> {
     let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
     let correct = |expr| {
         let mut all = corrections.iter();

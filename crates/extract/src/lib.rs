@@ -7,7 +7,6 @@
 //! Invariant: none fails on a row. What is not there is NULL. Each costs time in proportion to the
 //! value, and gives a text that is not much longer.
 
-mod alphabet;
 mod duration;
 mod json;
 mod logfmt;

@@ -29,11 +29,9 @@ use regex_syntax::{
     ast::{self, Ast, ClassSetBinaryOp, ClassSetItem, Flag, Flags},
     hir::{Hir, HirKind, translate::Translator},
 };
+use stratum_kernels::{Alphabet, copies};
 
-use crate::{
-    alphabet::{Alphabet, copies},
-    pike::Pike,
-};
+use crate::pike::Pike;
 
 /// About a third of a second. A search may have 200 patterns, of which few are large.
 const BUDGET_BYTES: usize = 64 << 20;

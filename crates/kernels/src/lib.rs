@@ -3,9 +3,13 @@
 //! It depends on no other crate of ours, so that a change to the catalog or the scan does not rebuild
 //! `stratum-dialect`, which is slow to compile.
 
+mod alphabet;
 mod float_total;
 
-pub use self::float_total::FloatTotal;
+pub use self::{
+    alphabet::{Alphabet, copies},
+    float_total::FloatTotal,
+};
 
 /// A fault of the statement, in words for its author. It travels inside DataFusion's errors.
 #[derive(Debug, thiserror::Error)]

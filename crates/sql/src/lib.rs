@@ -201,7 +201,7 @@ impl Planner {
         state.config_mut().options_mut().execution.target_partitions = partitions;
         Ok(state
             .query_planner()
-            .create_physical_plan(&lowered, state)
+            .create_physical_plan(&dialect::shrink_patterns(lowered)?, state)
             .await?)
     }
 }

@@ -252,7 +252,10 @@ impl<'a> Filtered<'a> {
         let input = Arc::new(Schema::new(fields.collect::<Fields>()));
         let schema = DFSchema::try_from(input.clone())?;
         let compile = |exprs: &[Expr]| {
-            let compile = |it| create_physical_expr(it, &schema, self.props, &Default::default());
+            let compile = |it: &Expr| {
+                let shrunken = stratum_dialect::shrink_patterns_in(it.clone(), &schema)?;
+                create_physical_expr(&shrunken, &schema, self.props, &Default::default())
+            };
             exprs.iter().map(compile).collect::<Result<Vec<_>>>()
         };
         Ok(Arc::new(Remainder {

@@ -230,3 +230,8 @@ async fn known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused() {
 async fn ilike_finds_an_i_in_a_dotted_capital() {
     run("dotted_i").await;
 }
+
+#[tokio::test]
+async fn every_function_takes_a_pattern_with_long_repeats() {
+    run("long_repeats").await;
+}

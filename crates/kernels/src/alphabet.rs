@@ -11,10 +11,11 @@
 //!
 //! Invariant: the new pattern matches the new text at exactly the bytes at which the old matches the old.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet, convert::Infallible};
 
-use regex_syntax::hir::{
-    Capture, Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Repetition,
+use regex_syntax::{
+    ast::{self, Ast, Span},
+    hir::{Capture, Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind, Repetition},
 };
 
 /// With fewer ranges, counting each repeat, a pattern is small as it is.
@@ -26,7 +27,7 @@ const CLASSES_MAX: usize = 32;
 
 /// Which character stands for each one beyond ASCII.
 #[derive(Debug)]
-pub(crate) struct Alphabet {
+pub struct Alphabet {
     /// The first character of each range, in order, with the one that stands for the range.
     ranges: Vec<(char, char)>,
 }
@@ -78,6 +79,35 @@ impl Alphabet {
         Some((Self { ranges }, restricted(pattern, &kept)))
     }
 
+    /// As [`Self::shrink`] where that is needed, for a library that takes a pattern only as text.
+    pub fn shrink_text(pattern: &str) -> Option<(Self, String)> {
+        let parsed = regex_syntax::parse(pattern).ok().filter(Self::is_needed)?;
+        let (alphabet, _) = Self::shrink(&parsed)?;
+        let shrunken = alphabet.restrict_text(pattern)?;
+        // A class of bytes can name no character beyond ASCII.
+        regex_syntax::parse(&shrunken)
+            .is_ok()
+            .then_some((alphabet, shrunken))
+    }
+
+    /// Each class is intersected with the alphabet where it stands, so that flags and groups stay as written.
+    fn restrict_text(&self, pattern: &str) -> Option<String> {
+        let stand_ins = BTreeSet::from_iter(self.ranges.iter().map(|it| it.1));
+        let stand_ins = String::from_iter(stand_ins.iter().flat_map(|it| it.escape_unicode()));
+        let tree = ast::parse::Parser::new().parse(pattern).ok()?;
+        let Ok(classes) = ast::visit(&tree, ClassSpans(Vec::new()));
+        let (mut text, mut copied) = (String::new(), 0);
+        for Span { start, end } in classes {
+            let (before, class) = (
+                &pattern[copied..start.offset],
+                &pattern[start.offset..end.offset],
+            );
+            text.extend([before, "[", class, r"&&[\x00-\x7f", &stand_ins, "]]"]);
+            copied = end.offset;
+        }
+        Some(text + &pattern[copied..])
+    }
+
     pub fn spell<'t>(&self, text: &'t str) -> Cow<'t, str> {
         if text.is_ascii() {
             return text.into();
@@ -90,12 +120,30 @@ impl Alphabet {
     }
 }
 
+struct ClassSpans(Vec<Span>);
+
+impl ast::Visitor for ClassSpans {
+    type Output = Vec<Span>;
+    type Err = Infallible;
+
+    fn visit_pre(&mut self, node: &Ast) -> Result<(), Infallible> {
+        if let Ast::ClassPerl(_) | Ast::ClassUnicode(_) | Ast::ClassBracketed(_) = node {
+            self.0.push(*node.span());
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Vec<Span>, Infallible> {
+        Ok(self.0)
+    }
+}
+
 fn class_of(ranges: impl IntoIterator<Item = (char, char)>) -> ClassUnicode {
     ClassUnicode::new((ranges.into_iter()).map(|(first, last)| ClassUnicodeRange::new(first, last)))
 }
 
 /// How many times the automaton has what is within `pattern`.
-pub(crate) fn copies(pattern: &Hir) -> usize {
+pub fn copies(pattern: &Hir) -> usize {
     match pattern.kind() {
         HirKind::Repetition(it) => it.max.unwrap_or(it.min).max(1) as usize,
         _ => 1,
@@ -161,8 +209,7 @@ mod tests {
 
     use super::*;
 
-    const PIECES: &str =
-        r"\w \W \d \s \b \B . é 支 a [^a] [é-ü] \p{Greek} (?i:é) (?i:k) (\w+) \pL{1,2} | ^ $ \w*?";
+    const PIECES: &str = r"\w \W \d \s \b \B . é 支 a [^a] [é-ü] \p{Greek} (?i:é) (?i:k) (?i) (\w+) \pL{1,2} | ^ $ \w*?";
 
     proptest! {
         #[test]
@@ -170,9 +217,11 @@ mod tests {
             pieces in prop::collection::vec(select(Vec::from_iter(PIECES.split(' '))), 1..5),
             texts in prop::collection::vec("[ak1 éÉöλ٣支付—\u{a0}\u{212a}\u{e000}𝒜😀]{0,6}", 20),
         ) {
-            let pattern = regex_syntax::parse(&pieces.concat()).unwrap();
+            let written = pieces.concat();
+            let pattern = regex_syntax::parse(&written).unwrap();
             let (alphabet, shrunken) = Alphabet::shrink(&pattern).unwrap();
-            let [whole, shrunken] = [pattern, shrunken]
+            let of_text = regex_syntax::parse(&alphabet.restrict_text(&written).unwrap()).unwrap();
+            let [whole, shrunken, of_text] = [pattern, shrunken, of_text]
                 .map(|it| PikeVM::new_from_nfa(NFA::compiler().build_from_hir(&it).unwrap()).unwrap());
             let groups = |regex: &PikeVM, text: &str| {
                 let mut groups = regex.create_captures();
@@ -181,6 +230,7 @@ mod tests {
             };
             for text in texts {
                 prop_assert_eq!(groups(&shrunken, &alphabet.spell(&text)), groups(&whole, &text));
+                prop_assert_eq!(groups(&of_text, &alphabet.spell(&text)), groups(&whole, &text));
             }
         }
     }
