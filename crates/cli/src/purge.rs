@@ -6,10 +6,11 @@ use std::{
 };
 
 use chrono::{DateTime, SecondsFormat, TimeDelta, Utc};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use console::Alignment::{Left, Right};
 use itertools::Itertools;
-use serde::Deserialize;
 use serde_json::json;
+use stratum_search::purge_answers::{Begun, List, Progress, Purge, Sampled};
 
 use crate::{
     client::{Client, Connection},
@@ -44,8 +45,8 @@ pub struct Args {
     #[arg(short, long)]
     yes: bool,
     /// Returns once the purge has come this far
-    #[arg(long, value_enum, default_value_t = State::Removed)]
-    wait: State,
+    #[arg(long, default_value = "removed", value_parser = progress())]
+    wait: Progress,
     /// For each search
     #[arg(long, default_value = "5m", value_name = "DURATION")]
     timeout: humantime::Duration,
@@ -53,41 +54,9 @@ pub struct Args {
     connection: Connection,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-enum State {
-    #[value(skip)]
-    DryRun,
-    Running,
-    Removed,
-    Erased,
-}
-
-#[derive(Deserialize)]
-struct Purge {
-    id: Option<String>,
-    rows: u64,
-    state: State,
-    requested_at: String,
-}
-
-#[derive(Deserialize)]
-struct Found {
-    #[serde(flatten)]
-    purge: Purge,
-    from: String,
-    to: Option<String>,
-    files: u64,
-    bytes: u64,
-    sample: Vec<Sampled>,
-    rows_max: u64,
-}
-
-#[derive(Deserialize)]
-struct Sampled {
-    time: String,
-    service: String,
-    text: String,
+fn progress() -> impl TypedValueParser<Value = Progress> {
+    PossibleValuesParser::new(["running", "removed", "erased"])
+        .try_map(|name| serde_json::from_value(name.into()))
 }
 
 pub async fn run(mut args: Args) -> Result<()> {
@@ -129,10 +98,10 @@ pub async fn run(mut args: Args) -> Result<()> {
         out,
         "{}",
         match args.wait {
-            State::DryRun | State::Running => "They are being removed.",
-            State::Removed =>
+            Progress::DryRun | Progress::Running => "They are being removed.",
+            Progress::Removed =>
                 "They are removed. `stratum purge` shows when they have been erased from the bucket too.",
-            State::Erased => "They are erased.",
+            Progress::Erased => "They are erased.",
         }
     )?;
     Ok(out.flush()?)
@@ -143,7 +112,7 @@ async fn ask(
     args: &Args,
     (from, to): (&str, Option<&str>),
     dry_run: bool,
-) -> Result<Found> {
+) -> Result<Begun> {
     let request = json!({
         "query": args.query,
         "signal": if args.spans { "spans" } else { "logs" },
@@ -156,7 +125,7 @@ async fn ask(
 }
 
 /// A script's output may itself be logged, so it gets no sample unless it asks for a dry run.
-fn show(found: &Found, with_sample: bool) -> Result<()> {
+fn show(found: &Begun, with_sample: bool) -> Result<()> {
     let mut out = output::stdout();
     for Sampled {
         time,
@@ -179,7 +148,7 @@ fn show(found: &Found, with_sample: bool) -> Result<()> {
 }
 
 /// Halves the range until each part has few enough records for one purge. Returns the purges' ids.
-async fn begin(client: &Client, args: &Args, all: Found) -> Result<Vec<String>> {
+async fn begin(client: &Client, args: &Args, all: Begun) -> Result<Vec<String>> {
     let (mut ids, mut parts) = (Vec::new(), vec![all]);
     while let Some(part) = parts.pop() {
         let (from, to) = (&*part.from, part.to.as_deref());
@@ -202,7 +171,7 @@ async fn begin(client: &Client, args: &Args, all: Found) -> Result<Vec<String>> 
 }
 
 /// A time that divides the range. That of a sampled record saves halving the empty years before any.
-fn middle(part: &Found) -> Option<String> {
+fn middle(part: &Begun) -> Option<String> {
     let time = |text: &String| text.parse::<DateTime<Utc>>().ok();
     let (from, now) = (time(&part.from)?, time(&part.purge.requested_at)?);
     let to = part
@@ -222,7 +191,7 @@ fn middle(part: &Found) -> Option<String> {
 }
 
 /// It outlasts a change of leader, or a restart of the node.
-async fn wait(client: &Client, id: &str, wanted: State) -> Result<()> {
+async fn wait(client: &Client, id: &str, wanted: Progress) -> Result<()> {
     let mut has_warned = false;
     loop {
         match client.get::<Purge>(&format!("{ROUTE}/{id}")).await {
@@ -240,10 +209,6 @@ async fn wait(client: &Client, id: &str, wanted: State) -> Result<()> {
 }
 
 async fn list(client: &Client) -> Result<()> {
-    #[derive(Deserialize)]
-    struct List {
-        purges: Vec<Purge>,
-    }
     let purges = client.get::<List>(ROUTE).await?.purges.into_iter();
     let rows = purges.map(|it| {
         let state = format!("{:?}", it.state).to_lowercase();

@@ -14,6 +14,7 @@ mod parsed;
 mod parser;
 mod pasted;
 mod pipeline;
+pub mod purge_answers;
 mod quantity;
 mod relation;
 mod search;

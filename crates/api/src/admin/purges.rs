@@ -8,12 +8,15 @@ use axum::{
 use http::{Method, StatusCode, Uri};
 use itertools::Itertools;
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
-use stratum_model::{Entry, HOUR, Nanos, PurgeState, Signal, TimeRange};
+use stratum_model::{HOUR, Nanos, Signal, TimeRange};
 use stratum_plan::Output;
 use stratum_query::{Matches, QueryError};
-use stratum_search::{Search, format_time, parse_time};
+use stratum_search::{
+    Search, format_time, parse_time,
+    purge_answers::{Begun, List, Progress, Purge, Sampled},
+};
 
 use crate::{
     AppState,
@@ -73,76 +76,6 @@ struct Request {
     timeout_ms: Option<u64>,
 }
 
-#[derive(Serialize, JsonSchema)]
-struct Purge {
-    /// Null in a dry run.
-    id: Option<String>,
-    /// The records that matched, with any that have expired and are still in a file.
-    rows: u64,
-    state: Progress,
-    requested_at: String,
-}
-
-#[derive(Serialize, JsonSchema)]
-#[serde(rename_all = "snake_case")]
-#[schemars(rename = "PurgeState")]
-enum Progress {
-    DryRun,
-    /// Compactors are writing files again without the records.
-    Running,
-    /// No new snapshot has them.
-    Removed,
-    /// No object or cache has them.
-    Erased,
-}
-
-impl From<&Entry> for Purge {
-    fn from(tombstones: &Entry) -> Self {
-        Self {
-            id: Some(format!("{:016x}", tombstones.object.unique)),
-            rows: tombstones.rows,
-            state: match tombstones.purge_state() {
-                None | Some(PurgeState::Running) => Progress::Running,
-                Some(PurgeState::Removed | PurgeState::Unlisted(_)) => Progress::Removed,
-                Some(PurgeState::Erased(_)) => Progress::Erased,
-            },
-            requested_at: format_time(tombstones.purge_time()),
-        }
-    }
-}
-
-#[derive(Serialize, JsonSchema)]
-#[schemars(rename = "PurgeBegun")]
-struct Begun {
-    #[serde(flatten)]
-    purge: Purge,
-    from: String,
-    to: Option<String>,
-    /// The data files that have any of the records.
-    files: u64,
-    /// Of those files, all of which are written again.
-    bytes: u64,
-    /// A few of the records. Only a dry run shows any.
-    sample: Vec<Sampled>,
-    /// The most that one purge may match on this node.
-    rows_max: u64,
-}
-
-#[derive(Serialize, JsonSchema)]
-#[schemars(rename = "PurgeSample")]
-struct Sampled {
-    time: String,
-    service: String,
-    /// The start of a log's body, or a span's name.
-    text: String,
-}
-
-#[derive(Serialize, JsonSchema)]
-#[schemars(rename = "PurgeList")]
-struct List {
-    purges: Vec<Purge>,
-}
-
 impl Request {
     /// Refuses whatever a search could show otherwise than a purge would take it.
     fn search(&self) -> Result<Search, Failure> {
@@ -198,7 +131,7 @@ async fn begin(
             .find_to_purge(tenant, scan, timeout, add)
             .await?
             .value;
-        let mut begun = Begun::dry(&matches, times, now.time);
+        let mut begun = dry_run(&matches, times, now.time);
         begun.sample.retain(|_| request.dry_run && may_read);
         if !request.dry_run {
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
@@ -209,27 +142,25 @@ async fn begin(
     node.query_within(&principal, timeout, || false, work).await
 }
 
-impl Begun {
-    fn dry(matches: &Matches, times: TimeRange, now: Nanos) -> Self {
-        let sample = matches.sample.iter().map(|it| Sampled {
-            time: format_time(it.time),
-            service: it.service.clone(),
-            text: it.text.clone(),
-        });
-        Self {
-            purge: Purge {
-                id: None,
-                rows: matches.rows,
-                state: Progress::DryRun,
-                requested_at: format_time(now),
-            },
-            from: format_time(times.min),
-            to: times.max.checked_add(1).map(format_time),
-            files: matches.files,
-            bytes: matches.bytes,
-            sample: sample.collect(),
-            rows_max: matches.rows_max,
-        }
+fn dry_run(matches: &Matches, times: TimeRange, now: Nanos) -> Begun {
+    let sample = matches.sample.iter().map(|it| Sampled {
+        time: format_time(it.time),
+        service: it.service.clone(),
+        text: it.text.clone(),
+    });
+    Begun {
+        purge: Purge {
+            id: None,
+            rows: matches.rows,
+            state: Progress::DryRun,
+            requested_at: format_time(now),
+        },
+        from: format_time(times.min),
+        to: times.max.checked_add(1).map(format_time),
+        files: matches.files,
+        bytes: matches.bytes,
+        sample: sample.collect(),
+        rows_max: matches.rows_max,
     }
 }
 
