@@ -258,3 +258,80 @@ impl Slice {
         parts
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use axum::{Json, Router, http::StatusCode, routing::post};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::client::{Connection, TIMEOUT_DEFAULT};
+
+    const SLICES: u64 = 8;
+    /// Each is a page by itself, and is its own time and cursor.
+    const SLICE_ROWS: u64 = 3;
+    const SNAPSHOT: u64 = 7;
+
+    /// The rows that are printed by way of a node that `refuses`, given a row and how often it was asked for before.
+    async fn printed(refuses: fn(u64, usize) -> bool) -> (Vec<u64>, Result<Printed>) {
+        let asked = Arc::new(Mutex::new(Vec::new()));
+        let answer = async move |Json(request): Json<Value>| {
+            assert_eq!(request["snapshot"], SNAPSHOT);
+            let number = |key: &str| request[key].as_str()?.parse::<u64>().ok();
+            let row = number("cursor").or(number("from")).unwrap();
+            let mut asked = asked.lock().unwrap();
+            let tries = asked.iter().filter(|it| **it == row).count();
+            asked.push(row);
+            if refuses(row, tries) {
+                return Err(StatusCode::TOO_MANY_REQUESTS);
+            }
+            let next = (Some(row + 1) < number("to")).then(|| (row + 1).to_string());
+            let stats = json!({ "elapsed_ms": 0, "bytes_read": 0, "bytes_total": 0 });
+            Ok(Json(
+                json!({ "rows": [row], "next": next, "snapshot": SNAPSHOT, "stats": stats, "sql": "" }),
+            ))
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = listener.local_addr().unwrap().to_string();
+        let node = Router::new().route("/api/v1/search", post(answer));
+        tokio::spawn(axum::serve(listener, node).into_future());
+
+        let search = Search {
+            client: Connection::new(url, None).open().unwrap(),
+            request: json!({ "snapshot": SNAPSHOT }),
+            timeout: TIMEOUT_DEFAULT,
+            turn: RwLock::default(),
+        };
+        let unread = (0..SLICES).map(|it| Slice {
+            from: (it * SLICE_ROWS).to_string(),
+            to: Some(((it + 1) * SLICE_ROWS).to_string()),
+            rows: SLICE_ROWS,
+            coarse_step_ms: None,
+        });
+        let search = SlicedSearch {
+            search: search.into(),
+            unread: unread.collect(),
+        };
+        let mut out = Vec::new();
+        let draw = |page: &Page, out: &mut Vec<u8>| writeln!(out, "{}", page.rows[0]);
+        let outcome = search.print(draw, &mut out).await;
+        let rows = str::from_utf8(&out).unwrap().lines();
+        (rows.map(|it| it.parse().unwrap()).collect(), outcome)
+    }
+
+    #[tokio::test]
+    async fn a_page_that_a_busy_node_refuses_is_asked_for_again_from_the_same_place() {
+        let (rows, outcome) = printed(|row, tries| tries < 1 + usize::from(row == 10)).await;
+        assert_eq!(rows, Vec::from_iter(0..SLICES * SLICE_ROWS));
+        assert_eq!(outcome.unwrap().rows, rows.len());
+    }
+
+    #[tokio::test]
+    async fn nothing_is_printed_beyond_a_page_that_never_comes() {
+        let (rows, outcome) = printed(|row, _| row == 10).await;
+        assert_eq!(rows, Vec::from_iter(0..10));
+        assert!(matches!(outcome, Err(Failure::Unavailable(_))));
+    }
+}
