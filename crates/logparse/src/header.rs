@@ -19,6 +19,8 @@ use super::{
 
 /// A clock that begins further in is probably what the line is about.
 const UNREAD_BYTES: usize = 128;
+/// Text that was pasted from a web page has the first, and Java writes the second before `PM`.
+const NO_BREAK_SPACES: [char; 2] = ['\u{a0}', '\u{202f}'];
 
 /// What is put before a line, or before its time, and is no field of the kinds that `Fields` knows.
 static PREFIX: LazyLock<Regex> = LazyLock::new(|| {
@@ -60,7 +62,10 @@ mod before {
 }
 
 pub fn read(line: &str, calendar: Calendar) -> Offer {
-    let line = without_colours(line);
+    let mut line = without_colours(line);
+    if !line.is_ascii() && line.contains(NO_BREAK_SPACES) {
+        line = line.replace(NO_BREAK_SPACES, " ").into();
+    }
     // Wget's time is between pairs of dashes.
     let line = (line.strip_prefix("--"))
         .filter(|it| calendar.stamp(it).is_some())

@@ -7,10 +7,12 @@
 //! 3. `layout` chooses among the offers of some hundred lines, by what the source has shown.
 //! 4. `order` makes the times of the lines distinct.
 //!
+//! A [`Splitter`] comes before it, for a text whose logs are not set apart by line feeds.
 //! A [`Message`] is a text that comes alone, so it has only step 2.
 //!
 //! Nothing here does I/O, or knows how a record is identified or sent.
 
+mod arrays;
 mod containers;
 mod fields;
 mod flat;
@@ -27,6 +29,7 @@ mod pairs;
 mod parser;
 mod record;
 mod repair;
+mod splitter;
 mod stamp;
 #[cfg(test)]
 mod tests;
@@ -43,6 +46,7 @@ pub use self::{
     members::Members,
     parser::{Parser, pieces},
     record::Record,
+    splitter::{Splitter, without_break},
     stamp::{Calendar, DateOrder},
     text::{is_control, of_bytes as text_of_bytes},
     time_zone::TimeZone,

@@ -11,7 +11,7 @@ use http::HeaderMap;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Calendar, Parser, Sequel, pieces};
+use stratum_logparse::{Calendar, Parser, Sequel, Splitter, pieces};
 use stratum_model::{Log, Signal};
 
 use super::{
@@ -153,7 +153,7 @@ fn decode(
     let mut parser = Parser::new(parameters.calendar, age_max);
     // The node keeps the order of equal times, across requests too.
     parser.spreads_equal_times = false;
-    let mut store = |parser: &mut Parser<usize>, sequel| {
+    let mut store = |parser: &mut Parser<(usize, Option<usize>)>, sequel| {
         for mut record in parser.take(sequel) {
             let content = &mut record.content;
             content.service = content
@@ -162,9 +162,10 @@ fn decode(
                 .or_else(|| parameters.service.clone());
             content.host = content.host.take().or_else(|| parameters.host.clone());
             // Without a name or a time it has no identity, whatever its text.
-            let sent = match &names {
-                Some(names) => Sent::Named(names.of_line(record.tag)),
-                None => Sent::Unnamed(Log::default()),
+            let sent = match (&names, record.tag) {
+                (Some(names), (line, None)) => Sent::Named(names.of_line(line)),
+                (Some(names), (line, Some(end))) => Sent::Named(names.of_part(line, end)),
+                (None, _) => Sent::Unnamed(Log::default()),
             };
             // The ack counts the rejections.
             writer.push(sent, record)?.ok();
@@ -172,14 +173,22 @@ fn decode(
         }
         Ok::<_, WriteError>(())
     };
-    let mut waiting_bytes = 0;
-    for (number, piece) in pieces(text).enumerate() {
-        parser.push(piece, number);
+    let (mut splitter, mut waiting_bytes, mut outcome) = (Splitter::default(), 0, Ok(()));
+    let mut parse = |text: &[u8], tag| {
+        if outcome.is_err() {
+            return;
+        }
+        parser.push(text, tag);
         if parser.bytes() > waiting_bytes + PARSED_BYTES_MAX {
-            store(&mut parser, Sequel::Lines)?;
+            outcome = store(&mut parser, Sequel::Lines);
             waiting_bytes = parser.bytes();
         }
+    };
+    for (number, piece) in pieces(text).enumerate() {
+        splitter.push(piece, |end| (number, end), &mut parse);
     }
+    splitter.finish(parse);
+    outcome?;
     store(&mut parser, Sequel::End)?;
     Ok((count, parser.unread_times()))
 }

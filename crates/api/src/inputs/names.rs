@@ -19,6 +19,11 @@ impl LineNames {
     pub fn of_line(&self, number: usize) -> String {
         format!("{}-{number}", self.0)
     }
+
+    /// Of a log that ends at that byte of the line.
+    pub fn of_part(&self, line: usize, end: usize) -> String {
+        format!("{}-{line}-{end}", self.0)
+    }
 }
 
 /// Elasticsearch would replace a document by another with its `_id`. Here both are kept.

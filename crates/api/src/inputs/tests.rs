@@ -137,6 +137,24 @@ async fn a_sender_can_have_its_logs_left_unparsed() {
 }
 
 #[tokio::test]
+async fn returns_arrays_and_no_break_spaces_give_the_logs_of_clean_lines() {
+    for text in [
+        "WARN slow\rERROR down",
+        "WARN\u{a0}slow\nERROR\u{a0}down\n",
+        r#"[{"level":"warn","msg":"slow"},{"level":"error","msg":"down"}]"#,
+    ] {
+        let node = ready_node().await;
+        for _ in 0..2 {
+            let reply = send(&node, "POST /api/v1/lines", &[KEY], text).await;
+            assert_eq!(reply.json()["stored"], 2);
+        }
+        let expected = json!([["ERROR", "down"], ["WARN", "slow"]]);
+        let sql = "SELECT level, right(body, 4) FROM logs ORDER BY 2";
+        assert_eq!(rows(&node, sql).await, expected);
+    }
+}
+
+#[tokio::test]
 async fn lines_are_parsed_and_are_new_unless_they_come_under_one_key() {
     let (node, route) = (
         ready_node().await,

@@ -64,6 +64,9 @@ pub fn cut(
         let has_ended = pause == Some(RecvTimeoutError::Disconnected);
         if has_ended {
             sieve.flush(&mut sink);
+            if let Some(piece) = lines.left_line.get() {
+                encoder.push_unfinished(piece);
+            }
             if encoder.holds_cut_line() && (lines.leaves_last_line)() {
                 encoder.forget_cut_line();
             }

@@ -9,7 +9,7 @@ use std::{
 use chrono::{DateTime, SecondsFormat};
 use indicatif::ProgressBar;
 use serde_json::{Map, json};
-use stratum_logparse::{Parser, Record, Sequel};
+use stratum_logparse::{Parser, Record, Sequel, Splitter};
 
 use super::{parsing, source::Lines};
 use crate::{
@@ -38,13 +38,15 @@ fn show(path: &Path, options: parsing::Options) -> Result<()> {
         })
     };
     let (lines, mut number) = (Lines::of_pipe(path.to_owned(), ProgressBar::hidden()), 1);
+    let mut splitter = Splitter::default();
     for piece in lines.runs.iter().flatten() {
-        parser.push(&piece, number);
+        splitter.push(&piece, |_| number, |text, tag| parser.push(text, tag));
         number += u64::from(piece.ends_with(b"\n"));
         if parser.records() >= PARSED_LINES_MAX {
             print(parser.take(Sequel::Lines))?;
         }
     }
+    splitter.finish(|text, tag| parser.push(text, tag));
     print(parser.take(Sequel::End))?;
     out.flush()?;
     (lines.finish()).map_err(|error| Failure::Other(format!("{}: {error}", path.display())))?;

@@ -10,7 +10,7 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use serde_json::Value;
-use stratum_logparse::{Calendar, Parser, Record, Sequel};
+use stratum_logparse::{Calendar, Parser, Record, Sequel, Splitter};
 
 use super::{
     file_identity::{Uid, Uids},
@@ -30,6 +30,7 @@ pub struct Encoder {
     /// For the attribute `log.file.name` of each log.
     pub file_name: Option<String>,
     calendar: Calendar,
+    splitter: Splitter<Option<Uid>>,
     parser: Parser<Option<Uid>>,
     /// `None` for a pipe.
     uids: Option<Uids>,
@@ -59,6 +60,7 @@ impl Encoder {
             resource: Vec::new(),
             file_name: None,
             calendar,
+            splitter: Splitter::default(),
             parser: Parser::new(calendar, age_max),
             uids,
         }
@@ -79,13 +81,14 @@ impl Encoder {
         self.parser.unread_times()
     }
 
-    /// Whether a line that a container's runtime cut waits for its last part.
+    /// Whether a log waits for its end, such as a line that a container's runtime cut.
     pub fn holds_cut_line(&self) -> bool {
-        self.parser.holds_cut_line()
+        self.splitter.is_holding() || self.parser.holds_cut_line()
     }
 
     /// Leaves that line for a later run.
     pub fn forget_cut_line(&mut self) {
+        self.splitter.finish(|_, _| ());
         self.parser.forget_cut_line();
     }
 
@@ -100,12 +103,35 @@ impl Encoder {
         // the last part alone, and would take the joined line for stored.
         self.parser.joins_cut_lines =
             !(self.uids.as_ref()).is_some_and(Uids::may_have_been_sent_earlier);
-        let uid = self.uids.as_mut().map(|uids| uids.next(piece));
-        self.parser.push(&piece[start..], uid);
+        let mut uid_of = uids_in(piece, &mut self.uids);
+        let mut parse = |text: &[u8], uid| self.parser.push(text, uid);
+        if start == 0 {
+            self.splitter.push(piece, uid_of, parse);
+        } else {
+            self.splitter.finish(&mut parse);
+            parse(&piece[start..], uid_of(None));
+        }
+    }
+
+    /// Adds any whole logs within a last line that may yet grow, as where lines end in a return.
+    pub fn push_unfinished(&mut self, piece: &[u8]) {
+        let parse = |text: &[u8], uid| self.parser.push(text, uid);
+        (self.splitter).push_unfinished(piece, uids_in(piece, &mut self.uids), parse);
+    }
+
+    /// For a piece of a file that is not to be sent.
+    pub fn skip(&mut self, piece: &[u8]) {
+        match self.splitter.is_active() {
+            true => (self.splitter).push(piece, uids_in(piece, &mut self.uids), |_, _| ()),
+            false => self.uids().skip(piece),
+        }
     }
 
     /// Closes the open request. If lines follow, some may wait for the next.
     pub fn take_request(&mut self, sequel: Sequel) -> Request {
+        if sequel == Sequel::End {
+            (self.splitter).finish(|text, uid| self.parser.push(text, uid));
+        }
         let records = self.parser.take(sequel);
         parsing::announce_zone(self.calendar.zone, self.parser.last_local_time());
         Request {
@@ -115,6 +141,16 @@ impl Encoder {
             resource: self.resource.clone(),
             file_name: self.file_name.clone(),
         }
+    }
+}
+
+/// Of the piece and its parts, as a [`Splitter`] asks for them.
+fn uids_in(piece: &[u8], uids: &mut Option<Uids>) -> impl FnMut(Option<usize>) -> Option<Uid> {
+    move |end| {
+        uids.as_mut().map(|uids| match end {
+            Some(end) => uids.next_part(&piece[..end]),
+            None => uids.next(piece),
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc, LazyLock,
+        Arc, LazyLock, OnceLock,
         mpsc::{self, Receiver},
     },
     thread::{self, JoinHandle},
@@ -59,6 +59,8 @@ pub struct Lines {
     pub runs: Receiver<Vec<Vec<u8>>>,
     /// Whether an unfinished last line is to be left for a later run. If so, it tells the user.
     pub leaves_last_line: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// That line, once `runs` has ended.
+    pub left_line: Arc<OnceLock<Vec<u8>>>,
     reader: JoinHandle<io::Result<()>>,
 }
 
@@ -187,13 +189,17 @@ impl Source {
             (reason.map(|it| bar.suspend(|| say!("{} {it}", name.display())))).is_some()
         });
         let leaves_last_line = Arc::new(move || *may_grow);
+        let left_line = Arc::new(OnceLock::new());
         Lines {
             leaves_last_line: leaves_last_line.clone(),
+            left_line: left_line.clone(),
             ..Lines::from(RUN_BYTES, move |send| {
                 self.check_packing()?;
                 let mut pieces = Pieces::of(progress.wrap_read(self.pass()), false)?;
                 while let Some(piece) = pieces.next().transpose()? {
-                    if !(pieces.has_ended && leaves_last_line()) {
+                    if pieces.has_ended && leaves_last_line() {
+                        left_line.get_or_init(|| piece);
+                    } else {
                         send(piece)?;
                     }
                 }
@@ -344,6 +350,7 @@ impl Lines {
         Self {
             runs,
             leaves_last_line: Arc::new(|| false),
+            left_line: Arc::default(),
             reader,
         }
     }
@@ -352,11 +359,6 @@ impl Lines {
     pub fn finish(self) -> io::Result<()> {
         (self.reader.join()).unwrap_or_else(|_| Err(io::Error::other("reading it met a bug")))
     }
-}
-
-pub fn without_break(piece: &[u8]) -> &[u8] {
-    let line = piece.strip_suffix(b"\n").unwrap_or(piece);
-    line.strip_suffix(b"\r").unwrap_or(line)
 }
 
 /// Lines, and the pieces of long ones.

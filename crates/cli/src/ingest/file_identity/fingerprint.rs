@@ -9,9 +9,10 @@ use std::{
 
 use blake3::Hasher;
 use serde::{Deserialize, Serialize};
+use stratum_logparse::without_break;
 
 use super::times::Times;
-use crate::ingest::source::{Source, without_break};
+use crate::ingest::source::Source;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Prefix {

@@ -11,16 +11,17 @@
 //!
 //! Invariant: none of this changes, or every file is stored again.
 
+use std::ops::Range;
+
 use blake3::Hasher;
 use opentelemetry_proto::tonic::{
     common::v1::{AnyValue, ArrayValue, KeyValue, any_value::Value},
     logs::v1::LogRecord,
 };
 use serde::{Deserialize, Serialize};
-use stratum_logparse::LINE_BYTES_MAX;
+use stratum_logparse::{LINE_BYTES_MAX, without_break};
 
 use super::{fingerprint::FingerprintBuilder, names, owner::Owner};
-use crate::ingest::source::without_break;
 
 const UID_KEY: &str = "log.record.uid";
 /// The node takes it off. See "Lines of files" in docs/interface.md.
@@ -29,6 +30,9 @@ const LINE_KEY: &str = "stratum.line";
 const LINES_PER_PREFIX: u64 = 1 << 15;
 /// The first prefix ends early, since all files with one banner have it.
 const LINES_OF_FIRST_PREFIX: u64 = 1 << 10;
+/// Which of its hash's digits a uid has. A piece that was once stored whole must not pass for its last part.
+const LINE_DIGITS: Range<usize> = 0..24;
+const PART_DIGITS: Range<usize> = 24..48;
 
 /// What tells a file's lines from equal ones of other files. Its copies and archives have the same.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -60,6 +64,8 @@ type Scope = [u8; 32];
 #[derive(Clone)]
 pub struct Uids {
     text: Hasher,
+    /// That text, and the next piece as far as its last part that has a uid.
+    text_of_parts: Option<Box<Hasher>>,
     /// Of the lines so far.
     pub fingerprint: FingerprintBuilder,
     prefix: String,
@@ -104,6 +110,7 @@ impl Uids {
         fixed_scopes.extend(label.is_twin.then_some((u64::MAX, mark)));
         Self {
             text: Hasher::new(),
+            text_of_parts: None,
             fingerprint: FingerprintBuilder::default(),
             prefix: String::new(),
             fixed_scopes,
@@ -121,20 +128,41 @@ impl Uids {
 
     /// This or [`Self::skip`] must be given every piece of the file in turn, blank ones too.
     pub fn next(&mut self, piece: &[u8]) -> Uid {
+        // A writer may add the line break only later.
+        let digest = self.text.update(without_break(piece)).finalize();
+        let uid = self.uid_of(digest, begins_prefix(self.fingerprint.lines()), LINE_DIGITS);
+        self.end_line(piece);
+        uid
+    }
+
+    /// For each [part](stratum_logparse::Splitter) of the next piece in turn. `start` is that piece up to the part's end.
+    pub fn next_part(&mut self, start: &[u8]) -> Uid {
+        let text = (self.text_of_parts).get_or_insert_with(|| self.text.clone().into());
+        let hashed_bytes = (text.count() - self.text.count()) as usize;
+        let digest = text
+            .update(start.get(hashed_bytes..).unwrap_or_default())
+            .finalize();
+        // A file's first part was its only line, until more was written.
+        let is_first = self.prefix.is_empty();
+        self.uid_of(
+            digest,
+            is_first,
+            if is_first { LINE_DIGITS } else { PART_DIGITS },
+        )
+    }
+
+    fn uid_of(&mut self, digest: blake3::Hash, begins_prefix: bool, digits: Range<usize>) -> Uid {
         let number = self.fingerprint.lines();
         let scope = match self.fixed_scopes.iter().find(|it| number < it.0) {
             Some(fixed) => fixed.1,
             None if self.fingerprint.is_unique() => self.program,
             None => self.mark,
         };
-        // A writer may add the line break only later.
-        let digest = self.text.update(without_break(piece)).finalize();
         let hash = |scope: &Scope| blake3::keyed_hash(scope, digest.as_bytes()).to_hex();
-        if begins_prefix(number) {
+        if begins_prefix {
             self.prefix = hash(&self.program)[56..].to_owned();
         }
-        self.end_line(piece);
-        Uid(format!("{}-{}", self.prefix, &hash(&scope)[..24]))
+        Uid(format!("{}-{}", self.prefix, &hash(&scope)[digits]))
     }
 
     /// As [`Self::next`], for a piece whose uid is not needed.
@@ -149,6 +177,7 @@ impl Uids {
 
     fn end_line(&mut self, piece: &[u8]) {
         self.text.update(b"\n");
+        self.text_of_parts = None;
         // A long line is divided before its last character.
         let is_whole = piece.ends_with(b"\n") || piece.len() + char::MAX_LEN_UTF8 >= LINE_BYTES_MAX;
         self.fingerprint.push(piece, is_whole);
@@ -176,5 +205,41 @@ impl Uid {
         let values = vec![AnyValue { value: name }];
         let line = Value::ArrayValue(ArrayValue { values });
         log.attributes.push(attribute(LINE_KEY, Some(line)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn uids() -> Uids {
+        let label = Label {
+            name: "app.log".into(),
+            mark: "mark".into(),
+            is_twin: false,
+            imported: None,
+        };
+        let owner = Owner {
+            service: None,
+            host: None,
+        };
+        Uids::new(&label, &owner)
+    }
+
+    #[test]
+    fn the_uids_of_parts_never_change_and_move_no_other() {
+        let (mut split, mut whole) = (uids(), uids());
+        let parts = ["a", "a\rb"].map(|it| split.next_part(it.as_bytes()).0);
+        assert_eq!(
+            parts,
+            [
+                uids().next(b"a\r").0,
+                "bbe13bb8-69cb65eeb6b0159dd6b54556".into()
+            ]
+        );
+        for piece in ["a\rb\n", "c\n"].map(str::as_bytes) {
+            assert_eq!(split.next(piece).0, whole.next(piece).0);
+        }
+        assert_ne!(split.next_part(b"}").0, whole.next(b"}\n").0);
     }
 }

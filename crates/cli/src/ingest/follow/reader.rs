@@ -112,6 +112,12 @@ impl Reader {
             let piece = match pieces.next().transpose()? {
                 Some(piece) if !pieces.has_ended => piece,
                 last => {
+                    if let Some(piece) = &last
+                        && self.held_bytes == 0
+                        && self.text().lines() >= self.position
+                    {
+                        self.encoder.push_unfinished(piece);
+                    }
                     (self.pieces, self.unfinished) = (None, last);
                     break;
                 }
@@ -125,7 +131,7 @@ impl Reader {
                         self.encoder.take_request(Sequel::Pause);
                     }
                 }
-                _ => self.encoder.uids().skip(&piece),
+                _ => self.encoder.skip(&piece),
             }
         }
         Ok(())

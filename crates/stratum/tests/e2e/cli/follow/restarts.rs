@@ -120,3 +120,32 @@ async fn a_file_that_went_before_its_lines_were_acknowledged_is_named_at_the_nex
     rig.wait_until_said("app.log has gone or was emptied, and at least")
         .await;
 }
+
+/// The file never has a line feed, is many times as long as a line may be, and always ends within a log.
+#[tokio::test]
+async fn lines_that_end_in_returns_and_objects_of_an_array_are_stored_once_as_they_come() {
+    for (start, separator) in [("", "\r"), ("[", ",")] {
+        let bodies = Vec::from_iter((0..900).map(|it| format!("{it} {}", "x".repeat(1000))));
+        let mut rig = Rig::following(&format!(r#"{start}{{"msg":"#)).await;
+        // A load leaves the unfinished log only if it can see a writer.
+        let _writer = fs::File::options()
+            .append(true)
+            .open(rig.shell.path("app.log"));
+        let mut written = 0;
+        for count in [2, 400, 401, 900] {
+            let logs = bodies[written..count].iter();
+            let text = logs.map(|it| format!(r#""{it}"}}{separator}{{"msg":"#));
+            rig.append("app.log", &String::from_iter(text));
+            written = count;
+            if rig.follower.is_none() {
+                rig.shell.load(&["app.log"]).await;
+                assert_eq!(rig.shell.bodies("service = 'app'").await.len(), count);
+                rig.start();
+            }
+            rig.expect(&bodies[..count]).await;
+            if count == 400 {
+                rig.kill().await;
+            }
+        }
+    }
+}
