@@ -11,6 +11,7 @@ use opentelemetry_proto::tonic::{
 use prost::Message;
 use serde_json::Value;
 use stratum_logparse::{Calendar, Parser, Record, Sequel, Splitter};
+use stratum_model::Nanos;
 
 use super::{
     file_identity::{Uid, Uids},
@@ -157,6 +158,11 @@ fn uids_in(piece: &[u8], uids: &mut Option<Uids>) -> impl FnMut(Option<usize>) -
 impl Request {
     pub fn records(&self) -> u64 {
         self.records.len() as u64
+    }
+
+    /// Of the records that have one, in their order.
+    pub fn times(&self) -> impl Iterator<Item = Nanos> {
+        self.records.iter().filter_map(|it| it.time)
     }
 
     /// As OTLP's protobuf.

@@ -2,11 +2,12 @@
 //!
 //! A uid covers all the text before its line, so the lines that were sent earlier are hashed again. The
 //! last of them are parsed again too, and dropped: a stack trace whose first line was sent before a
-//! restart still gets that line's time.
+//! restart still gets that line's time, and lines of one time go on in their order.
 
 use std::io;
 
 use stratum_logparse::Sequel;
+use stratum_model::{Nanos, SECOND};
 
 use crate::ingest::{
     batches,
@@ -16,7 +17,6 @@ use crate::ingest::{
     source::{Pieces, Source},
 };
 
-const REPLAYED_LINES: u64 = 512;
 /// One call hashes no more, so that a large file does not hold up the others.
 const SKIPPED_BYTES_MAX: u64 = 16 << 20;
 
@@ -34,6 +34,11 @@ pub struct Reader {
     /// So many lines are in requests, with no record partly so. A later reader may begin there.
     pub position: u64,
     pub has_failed: bool,
+    replayed_lines: u64,
+    /// The first and the last of those lines' times.
+    replayed_times: Option<(Nanos, Nanos)>,
+    /// Earlier lines may have the time of the next, so this reader cannot tell its place among them. It reads no further.
+    pub needs_longer_replay: bool,
 }
 
 /// Requests of OTLP, which make one when they are joined.
@@ -57,7 +62,12 @@ impl Batch {
 }
 
 impl Reader {
-    pub fn new(source: &Source, encoder: Encoder, position: u64) -> io::Result<Self> {
+    pub fn new(
+        source: &Source,
+        encoder: Encoder,
+        position: u64,
+        replayed_lines: u64,
+    ) -> io::Result<Self> {
         source.check_packing()?;
         Ok(Self {
             encoder,
@@ -68,6 +78,9 @@ impl Reader {
             unfinished: None,
             position,
             has_failed: false,
+            replayed_lines,
+            replayed_times: None,
+            needs_longer_replay: false,
         })
     }
 
@@ -108,6 +121,7 @@ impl Reader {
         while let Some(pieces) = &mut self.pieces
             && !batch.is_full_with(&self.encoder)
             && self.offset < skipping_end
+            && !self.needs_longer_replay
         {
             let piece = match pieces.next().transpose()? {
                 Some(piece) if !pieces.has_ended => piece,
@@ -125,16 +139,25 @@ impl Reader {
             (self.offset, self.unfinished) = (self.offset + piece.len() as u64, None);
             match self.position.saturating_sub(self.text().lines()) {
                 0 => self.push(Some(piece)),
-                before @ ..=REPLAYED_LINES => {
+                before if before <= self.replayed_lines => {
                     self.encoder.push_from(&piece, 0);
                     if before == 1 || batch.is_full_with(&self.encoder) {
-                        self.encoder.take_request(Sequel::Pause);
+                        self.drop_replayed(before == 1);
                     }
                 }
                 _ => self.encoder.skip(&piece),
             }
         }
         Ok(())
+    }
+
+    fn drop_replayed(&mut self, is_last: bool) {
+        for time in self.encoder.take_request(Sequel::Pause).times() {
+            self.replayed_times.get_or_insert((time, time)).1 = time;
+        }
+        self.needs_longer_replay = is_last
+            && self.replayed_lines < self.position
+            && (self.replayed_times).is_some_and(|(first, last)| (last - first).abs() < SECOND);
     }
 
     /// Or, with `None`, what the sieve still holds.

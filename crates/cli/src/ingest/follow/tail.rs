@@ -31,6 +31,9 @@ const UNFINISHED_LINE_WAIT: Duration = Duration::from_secs(3600);
 /// With a new time and its old length after so long, a file was written over. It is a poll's worth of
 /// caution for file systems that show a write before its end.
 const WRITING_MAX: Duration = Duration::from_millis(100);
+/// A new reader parses so many lines again, and then so many times more until they span a second.
+const REPLAYED_LINES_MIN: u64 = 512;
+const REPLAY_GROWTH: u64 = 32;
 
 pub struct Tail {
     pub known: KnownFile,
@@ -39,6 +42,7 @@ pub struct Tail {
     /// By which it was last listed. `None` once it has left.
     given: Option<PathBuf>,
     reader: Option<Reader>,
+    replayed_lines: u64,
     /// So many lines are in requests, and so many are acknowledged.
     pub position: u64,
     pub acknowledged: Rc<Cell<u64>>,
@@ -66,6 +70,7 @@ impl Tail {
             source: file.source,
             given: Some(given),
             reader: None,
+            replayed_lines: REPLAYED_LINES_MIN,
             position: acknowledged,
             acknowledged: Rc::new(Cell::new(acknowledged)),
             saved_position: position,
@@ -190,14 +195,23 @@ impl Tail {
         let has_lines = self.has_lines();
         let mut reader = match self.reader.take() {
             Some(reader) => reader,
-            None => Reader::new(&self.source, encoder(self), self.position)
-                .inspect_err(|_| self.is_finished = true)?,
+            None => Reader::new(
+                &self.source,
+                encoder(self),
+                self.position,
+                self.replayed_lines,
+            )
+            .inspect_err(|_| self.is_finished = true)?,
         };
         let outcome = if has_lines {
             reader.read(batch)
         } else {
             Ok(())
         };
+        if reader.needs_longer_replay {
+            self.replayed_lines *= REPLAY_GROWTH;
+            return outcome;
+        }
         // The next look tries a plain file again.
         let is_read = !reader.has_more() && (!reader.has_failed || self.source.is_packed());
         self.is_finished = (is_read || self.known.is_emptied) && self.is_over(is_stopping);

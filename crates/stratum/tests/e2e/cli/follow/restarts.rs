@@ -149,3 +149,17 @@ async fn lines_that_end_in_returns_and_objects_of_an_array_are_stored_once_as_th
         }
     }
 }
+
+#[tokio::test]
+async fn thousands_of_lines_of_one_time_keep_their_order_through_a_restart() {
+    let time = Utc::now().format("%FT%TZ");
+    let lines = Vec::from_iter((0..21_000).map(|it| format!("{time} INFO {it}")));
+    let mut rig = Rig::following(&(lines[..20_000].join("\n") + "\n")).await;
+    rig.expect(&lines[..20_000]).await;
+    rig.terminate().await;
+    rig.append("app.log", &(lines[20_000..].join("\n") + "\n"));
+    rig.start();
+    rig.expect(&lines).await;
+    let sql = "SELECT body FROM logs WHERE service = 'app' ORDER BY time";
+    assert!(rig.shell.bed.rows(sql).await == json!(Vec::from_iter(lines.chunks(1))));
+}
