@@ -85,6 +85,15 @@ fn with_plain_texts(tokens: Vec<TokenWithSpan>) -> datafusion::common::Result<Ve
     let (mut last, mut is_on_next_line) = (0, false);
     for mut next in tokens {
         next.token = match next.token {
+            // In PostgreSQL a return ends it. Here it would swallow the lines that follow.
+            Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+                if comment.trim_end().contains('\r') =>
+            {
+                return Err(unsupported(
+                    "a -- comment that ends in a carriage return alone",
+                    "end its line with a line feed",
+                ));
+            }
             Token::EscapedStringLiteral(text) => Token::SingleQuotedString(text),
             Token::DollarQuotedString(text) => Token::SingleQuotedString(text.value),
             // The tokenizer reads `0x10` as it does `X'10'`, which is one character longer.
@@ -296,5 +305,22 @@ impl Dialect for Grammar {
         supports_select_format supports_comment_optimizer_hint supports_constraint_keyword_without_name
         supports_key_column_option supports_comma_separated_trim supports_cte_without_as
         supports_select_item_multi_column_alias supports_xml_expressions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_comment_never_swallows_the_line_after_a_return() {
+        let tokens = |end| Grammar.tokens(&format!("SELECT 1 -- one{end}WHERE false"));
+        assert!(
+            tokens("\r")
+                .unwrap_err()
+                .to_string()
+                .contains("carriage return")
+        );
+        assert!(tokens("\r\n").is_ok());
     }
 }

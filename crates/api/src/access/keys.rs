@@ -236,14 +236,20 @@ impl FromStr for Keys {
             revoked: bool,
         }
         let file: File = toml::from_str(text).map_err(|error| {
-            let line = text
-                .bytes()
-                .take(error.span().unwrap_or_default().start)
-                .filter(|&byte| byte == b'\n')
-                .count();
+            let start = error.span().unwrap_or_default().start;
+            let (before, rest) = text.split_at(text.floor_char_boundary(start));
+            let invisible = match rest.chars().next() {
+                Some('\r') if !rest.starts_with("\r\n") => {
+                    ", at a carriage return without a line feed"
+                }
+                Some(it) if it.is_whitespace() && !it.is_ascii() => {
+                    ", at a space that is not ASCII's"
+                }
+                _ => "",
+            };
             InvalidKeys(format!(
-                "line {}: {}",
-                line + 1,
+                "line {}: {}{invisible}",
+                before.matches('\n').count() + 1,
                 without_keys(error.message())
             ))
         })?;
@@ -335,6 +341,8 @@ mod tests {
         check(format!("{good}{secret}"), "line 5");
         check(good.replace("[[key]]", "[[keys]]"), "unknown field `keys`");
         check(format!("{good}disabled = true"), "unknown field `disabled`");
+        check(good.replace('\n', "\r"), "at a carriage return");
+        check(good.replace("= ", "=\u{a0}"), "at a space that is not");
         check(good.repeat(2), "number 2: an earlier one");
         check(
             format!("{good}[limits.default]\nqueries = 1"),
