@@ -47,6 +47,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [file-identity.md](file-identity.md) | which lines of a loaded file are the same lines, however they are read |
 | [following.md](following.md), [the-collector-without-files.md](the-collector-without-files.md) | shipping files as they grow, and why the Collector no longer does |
+| [logs-without-line-feeds.md](logs-without-line-feeds.md) | reading JSON arrays and lines that end in a return, without moving any other line's uid |
 | [input-speed.md](input-speed.md) | where the time of `stratum ingest`, a long `stratum search` and the parser goes |
 | [parsing-at-the-server.md](parsing-at-the-server.md), [lines-that-were-lost-or-misread.md](lines-that-were-lost-or-misread.md) | one parser for every input, without touching identity; cut lines, archives within text, and zones |
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |

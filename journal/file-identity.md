@@ -89,10 +89,22 @@ Random histories on a real node, with the real logrotate in 17 settings and 13 o
 
 In the last, the first load after the upgrade added no row in any history. 40,003 lines of unique text that 9246220c had loaded added none either, without its state.
 
-**That is the cost, and it is large.** Of the first row's 33, 19 have no times. Of the 14 with dates, 5 come from logrotate's `copy` and the other 9 are in mirrors; they were not traced, but a stale file beside its successor, or text within one second, would explain them.
+**That is the cost, and it is large.** Of the first row's 33, 19 have no times. Of the 14 with dates, 5 come from logrotate's `copy` and the other 9 are in mirrors.
 In the second row, two dated histories that were loaded in place doubled lines. Both put their archives in a subfolder, as Log4j can, which counts only once the log has a new file at its path.
 The sweep gives each generation a line of its own, so it cannot show the losses of 9246220c.
 The command says so, and dates with milliseconds or `--follow` avoid it.
+
+**Every double was later traced,** step by step, on the first row's seeds and on 120 new ones from 7001. No line was lost, and the command reported each. Each is one of the cases [above](#what-cannot-be-told-apart), so no rule was changed.
+
+| histories that doubled lines | first seeds | new seeds | the history that leaves the same evidence |
+|---|--:|--:|---|
+| Text without times was copied, packed or fetched anew | 18 | 24 | a job wrote that text again |
+| So was text whose lines all state one second | 4 | 5 | a later generation has that date in its banner |
+| logrotate's `copy` | 6 | 6 | a replica's file |
+| A mirror that deletes nothing kept the old name beside the new | 5 | 4 | a replica's file |
+| An archive in a subfolder, before the log had a new file | 0 | 1 | another machine's folder |
+
+The manual did not state the last case, nor that `renamecopy` and a program's own packing count as copying. It does now.
 
 Three outside scripts no longer hold, on purpose:
 

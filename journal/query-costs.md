@@ -60,4 +60,4 @@ Subtraction is also easy to get wrong. Summaries still count rows that a purge o
 ## Long repeats
 
 The e-mail pattern of [long-repeats.md](long-repeats.md) found the right 2,000 of 200,000 lines in 0.1 s, as a search and in SQL's `regexp_like`.
-**In `regexp_replace` it is still refused,** for its compiled size.
+In `regexp_replace` it was still refused, for its compiled size. That was [fixed later](long-repeats.md#outside-the-scans).
