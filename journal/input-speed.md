@@ -46,3 +46,13 @@ An ingester's processor time for a log, as a multiple of OTLP's with the same fi
 |---|--:|--:|--:|--:|--:|
 | logfmt | 1.4 | 1.4 | 2.2 | 1.6 | 1.4 |
 | JSON | 2.1 | 2.1 | 2.2 | 2.9 | 1.9 |
+
+After the parser's changes, with everything at `opt-level` 3, these are the medians of three runs on a very busy machine. OTLP took 6.4 µs with logfmt and 6.2 µs with JSON. Two of the ten still miss 1.5.
+
+| | OTLP, unparsed | lines | bulk | Loki, JSON | Loki, protobuf |
+|---|--:|--:|--:|--:|--:|
+| logfmt | 1.16 | 1.17 | **1.92** | 1.34 | 1.41 |
+| JSON | 1.48 | 1.40 | 1.21 | **1.65** | 1.19 |
+
+Both of those read two layers of text for each log. In three runs of that build at a load of 130 on 32 cores, a million lines took 11 to 19 s to load and 7 to 25 s to print. The commands themselves used 7.0 to 8.4 s and 4.2 to 5.3 s of processor time.
+[An independent test](testing-inputs.md#a-second-pass-after-the-work-on-speed) found no line that these changes lose, double or misplace.

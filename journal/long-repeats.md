@@ -30,4 +30,4 @@ The alphabet now lives in `kernels`, which the dialect may use. DataFusion takes
 | Print the shrunken syntax tree | Not built: an answer would rest on the library's printer keeping every nested repetition's meaning |
 | **Intersect each class in the pattern's own text,** as in `[\w&&[\x00-\x7fª…]]` | Chosen. Flags and groups stay as written, and the same property test covers it |
 
-The rewrite comes after the scans have taken their filters, or it would stop their pushdown. `regexp_replace` and `regexp_match` shrink any pattern. The others shrink only a constant one.
+The rewrite comes after the scans have taken their filters, or it would stop their pushdown. My first version rewrote only the plan, and so missed the expressions that had been folded into its leaves. `regexp_replace` and `regexp_match` shrink any pattern. The others shrink only a constant one.

@@ -33,3 +33,23 @@ Not tried: real shippers beyond those of `make test`, a node's peak with many sy
 - The noise tests now demand exact bytes, which is stricter. The four comparisons with `Stratum-Parse: off` judge queries against rows as they were sent, so they need it.
 - The Collector's tests that expected a panic now assert the same loss directly. They show its limits, and fix nothing.
 - The tests of small queues run the script with one comparison changed, and another test holds that comparison. No test fills a queue of the smallest size that is allowed.
+
+## A second pass, after the work on speed
+
+Someone who had written none of [those changes](input-speed.md) read them, and tried them on real nodes. Seven sources of 150,000 numbered lines each went to three nodes: three files, a pipe, two growing files, and a folder that was rotated as the kubelet does it.
+Of each source, 22,500 lines had one timestamp. Nodes, loaders and the follower were killed at random, and `stratum search` had to print each source in order, during the kills too.
+
+**It found one fault, which was older.** A restarted follower parsed only its last 512 lines again. If more had one time, it counted their nanoseconds from too late a start, and stored new lines among the old: `511, 3000, 512, 3001`.
+It now parses 32 times as many, until they span a second or the whole file. A larger constant would only have moved the limit.
+
+**Two of the three runs after that fix still failed the order of the kubelet's folder.** In both, a rotation fell among the lines of one timestamp. The order within each file was right, and that is all that is promised.
+
+| what held | runs |
+|---|--:|
+| No line was lost or doubled, through 80 killed nodes, 14 killed loads and 25 killed followers. Each search printed everything, or a start without a gap and exit code 3 | 3 |
+| A sliced search of 120,000 rows was whole and in order for a tenant with `concurrent_queries = 1` | 3 |
+| 600 open syslog connections to a node of 256 MiB delivered 120,600 messages once and in order, through a killed leader and SIGTERM. Its peak was 135 MiB | 1 |
+| Six pushes at once, each with 500,000 pairs of Loki's metadata, took that node to 76 MiB. The reason in their 400 is `over 1 MiB in size`, which misleads | 1 |
+| 460 real sample logs with 109,372 lines gave 109,371 logs, since one cut line was joined. After [the change for arrays and returns](logs-without-line-feeds.md), loading them again added none | 1 |
+| Of Filebeat's expected values for its samples, 2,230 of 2,265 times and all 1,276 levels were read. A time counted if it differed only by Filebeat's assumed zone or year | 1 |
+| With `--id-window 0s`, retries were stored once across restarts, though their zone or `Stratum-Parse` had changed | 1 |
