@@ -6,10 +6,11 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
+use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 
 use super::{Shell, finish};
-use crate::bed::{BINARY, eventually};
+use crate::bed::{BINARY, Bed, eventually, node};
 use crate::records::{DAY, HOUR, SECOND, now, rfc3339};
 
 #[tokio::test]
@@ -55,7 +56,20 @@ async fn lines_of_several_hosts_without_times_keep_their_order_and_are_stored_on
 
 #[tokio::test]
 async fn a_time_without_a_zone_is_in_the_machines_and_is_stored_once_in_any() {
-    let (shell, time) = (Shell::new().await, now() / SECOND * SECOND);
+    load_in_two_zones(Shell::new().await).await;
+}
+
+#[tokio::test]
+async fn a_line_that_is_read_otherwise_is_known_past_the_id_window() {
+    let shell = Shell {
+        bed: Bed::start([node("all").flag("id-window", "0s")]).await,
+        folder: TempDir::new().unwrap(),
+    };
+    load_in_two_zones(shell).await;
+}
+
+async fn load_in_two_zones(shell: Shell) {
+    let time = now() / SECOND * SECOND;
     let on_the_wall = &rfc3339(time - 5 * HOUR)[..19];
     shell.append("app.log", format!("{on_the_wall} INFO up\n"));
     for (zone, offset) in [("EST5", "UTC-05:00"), ("UTC0", "UTC+00:00")] {
