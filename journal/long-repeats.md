@@ -31,3 +31,4 @@ The alphabet now lives in `kernels`, which the dialect may use. DataFusion takes
 | **Intersect each class in the pattern's own text,** as in `[\w&&[\x00-\x7fª…]]` | Chosen. Flags and groups stay as written, and the same property test covers it |
 
 The rewrite comes after the scans have taken their filters, or it would stop their pushdown. My first version rewrote only the plan, and so missed the expressions that had been folded into its leaves. `regexp_replace` and `regexp_match` shrink any pattern. The others shrink only a constant one.
+None shrinks a pattern of over 4 KiB: with 30,000 `\w` written out, shrinking it exhausted a worker of 256 MiB.

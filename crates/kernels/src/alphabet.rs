@@ -24,6 +24,8 @@ const RANGES_MIN: usize = 4_000;
 const FEW_RANGES: usize = 16;
 /// Of the pattern's distinct classes and characters, and of the equivalence classes. It bounds the work.
 const CLASSES_MAX: usize = 32;
+/// A longer text of a pattern is left as it is. Shrinking holds each of its classes several times over.
+const TEXT_BYTES_MAX: usize = 4 << 10;
 
 /// Which character stands for each one beyond ASCII.
 #[derive(Debug)]
@@ -81,6 +83,7 @@ impl Alphabet {
 
     /// As [`Self::shrink`] where that is needed, for a library that takes a pattern only as text.
     pub fn shrink_text(pattern: &str) -> Option<(Self, String)> {
+        (pattern.len() <= TEXT_BYTES_MAX).then_some(())?;
         let parsed = regex_syntax::parse(pattern).ok().filter(Self::is_needed)?;
         let (alphabet, _) = Self::shrink(&parsed)?;
         let shrunken = alphabet.restrict_text(pattern)?;
