@@ -302,3 +302,36 @@ async fn the_files_of_a_lost_home_go_to_the_next() {
     assert!(compare(&fixture, &fixture.plain(), COUNT).await);
     assert_eq!(cost(&fixture, COUNT).await.0, 60);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_count_follows_its_bounds_and_the_new_files() {
+    let mut fixture = flushed_logs().await;
+    let peers = [fixture.peer(&[Sound]).await];
+    fixture.fan_out_with(&peers, with_window(1 << 30));
+    // In seconds. The first five cut the same two files.
+    for (from, to) in [
+        (70, 3001),
+        (70, 3001),
+        (70, 3033),
+        (100, 3033),
+        (83, 3033),
+        (0, 4000),
+    ]
+    .repeat(2)
+    {
+        if from == 0 {
+            fixture.flush(Signal::Logs, 300, 0..60, IDS).await;
+        }
+        let [from, to] = [from, to].map(|it| fixture.time(it * SECOND));
+        let sql = COUNT.replace(
+            "WHERE",
+            &format!("WHERE time >= {from} AND time < {to} AND"),
+        );
+        let expected = fixture.plain().sql(&sql).await.unwrap().collect().await;
+        assert_eq!(
+            fixture.lines(&sql).await,
+            super::fixture::lines(&expected.unwrap()),
+            "{sql}"
+        );
+    }
+}

@@ -72,6 +72,16 @@ impl Cached for RecordBatch {
     }
 }
 
+impl<T: Cached> Cached for Vec<T> {
+    fn memory_bytes(&self) -> usize {
+        self.iter().map(T::memory_bytes).sum()
+    }
+
+    fn shrunk(self) -> Result<Self> {
+        self.into_iter().map(T::shrunk).collect()
+    }
+}
+
 /// Something [`Cached`], and its bytes.
 type Kept = (Box<dyn Any + Send + Sync>, usize);
 

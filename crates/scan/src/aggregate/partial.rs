@@ -38,7 +38,7 @@ pub(crate) struct Aggregation {
     buckets: Option<Buckets>,
     timeless: Vec<Column>,
     /// The same for any two requests that make the same states of the same rows.
-    pub(super) fingerprint: Digest,
+    pub fingerprint: Digest,
     /// Set once some states were bulky.
     bulky_turns: OnceLock<Semaphore>,
 }
