@@ -50,7 +50,7 @@ These are rates that held, not the most that would. No checked answer was wrong.
 | 32 | 5f1c804 | 100M | 950,000 | 8 | 1.48 s | 1.08 s |
 | 16 | 5f1c804 | 50M | 475,000 | 8 | **1.64 s** | 0.71 s |
 
-The two smaller columns of [docs/sizing.md](../docs/sizing.md) are runs of three minutes with 851ac22, and are recorded only there.
+The two smaller columns of [sizing-runs.md](sizing-runs.md#three-sizes-on-earlier-builds) are runs of three minutes with 851ac22, and are recorded only there.
 
 ## What was in the way
 
