@@ -30,6 +30,9 @@ cut can change how its neighbours read. Steps after `stats`, and measures of att
 On the demo's three nodes, with S3's latency and only 150,000 records, once: applying 3,000 such rules took 45 s. The cluster then used 0.11 cores, against 0.10 before. A burst of errors fired 30 s after its ack.
 That says what the rules themselves cost. Their one search has not been timed at the true rate, nor its effect on the crowd.
 
+`bench/alerts.py` repeats that with lifelike records, and a query node of its own. At 50,000 records a second, once, on 8eb1639b, that node used 0.095 cores for a minute without rules and 0.111 with them.
+Six bursts fired 10, 35, 30, 24, 19 and 14 s after their acks. Two rehearsals on a busy machine, at 3,000 and 1,000 a second, gave 0.064 and 0.077 cores, then 0.050 and 0.044, and 12 to 38 s. So the rules' cost is near the noise.
+
 ## A group that vanishes
 
 `count() by service` has no row for a service that is silent. Read literally, a rule for `below: 10` would *resolve* as the count fell from 1 to 0. So such rules remember the groups that they have seen, for a day. Remembering for ever would

@@ -27,7 +27,7 @@ I had tried one setting at a time, on a machine too busy to show the effect of a
 
 ## The tuned set-up
 
-The driver now has those cures, and runs `dense` too. [benchmark-runs.md](benchmark-runs.md#beside-clickhouse) has the results.
+The driver now has those cures, and runs `dense` too. [benchmark-runs.md](benchmark-runs.md#beside-clickhouse) has the first results, and [side-by-side.md](side-by-side.md) those of release 0.2.
 
 | added | for |
 |---|---|

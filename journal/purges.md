@@ -28,13 +28,16 @@ Only the chosen designs were built. The others were rejected by reasoning.
 
 ## What it costs
 
-`bench/purge.py --records 60M`, once, on one node of 8 cores that compilers also used, with the load's merges still under way. The target is `removed` within a minute among 200M records; so many have not been tried.
+`bench/purge.py --records 60M`, once, on one node of 8 cores that compilers also used, with the load's merges still under way. The target is `removed` within a minute among 200M records.
 
 | one trace: 40 logs in a file of 31 MB | |
 |---|--:|
 | found | 0.4 s |
 | `removed` | 3.0 s |
 | derived again, and all merged | about 100 s more |
+
+Two later runs, once each. On 3465b9e8 and four busy cores, a load was stopped at 79.5M records for want of space, in 1,448 files that were still being merged. A trace's 32 logs were found in 3.3 s and `removed` after 7.6 s, for 6.8 CPU-seconds. The backlog was not empty two minutes later.
+On 8eb1639b and ten quiet cores, a purge among 200M records reached `removed`, and the count after it was right. [Its time was lost](side-by-side.md#what-went-wrong). The load and the purge together took under 400 s.
 
 At 1.9M records a second (computed), a file of 256 MB takes about 2 s if few of its row groups change, and 15 s if all do. **Deriving again is what costs.** Summaries must count each row once, so the times are widened until no file reaches out of them,
 which on a busy day is the whole day: 164 billion records at about 4 µs, or 180 core-hours, and 5.7 TB of reads. The next step is to derive again only the purged rows' services, and to copy the other services' segments.
