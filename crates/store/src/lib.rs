@@ -17,6 +17,7 @@ mod content_md5;
 mod credentials;
 mod date;
 mod doctor;
+mod drain;
 mod error;
 mod etag_spelling;
 pub mod faulty;
