@@ -104,7 +104,7 @@ impl Scan {
                 let (needs, asked) = (needs.clone(), files[place].clone());
                 rows_in_hand += rows(&asked);
                 let built = async move { Ok((place, needs.build(&asked, &file, are_few).await)) };
-                query.account.spawn(&mut tasks, built);
+                query.account.spawn_for_all(&mut tasks, built);
             }
             let Some(outcome) = tasks.join_next().await else {
                 return Ok(blocks);
