@@ -110,7 +110,7 @@ impl CpuScheduler {
     ) -> Arc<Self> {
         Arc::new(Self {
             cores,
-            large,
+            large: match stratum_store::knob!("LARGE", 0) { 0 => large, it => Duration::from_millis(it) },
             front: RunQueue::new(Handle::current(), cores),
             back: back.map(|runtime| RunQueue::new(runtime, cores)),
             arrivals: AtomicU64::new(0),
@@ -124,6 +124,11 @@ impl CpuScheduler {
     pub(crate) fn extra_worker(&self) -> Worker {
         let is_current = |queue: &&RunQueue| queue.runtime.id() == Handle::current().id();
         (self.back.as_ref().filter(is_current).unwrap_or(&self.front)).add_worker()
+    }
+
+    /// Whether everyday queries have lately been queueing for the cores.
+    pub fn is_saturated(&self) -> bool {
+        self.front.is_saturated()
     }
 
     /// That of the request which is calling, or else a new one.
@@ -231,11 +236,11 @@ impl Account {
             true => rank_of(self.used()),
             false => self.rank(),
         };
-        let halvings = rank.saturating_sub(EVERYDAY_RANK_MAX);
+        let halvings = rank.saturating_sub(stratum_store::knob!("RANK", EVERYDAY_RANK_MAX as u64) as u32);
         let age = self.age_at(now) + AGE_AT_START;
         let least = match self.is_large() {
             true => Duration::ZERO,
-            false => age.saturating_sub(LAG_PER_SIZE * (self.size() + self.lent())),
+            false => age.saturating_sub(stratum_store::knob!("LAG", 100000 * LAG_PER_SIZE as u64) as u32 * (self.size() + self.lent())),
         };
         (age.as_nanos() >> halvings).max(least.as_nanos()) as u64
     }
@@ -306,7 +311,7 @@ impl Account {
         tasks: &mut JoinSet<Result<T>>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) {
-        self.spawn_as(true, tasks, work);
+        self.spawn_as(stratum_store::knob!("LENT", 0) == 1, tasks, work);
     }
 
     fn spawn_as<T: Send + 'static>(
@@ -343,6 +348,7 @@ impl Account {
         }
         self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
         self.waits.note_poll(used);
+        self.standing.is_crowded.store(self.scheduler.is_saturated(), Relaxed);
         self.note_growth();
         outcome
     }

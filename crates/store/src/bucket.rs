@@ -229,7 +229,7 @@ impl Bucket {
     ) -> Result<Bytes, Failure> {
         let path = path(object);
         let is_drained =
-            self.backend.remote.is_some() && range.end - range.start <= DRAINED_BYTES_MAX;
+            self.backend.remote.is_some() && range.end - range.start <= crate::knob!("DRAIN", DRAINED_BYTES_MAX);
         let request = || {
             reads.count_request();
             let (objects, path) = (self.backend.data.clone(), path.clone());

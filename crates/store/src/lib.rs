@@ -429,3 +429,12 @@ impl fmt::Debug for Store {
 
 #[cfg(test)]
 mod tests;
+
+/// An experiment's switch.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var(concat!("X_", $name)).map_or($default, |it| it.parse().unwrap()));
+        *IT
+    }};
+}
