@@ -5,7 +5,6 @@
 //! 2. Whenever a thread is free, it polls a task of the lowest rank, and within it of the oldest query:
 //!    finishing one by one beats all finishing last (`run_queue`). A query gains a rank each time its
 //!    age doubles (highest response ratio next), so a stream of small ones cannot starve it.
-//!    However long the queue, one that is not large falls behind by at most four times its size.
 //! 3. Long work takes one of its query's CPU permits, and yields its thread between row groups.
 //! 4. Not all work yields, and the node's cores may be shared with other processes. So the tasks of a
 //!    query that turns out large move to *the back*: threads of their own, which the kernel interrupts
@@ -47,9 +46,6 @@ const AGE_AT_START: Duration = Duration::from_millis(100);
 /// Ranks up to this one, or 128 ms, go by age alone. In a burst of panels, the dearer everyday queries
 /// would otherwise wait for all the cheaper ones.
 const EVERYDAY_RANK_MAX: u32 = 2;
-/// A query that is not large is passed only by those that came within so many times its size after it.
-/// By halvings alone, one of 2 s would time out once small ones waited 4 s. See journal/overload-tails.md.
-const LAG_PER_SIZE: u32 = 4;
 /// Among large queries, one that shows its answer so far counts as this many times its size. Whoever
 /// asked has something to go on, and often moves on before the end. The others show nothing until then.
 const WATCHED_FACTOR: u32 = 4;
@@ -81,8 +77,6 @@ pub struct Account {
     /// That of its request.
     meter: Meter,
     used_nanos: AtomicU64,
-    /// The part of that which went on work [for all queries](Self::spawn_for_all).
-    lent_nanos: AtomicU64,
     expected_nanos: AtomicU64,
     owes_preview: AtomicBool,
     is_watched: AtomicBool,
@@ -110,7 +104,7 @@ impl CpuScheduler {
     ) -> Arc<Self> {
         Arc::new(Self {
             cores,
-            large: match stratum_store::knob!("LARGE", 0) { 0 => large, it => Duration::from_millis(it) },
+            large,
             front: RunQueue::new(Handle::current(), cores),
             back: back.map(|runtime| RunQueue::new(runtime, cores)),
             arrivals: AtomicU64::new(0),
@@ -124,11 +118,6 @@ impl CpuScheduler {
     pub(crate) fn extra_worker(&self) -> Worker {
         let is_current = |queue: &&RunQueue| queue.runtime.id() == Handle::current().id();
         (self.back.as_ref().filter(is_current).unwrap_or(&self.front)).add_worker()
-    }
-
-    /// Whether everyday queries have lately been queueing for the cores.
-    pub fn is_saturated(&self) -> bool {
-        self.front.is_saturated()
     }
 
     /// That of the request which is calling, or else a new one.
@@ -150,7 +139,6 @@ impl CpuScheduler {
             earlier_nanos: AtomicU64::new(0),
             meter: self.meter(),
             used_nanos: AtomicU64::new(0),
-            lent_nanos: AtomicU64::new(0),
             expected_nanos: AtomicU64::new(0),
             owes_preview: false.into(),
             is_watched: false.into(),
@@ -169,14 +157,10 @@ impl Account {
         Duration::from_nanos(self.used_nanos.load(Relaxed)) + of_gets
     }
 
-    fn lent(&self) -> Duration {
-        Duration::from_nanos(self.lent_nanos.load(Relaxed))
-    }
-
-    /// The CPU time that its own work is known to need in all.
+    /// The CPU time that it is known to need in all, by which it is ranked.
     pub fn size(&self) -> Duration {
         let expected = Duration::from_nanos(self.expected_nanos.load(Relaxed));
-        let size = self.used().saturating_sub(self.lent()).max(expected);
+        let size = self.used().max(expected);
         match size >= self.scheduler.large && self.is_watched.load(Relaxed) {
             true => WATCHED_FACTOR * size,
             false => size,
@@ -221,7 +205,7 @@ impl Account {
     }
 
     pub(crate) fn rank(&self) -> u32 {
-        rank_of(self.size() + self.lent())
+        rank_of(self.size())
     }
 
     /// Whether it gets only what other queries leave.
@@ -229,20 +213,15 @@ impl Account {
         self.standing.is_large.load(Relaxed)
     }
 
-    /// The more, the sooner its tasks run: its age, halved for each rank, but for [`LAG_PER_SIZE`].
+    /// The more, the sooner its tasks run: its age, halved for each rank.
     pub(crate) fn urgency(&self, now: Instant) -> u64 {
         // A first answer takes little, however much is to follow.
         let rank = match self.is_large() && self.owes_preview.load(Relaxed) {
             true => rank_of(self.used()),
             false => self.rank(),
         };
-        let halvings = rank.saturating_sub(stratum_store::knob!("RANK", EVERYDAY_RANK_MAX as u64) as u32);
-        let age = self.age_at(now) + AGE_AT_START;
-        let least = match self.is_large() {
-            true => Duration::ZERO,
-            false => age.saturating_sub(stratum_store::knob!("LAG", 100000 * LAG_PER_SIZE as u64) as u32 * (self.size() + self.lent())),
-        };
-        (age.as_nanos() >> halvings).max(least.as_nanos()) as u64
+        let halvings = rank.saturating_sub(EVERYDAY_RANK_MAX);
+        (self.age_at(now) + AGE_AT_START).as_nanos() as u64 >> halvings
     }
 
     /// How long ago it began.
@@ -301,29 +280,10 @@ impl Account {
         tasks: &mut JoinSet<Result<T>>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) {
-        self.spawn_as(false, tasks, work);
-    }
-
-    /// As [`Self::spawn`], for work that later queries need too, such as filling the window. That lowers
-    /// its rank, but never makes it large: in the back it would starve, for having been the first to ask.
-    pub(crate) fn spawn_for_all<T: Send + 'static>(
-        self: &Arc<Self>,
-        tasks: &mut JoinSet<Result<T>>,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) {
-        self.spawn_as(stratum_store::knob!("LENT", 0) == 1, tasks, work);
-    }
-
-    fn spawn_as<T: Send + 'static>(
-        self: &Arc<Self>,
-        is_for_all: bool,
-        tasks: &mut JoinSet<Result<T>>,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) {
         let work = self.meter.clone().scope(Box::pin(work.in_current_span()));
         let (payer, owner, mut work) = (self.clone(), self.clone(), Box::pin(work));
         let (runnable, task) = async_task::Builder::new().propagate_panic(true).spawn(
-            |()| poll_fn(move |context| payer.charged(is_for_all, || work.as_mut().poll(context))),
+            |()| poll_fn(move |context| payer.charged(|| work.as_mut().poll(context))),
             move |runnable| owner.queue().push(&owner, runnable),
         );
         runnable.schedule();
@@ -340,15 +300,11 @@ impl Account {
         task.join_next().await.expect("it was spawned")?
     }
 
-    fn charged<T>(&self, is_for_all: bool, poll: impl FnOnce() -> T) -> T {
+    fn charged<T>(&self, poll: impl FnOnce() -> T) -> T {
         let _running = self.waits.begin(Wait::Running);
         let (outcome, used) = long_poll::timed(&self.scheduler, poll);
-        if is_for_all {
-            self.lent_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
-        }
         self.used_nanos.fetch_add(used.as_nanos() as u64, Relaxed);
         self.waits.note_poll(used);
-        self.standing.is_crowded.store(self.scheduler.is_saturated(), Relaxed);
         self.note_growth();
         outcome
     }
@@ -447,28 +403,6 @@ mod tests {
         check(&[('L', 32_000, 4000), ('s', 1000, 0)], "LLLLssss").await;
         check(&[('L', 32_000, 20_000), ('s', 1000, 1000)], "ssssLLLL").await;
         check(&[('L', 32_000, 40_000), ('s', 1000, 1000)], "LLLLssss").await;
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn in_a_long_queue_a_query_falls_behind_by_a_few_times_its_size() {
-        check(&[('m', 2000, 25_000), ('s', 0, 20_000)], "ssssmmmm").await;
-        check(&[('m', 2000, 30_000), ('s', 0, 20_000)], "mmmmssss").await;
-    }
-
-    #[tokio::test]
-    async fn work_for_all_queries_makes_none_large() {
-        let large = Duration::from_millis(1);
-        let account = CpuScheduler::new(1, large, None, Governor::unlimited()).open_account();
-        while account.used() < 2 * large {
-            let mut task = JoinSet::new();
-            account.spawn_for_all(&mut task, async { Ok(()) });
-            task.join_all().await;
-        }
-        assert!(!account.is_large());
-        while account.size() < large {
-            account.run(async { Ok(()) }).await.unwrap();
-        }
-        assert!(account.is_large());
     }
 
     #[tokio::test]

@@ -42,8 +42,6 @@ struct Queries {
     /// The urgency of each at `ranked`, and its arrival.
     order: BinaryHeap<(u64, Reverse<u64>)>,
     ranked: Instant,
-    filled: Instant,
-    saturated_until: Instant,
 }
 
 struct Query {
@@ -59,8 +57,6 @@ impl RunQueue {
                 by_arrival: BTreeMap::new(),
                 order: BinaryHeap::new(),
                 ranked: Instant::now(),
-                filled: Instant::now(),
-                saturated_until: Instant::now(),
             }),
             tasks: Semaphore::new(0),
         };
@@ -72,10 +68,6 @@ impl RunQueue {
         // A worker that a poll wakes stays with that thread until the poll ends, so one each is too few.
         queue._workers = (0..2 * threads).map(|_| queue.add_worker()).collect();
         queue
-    }
-
-    pub fn is_saturated(&self) -> bool {
-        Instant::now() < self.ready.queries.lock().saturated_until
     }
 
     pub fn add_worker(&self) -> Worker {
@@ -116,9 +108,6 @@ impl Ready {
 
 impl Queries {
     fn push(&mut self, account: &Arc<Account>, task: Runnable) {
-        if self.by_arrival.is_empty() {
-            self.filled = Instant::now();
-        }
         let new = || {
             self.order.push(place_of(account, self.ranked));
             Query {
@@ -135,9 +124,6 @@ impl Queries {
     fn pop(&mut self) -> Option<Runnable> {
         if self.ranked.elapsed() >= RANKING_PERIOD {
             self.ranked = Instant::now();
-            if self.ranked - self.filled > Duration::from_millis(100) && self.by_arrival.len() > 4 {
-                self.saturated_until = self.ranked + Duration::from_millis(stratum_store::knob!("HOLD", 1000));
-            }
             let all = self.by_arrival.values();
             self.order = all.map(|it| place_of(&it.account, self.ranked)).collect();
         }

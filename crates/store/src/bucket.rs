@@ -5,10 +5,10 @@ use std::{ops::Range, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt, future,
-    stream::{self, BoxStream},
+    StreamExt, TryStreamExt, future,
+    stream::{self, BoxStream, FuturesUnordered},
 };
-use object_store::{GetOptions, GetResultPayload, ObjectStoreExt, path::Path};
+use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use stratum_model::{Kind, ObjectName};
 use tokio::{sync::Semaphore, time::Instant};
@@ -16,7 +16,6 @@ use tokio::{sync::Semaphore, time::Instant};
 use crate::{
     backend::Backend,
     budget::Budget,
-    drain::{DRAINED_BYTES_MAX, drained_if_dropped},
     error::{Result, StoreError},
     folder_sectors,
     hedge::{Hedger, Policy},
@@ -40,6 +39,9 @@ const PARTS_IN_FLIGHT_MAX: usize = 4;
 const LIGHT_QUERY_BYTES_MAX: u64 = 64 << 20;
 /// But not on a node that has more under way, whose processor the repeats would fill.
 const EAGER_GETS_IN_FLIGHT_MAX: usize = 256;
+/// Reading this much for nothing costs less than a new connection's handshake.
+const DRAINED_BYTES_MAX: u64 = 128 << 10;
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
 /// S3 takes 1,000 in a request, but needs seconds for so many.
 const DELETES_PER_REQUEST_MAX: usize = 250;
 /// At a second each, that is 2,000 objects a second. S3 allows 3,500 before it has divided a bucket.
@@ -228,8 +230,6 @@ impl Bucket {
         reads: &Reads,
     ) -> Result<Bytes, Failure> {
         let path = path(object);
-        let is_drained =
-            self.backend.remote.is_some() && range.end - range.start <= crate::knob!("DRAIN", DRAINED_BYTES_MAX);
         let request = || {
             reads.count_request();
             let (objects, path) = (self.backend.data.clone(), path.clone());
@@ -237,16 +237,18 @@ impl Bucket {
                 range: Some(range.clone().into()),
                 ..Default::default()
             };
-            let request = async move { objects.get_opts(&path, options).await };
-            match is_drained {
-                true => drained_if_dropped(request).left_future(),
-                false => request.right_future(),
-            }
+            async move { objects.get_opts(&path, options).await }
         };
         // Only the wait for the first byte is raced.
         let reply = match self.hedger(reads) {
             None => within(timeout, request()).await?,
-            Some(hedger) => within(timeout, hedger.race(request)).await?,
+            Some(hedger) => {
+                let (reply, losers) = within(timeout, hedger.race(request)).await?;
+                if !losers.is_empty() && range.end - range.start <= DRAINED_BYTES_MAX {
+                    tokio::spawn(tokio::time::timeout(DRAIN_TIMEOUT, drain(losers)));
+                }
+                reply
+            }
         };
         let reply = reply.map_err(|error| StoreError::reading(object, error));
         self.budget.observe(object, &reply);
@@ -365,6 +367,11 @@ impl Bucket {
             .err_into()
             .boxed()
     }
+}
+
+/// A request that is dropped takes its connection with it.
+async fn drain(losers: FuturesUnordered<impl Future<Output = object_store::Result<GetResult>>>) {
+    losers.and_then(GetResult::bytes).count().await;
 }
 
 fn path(object: &ObjectName) -> Path {

@@ -81,11 +81,11 @@ impl Hedger {
         }
     }
 
-    /// The first reply, or the last failure.
+    /// The first reply, or the last failure, and the requests that are still under way.
     pub async fn race<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         request: impl Fn() -> F,
-    ) -> Result<T, E> {
+    ) -> (Result<T, E>, FuturesUnordered<F>) {
         let (started, threshold) = (Instant::now(), self.state.lock().threshold);
         let mut requests = FuturesUnordered::from_iter([request()]);
         for (repeat, &pause) in self.policy.pauses.iter().enumerate() {
@@ -94,13 +94,13 @@ impl Hedger {
                 self.observe(reply.is_err() || started.elapsed() > threshold);
             }
             match reply {
-                Ok(reply) => return reply,
+                Ok(reply) => return (reply, requests),
                 Err(_) if self.spend() => requests.push(request()),
                 Err(_) => break,
             }
             metrics::counter!("stratum_store_hedges_total").increment(1);
         }
-        first_reply(&mut requests).await
+        (first_reply(&mut requests).await, requests)
     }
 
     fn observe(&self, is_late: bool) {
@@ -152,7 +152,7 @@ mod tests {
                 sleep(Duration::from_millis(wait_millis(sent.get()))).await;
                 Ok::<_, ()>(())
             };
-            hedger.race(request).await.unwrap();
+            hedger.race(request).await.0.unwrap();
             slow += usize::from(get >= 1000 && started.elapsed() >= Duration::from_secs(1));
         }
         (sent.get(), slow)

@@ -17,7 +17,6 @@ mod content_md5;
 mod credentials;
 mod date;
 mod doctor;
-mod drain;
 mod error;
 mod etag_spelling;
 pub mod faulty;
@@ -429,12 +428,3 @@ impl fmt::Debug for Store {
 
 #[cfg(test)]
 mod tests;
-
-/// An experiment's switch.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var(concat!("X_", $name)).map_or($default, |it| it.parse().unwrap()));
-        *IT
-    }};
-}

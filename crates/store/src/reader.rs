@@ -323,7 +323,7 @@ impl Get {
         };
         let _waiting = waits.begin(Wait::Tier);
         let mut from_tier = pin!(async { self.accept_from_tier(bytes.await?) });
-        match timeout(patience + std::time::Duration::from_millis(crate::knob!("PATIENCE", 0)), &mut from_tier).await {
+        match timeout(patience, &mut from_tier).await {
             Ok(Some(delivery)) => Ok(delivery),
             Ok(None) => from_bucket().await,
             Err(_) => {

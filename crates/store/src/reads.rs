@@ -36,8 +36,6 @@ struct Priority {
 pub struct Standing {
     /// Whether it gets only what other queries leave.
     pub is_large: AtomicBool,
-    /// Whether its node's cores are saturated.
-    pub is_crowded: AtomicBool,
     /// Those that this node has sent for it.
     pub gets: AtomicU64,
 }
@@ -94,7 +92,7 @@ impl Reads {
     }
 
     pub(crate) fn hedges_sparingly(&self) -> bool {
-        self.0.hedges_sparingly.load(Relaxed) || crate::knob!("HEDGE", 0) == 2 || crate::knob!("HEDGE", 0) == 1 && self.1.standing.is_crowded.load(Relaxed)
+        self.0.hedges_sparingly.load(Relaxed)
     }
 
     pub fn requests(&self) -> u64 {

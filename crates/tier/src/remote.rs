@@ -133,7 +133,7 @@ impl Caller {
         while let Some(batch) = self.next_batch().await {
             let (reads, readers): (_, Vec<_>) = batch.into_iter().unzip();
             let mut call = pin!(self.call(Call { reads }, readers));
-            let early = timeout(OVERDUE_AFTER + Duration::from_millis(stratum_store::knob!("PATIENCE", 0)), &mut call).await;
+            let early = timeout(OVERDUE_AFTER, &mut call).await;
             if early == Ok(Some(())) {
                 continue;
             }

@@ -31,8 +31,7 @@ struct Group<T> {
     /// Orders arrivals and the starts of runs.
     clock: AtomicU64,
     /// When the last run began, and its answer if that may be shared. Whoever runs holds the lock.
-    last: Arc<tokio::sync::Mutex<(u64, Option<Answer<T>>)>>,
-    next: Mutex<Instant>,
+    last: tokio::sync::Mutex<(u64, Option<Answer<T>>)>,
 }
 
 impl Engine {
@@ -51,8 +50,7 @@ impl Engine {
             let timeout = options.timeout.saturating_sub(waited);
             self.scan(tenant, request, QueryOptions { timeout, ..options })
         };
-        let period = Duration::from_millis(stratum_store::knob!("SHARE", 0)) * self.0.resources.scheduler.is_saturated().into();
-        Box::pin(self.0.groups.answer(key, wait_max, period, run))
+        Box::pin(self.0.groups.answer(key, wait_max, run))
     }
 
     /// All that a complete answer depends on.
@@ -109,13 +107,12 @@ impl<T> Default for Groups<T> {
     }
 }
 
-impl<T: Clone + Send + 'static> Groups<T> {
+impl<T: Clone> Groups<T> {
     /// `run` is told how long it has waited. After `wait_max` it runs beside the others.
     async fn answer<F: Future<Output = Result<Answer<T>>>>(
         &self,
         key: Digest,
         wait_max: Duration,
-        period: Duration,
         run: impl FnOnce(Duration) -> F,
     ) -> Result<Answer<T>> {
         let (group, asked) = (self.join(key), Instant::now());
@@ -125,15 +122,6 @@ impl<T: Clone + Send + 'static> Groups<T> {
         };
         let (began, answer) = &*last;
         if *began <= arrived {
-            let next = *group.next.lock();
-            if next > Instant::now() {
-                tokio::time::sleep_until(next).await;
-            }
-            if !period.is_zero() {
-                *group.next.lock() = Instant::now() + period;
-                let group = group.clone();
-                tokio::spawn(async move { tokio::time::sleep(period).await; drop(group) });
-            }
             let began = group.clock.fetch_add(1, SeqCst);
             let outcome = run(asked.elapsed()).await;
             let complete = outcome.as_ref().ok().filter(|it| !it.partial && !it.stale);
@@ -158,7 +146,6 @@ impl<T: Clone + Send + 'static> Groups<T> {
             let group = Arc::new(Group {
                 clock: AtomicU64::new(0),
                 last: Default::default(),
-                next: Instant::now().into(),
             });
             groups.insert(key, Arc::downgrade(&group));
             group

@@ -2,10 +2,6 @@
 //!
 //! It is one more waiter for each build (`build`). If it falls behind, it goes on with the newest files, and
 //! leaves those that it has skipped to whoever needs them.
-//!
-//! A flushed file's build takes its turn as a small query does. If it gave way to queries, a busy node would
-//! do the same work all the same, but within one query, which would then rank as a long scan. Only a few are
-//! under way at once, so no query waits behind a backlog of them.
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
@@ -145,12 +141,8 @@ impl Follower {
                     reads: Reads::unpinned(),
                 };
                 let account = resources.scheduler.open_account();
-                if priority == Priority::Late {
-                    account.stop_ageing();
-                } else if stratum_store::knob!("BUILD", 0) == 0 {
-                    account.expect_more(Duration::from_millis(160));
-                    account.stop_ageing();
-                }
+                account.expect_more(priority.ranks_as());
+                account.stop_ageing();
                 account.spawn(&mut self.building, build(file, wanted));
             }
             self.asked.insert(file.object.unique, asked);

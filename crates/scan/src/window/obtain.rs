@@ -3,7 +3,8 @@
 //! | a block that is missing, of | is built and waited for |
 //! |---|---|
 //! | late rows, or few rows in all | always |
-//! | any other file | if queries keep asking for its parts, unless the request names its services: their few row groups are sooner read |
+//! | a flushed file | if queries keep asking for its parts |
+//! | an older file | likewise, unless the request names its services: those are soon read from merged files |
 
 use std::sync::{Arc, OnceLock};
 
@@ -26,9 +27,6 @@ use crate::{Result, Scan};
 const FEW_ROWS: u64 = 100_000;
 /// What one request builds at a time. It keeps a few cores busy while other files are fetched.
 const BUILT_ROWS_MAX: u64 = 600_000;
-/// Fields cost a thirtieth of what words do, so their time goes into round trips. A small window
-/// takes fewer: one row for each KiB.
-const BUILT_ROWS_WITHOUT_WORDS_MAX: u64 = 2_400_000;
 const BUILT_FILES_MAX: usize = 256;
 
 /// A file's blocks that may have a matching row. `None` if it is left to be scanned.
@@ -70,7 +68,7 @@ impl Scan {
             only_prunes: plan.job == Job::Prune,
             seeks_ids: self.filter.seeks_ids() && !self.filter.seeks_plain_words(),
             is_soon_scanned: plan.parts.contains(&Part::Words(Tokens::WithNumbers))
-                && (stratum_store::knob!("NONUM", 0) == 1 || plan.job == Job::Find || self.filter.services().is_some()),
+                && (plan.job == Job::Find || self.filter.services().is_some()),
             parts: [plan.parts[..].into(), [Part::IdFilters].into()],
             are_in_demand: Default::default(),
         });
@@ -98,22 +96,15 @@ impl Scan {
         // Every request takes the newest first, so that they share each build.
         missing.sort_unstable_by_key(|&(place, _)| files[place].file.object.began);
         let (mut tasks, mut rows_in_hand) = (JoinSet::new(), 0);
-        let rows_max = match plan.parts.iter().any(|it| matches!(it, Part::Words(_))) {
-            true => BUILT_ROWS_MAX,
-            false if stratum_store::knob!("SOON", 0) == 0 => BUILT_ROWS_MAX,
-            false => BUILT_ROWS_WITHOUT_WORDS_MAX
-                .min(window.bytes_max as u64 / 1024)
-                .max(BUILT_ROWS_MAX),
-        };
         loop {
-            while rows_in_hand < rows_max
+            while rows_in_hand < BUILT_ROWS_MAX
                 && tasks.len() < BUILT_FILES_MAX
                 && let Some((place, file)) = missing.pop()
             {
                 let (needs, asked) = (needs.clone(), files[place].clone());
                 rows_in_hand += rows(&asked);
                 let built = async move { Ok((place, needs.build(&asked, &file, are_few).await)) };
-                query.account.spawn_for_all(&mut tasks, built);
+                query.account.spawn(&mut tasks, built);
             }
             let Some(outcome) = tasks.join_next().await else {
                 return Ok(blocks);
@@ -193,7 +184,7 @@ impl Needs {
     /// `are_few` is whether the request lacks few rows in all.
     async fn build(&self, asked: &WindowFile, file: &Arc<Resident>, are_few: bool) -> Blocks {
         let (query, priority) = (&self.scan.query, Priority::of(asked));
-        let is_soon_read = (priority == Priority::Older || priority == Priority::Flushed && stratum_store::knob!("SOON", 0) == 1) && self.services.is_some();
+        let is_soon_read = priority == Priority::Older && self.services.is_some();
         let is_worth_it = |is_in_demand: bool| are_few || is_in_demand && !is_soon_read;
         if !is_worth_it(self.seeks_ids || self.is_in_demand(priority, self.only_prunes)) {
             return None;

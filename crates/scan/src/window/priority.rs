@@ -1,4 +1,6 @@
-//! Which blocks come first for memory.
+//! Which blocks come first, for memory and for the processor.
+
+use std::time::Duration;
 
 use stratum_format::Group;
 use stratum_model::{Entry, TimeRange};
@@ -34,6 +36,11 @@ impl Priority {
     /// Up to how much of the window's memory its blocks are built.
     pub fn share_of(self, bytes: usize) -> usize {
         bytes / 16 * [16, 15, 14][self as usize]
+    }
+
+    /// Builds that nobody waits for rank with the queries that need this much CPU time.
+    pub fn ranks_as(self) -> Duration {
+        Duration::from_millis(if self == Self::Late { 0 } else { 160 })
     }
 }
 
