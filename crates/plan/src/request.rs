@@ -118,6 +118,14 @@ impl ScanRequest {
         }
     }
 
+    /// The same, of all times. It is what a panel's requests have in common.
+    pub fn timeless(&self) -> Self {
+        Self {
+            times: TimeRange::ALL,
+            ..self.clone()
+        }
+    }
+
     /// Of the answer. A column is named by its SQL.
     pub fn schema(&self) -> Schema {
         let of_scalar = |scalar: &Scalar| match scalar {

@@ -52,6 +52,7 @@ counters! {
     row_groups_from_cache,
     row_groups_read,
     row_groups_read_again,
+    row_groups_decoded_before,
     data_bytes_fetched,
     rows_selected,
     nodes_used,

@@ -45,6 +45,7 @@ mod pruner;
 mod read_ahead;
 mod reducer;
 mod repairs;
+mod row_cache;
 mod run_queue;
 mod runtime_filter;
 mod scan;

@@ -216,7 +216,7 @@ impl Morsel {
         &self,
         columns: &[Column],
         results: &mpsc::Sender<T>,
-        produce: impl Fn(&mut Selected) -> Result<T>,
+        produce: impl Fn(&Candidate, &mut Selected) -> Result<T>,
     ) -> Result<()> {
         let output = |_: &_| columns;
         let mut reading = self.read(&output);
@@ -224,8 +224,8 @@ impl Morsel {
         while reading.fetch().await?
             && let Ok(place) = results.reserve().await
         {
-            if let Some((_, mut rows)) = reading.take_one().await? {
-                place.send(produce(&mut rows)?);
+            if let Some((candidate, mut rows)) = reading.take_one().await? {
+                place.send(produce(&self.candidates[candidate], &mut rows)?);
             }
             reading.permit = None;
         }

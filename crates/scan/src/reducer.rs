@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     Morsel, Result, Scan, Scatter, Step, aggregate::Aggregation, projection::Projection,
-    pruner::Candidate,
+    pruner::Candidate, row_cache::RowCache,
 };
 
 /// Turns each morsel into the items of a scan's stream.
@@ -62,12 +62,15 @@ impl Reducer for Batcher {
         match self {
             Self::Rows(projection) => {
                 let interrupt = morsel.scan.query.interrupt.clone();
-                let project = |rows: &mut _| match morsel.step {
-                    Step::List => morsel.list_matches(rows),
-                    _ => projection.project(rows, &interrupt),
+                let project = |rows: &mut _| projection.project(rows, &interrupt);
+                let cache = RowCache::of(&morsel.scan);
+                let produce = |candidate: &_, rows: &mut _| match (morsel.step, &cache) {
+                    (Step::List, _) => morsel.list_matches(rows),
+                    (_, Some(cache)) => cache.get_or_project(candidate, rows, project),
+                    (_, None) => project(rows),
                 };
                 morsel
-                    .send_each(&projection.columns, results, project)
+                    .send_each(&projection.columns, results, produce)
                     .await
             }
             Self::Groups(aggregation) => aggregation.deliver(morsel, results).await,
@@ -116,7 +119,7 @@ impl Reducer for WholeSpans {
 
     async fn deliver(&self, morsel: &Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
         morsel
-            .send_each(&self.0, results, |rows| Ok(rows.reader().spans()?))
+            .send_each(&self.0, results, |_, rows| Ok(rows.reader().spans()?))
             .await
     }
 }

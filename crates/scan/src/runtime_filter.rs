@@ -72,7 +72,7 @@ impl Reducer for TraceIds {
 
     async fn deliver(&self, morsel: &Morsel, results: &mpsc::Sender<Self::Item>) -> Result<()> {
         morsel
-            .send_each(&[Column::Fixed(Fixed::TraceId)], results, |rows| {
+            .send_each(&[Column::Fixed(Fixed::TraceId)], results, |_, rows| {
                 let ids = rows.column(&Column::Fixed(Fixed::TraceId))?;
                 Ok(ids
                     .as_fixed_size_binary()
