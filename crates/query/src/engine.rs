@@ -39,6 +39,7 @@ use crate::{
 
 mod answering;
 pub mod purge;
+mod repeats;
 mod sharing;
 mod sizes;
 
@@ -150,6 +151,8 @@ struct Asker {
     stale_snapshot: Option<Arc<OnceLock<SnapshotNumber>>>,
     reliance_on_now: Option<Arc<OnceLock<Reliance>>>,
     log: Option<Arc<RequestLog>>,
+    /// Only of a search that others are likely to make too.
+    run: Option<repeats::Run>,
 }
 
 struct Inner {
@@ -164,6 +167,7 @@ struct Inner {
     admitted: Arc<FairPool>,
     running: Arc<FairSemaphore>,
     groups: sharing::Groups<Table>,
+    repeats: repeats::Repeats,
     _prefetch: AbortOnDropHandle<()>,
     _window: AbortOnDropHandle<()>,
     _erasing: AbortOnDropHandle<()>,
@@ -303,6 +307,7 @@ impl Engine {
                 slow_query: config.slow_query,
                 runtime_filter_bytes: config.memory_bytes / 32,
                 groups: Default::default(),
+                repeats: Default::default(),
                 admitted: FairPool::new(QUERIES_MAX),
                 running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
             }),
@@ -320,6 +325,7 @@ impl Engine {
             stale_snapshot: Some(Arc::default()),
             reliance_on_now: Some(Arc::default()),
             log: Some(RequestLog::begin()),
+            run: None,
         };
         Self(self.0.clone(), asker)
     }

@@ -255,6 +255,10 @@ impl Admitted<'_> {
             partial_at,
         );
         query.charge_to(inner.resources.scheduler.open_account_with(waits.clone()));
+        if let Some(run) = &asker.run {
+            query.account.inherit_age(run.waited);
+            (query.account).defer(inner.repeats.deferral(run).min(timeout / 4));
+        }
         if let Some(regexes) = &asker.regexes {
             query.regexes = regexes.clone();
         }
@@ -291,6 +295,10 @@ impl Admitted<'_> {
             never = show => never,
             value = AssertUnwindSafe(work(session.clone())).catch_unwind() => value,
         };
+        if let Some(run) = &asker.run {
+            let cpu = query.account.used() + query.on_peers.lock().cpu;
+            inner.repeats.charge(run, cpu);
+        }
         let bug = |_| Err(QueryError::Internal("see this node's log".to_owned()));
         (query, value.unwrap_or_else(bug))
     }

@@ -21,7 +21,7 @@ use stratum_plan::ScanRequest;
 use stratum_scan::{Pick, Result};
 use tokio::time::{Instant, timeout};
 
-use super::{Answer, Answering, Engine, QueryOptions};
+use super::{Answer, Answering, Engine, QueryOptions, repeats::Run};
 use crate::session::Table;
 
 /// The groups of equal scans that are under way.
@@ -46,9 +46,10 @@ impl Engine {
             return self.scan(tenant, request, options);
         };
         let wait_max = options.timeout / 4;
-        let run = move |waited| {
-            let timeout = options.timeout.saturating_sub(waited);
-            self.scan(tenant, request, QueryOptions { timeout, ..options })
+        let run = move |waited| async move {
+            let (mut engine, timeout) = (self.clone(), options.timeout.saturating_sub(waited));
+            engine.1.run = Some(Run::new(tenant, &request, waited));
+            (engine.scan(tenant, request, QueryOptions { timeout, ..options })).await
         };
         Box::pin(self.0.groups.answer(key, wait_max, run))
     }
