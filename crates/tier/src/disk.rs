@@ -237,9 +237,16 @@ fn create_in(dir: &Path, free_bytes_min: u64) -> io::Result<File> {
 
 #[cfg(target_os = "linux")]
 fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> Option<()> {
-    use rustix::io::{ReadWriteFlags, preadv2};
+    use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
+    use rustix::io::{Errno, ReadWriteFlags, preadv2};
     let (length, buffers) = (bytes.len(), &mut [io::IoSliceMut::new(bytes)]);
-    (preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length)).then_some(())
+    match preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) {
+        // A tmpfs refuses that flag, though it has no disk to wait for.
+        Err(Errno::OPNOTSUPP) if fstatfs(file).ok()?.filesystem_type() == TMPFS_MAGIC => {
+            file.read_exact_at(bytes, offset).ok()
+        }
+        read => (read == Ok(length)).then_some(()),
+    }
 }
 
 /// Only Linux has a read that never waits.

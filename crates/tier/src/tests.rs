@@ -221,3 +221,15 @@ async fn the_loss_of_an_object_is_reported_though_its_copy_answers() {
     let reported = [lost, sound].map(|it| cluster.bucket.has_reported_loss_of(&it));
     assert_eq!(reported, [true, false]);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_on_a_tmpfs_is_read_on_the_callers_thread() {
+    let mut cluster = Cluster::new().await;
+    let node = cluster.node("/dev/shm".into()).await;
+    cluster.commit(1, 1000).await;
+    cluster.until_served(&node, 1).await;
+    let (object, bytes) = &cluster.objects[0];
+    let read = stratum_store::Tier::read_at_once(&*node.tier, object, &[Extent::of(0, bytes)]);
+    assert_eq!(read, Some(vec![bytes.clone()]));
+}
