@@ -111,6 +111,7 @@ impl RemoteTasks {
             });
         remote_scan.account.expect_in_all(task.query_cpu);
         remote_scan.account.inherit_age(task.query_age);
+        remote_scan.account.defer(task.query_deferral);
         // No other node can do the window's work cheaply, so that is never refused.
         let memory = (task.window_files.is_empty()).then(|| self.admit(&remote_scan, &task));
         if let Some(None) = memory {
@@ -122,6 +123,7 @@ impl RemoteTasks {
             query_bytes,
             query_cpu: _,
             query_age: _,
+            query_deferral: _,
             runtime_filter: _,
             time_left: _,
             splits,

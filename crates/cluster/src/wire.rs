@@ -34,6 +34,8 @@ pub struct Task {
     pub query_cpu: Duration,
     /// The more that is, the higher its priority.
     pub query_age: Duration,
+    /// So much of that does not count.
+    pub query_deferral: Duration,
     pub runtime_filter: Option<RuntimeFilter>,
     pub time_left: Duration,
     pub splits: Vec<Split>,
@@ -42,7 +44,7 @@ pub struct Task {
     /// Or else segments of a summary, which it is to add up.
     pub segments: Option<Arc<SegmentTask>>,
 }
-message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 8 window_files, 30 segments });
+message!(Task { 1 tenant, 2 request, 3 query_bytes, 4 runtime_filter, 5 time_left, 6 splits, 7 query_cpu, 20 query_age, 21 query_deferral, 8 window_files, 30 segments });
 
 impl Task {
     /// With no work yet. As it is, it only asks whether the peer is alive.
@@ -53,6 +55,7 @@ impl Task {
             query_bytes: 0,
             query_cpu: query.account.size(),
             query_age: query.account.age(),
+            query_deferral: query.account.deferral(),
             runtime_filter: None,
             time_left: query.deadline - Instant::now(),
             splits: Vec::new(),
