@@ -9,13 +9,14 @@ use std::{collections::HashMap, time::Duration};
 
 use parking_lot::Mutex;
 use stratum_model::{Digest, Tenant, TimeRange};
-use stratum_plan::ScanRequest;
+use stratum_plan::{Predicate, ScanRequest};
 use tokio::time::Instant;
 
 /// Long enough to span a dashboard's refreshes.
 const HALF_LIFE: Duration = Duration::from_secs(30);
 const FORGOTTEN_AFTER: Duration = Duration::from_mins(2);
-const DEFERRAL_PER_CPU: u32 = 16;
+/// Most panels take a few milliseconds, and fill the cores by their number. At 16 they kept their places.
+const DEFERRAL_PER_CPU: u32 = 128;
 const DEFERRAL_MAX: Duration = Duration::from_secs(4);
 /// Further searches are never deferred.
 const SEARCHES_MAX: usize = 8192;
@@ -39,11 +40,12 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub fn new(tenant: &Tenant, request: &ScanRequest, waited: Duration) -> Self {
+    /// `None` if it has no filter. Such a search recurs because everyone begins with it.
+    pub fn new(tenant: &Tenant, request: &ScanRequest, waited: Duration) -> Option<Self> {
         let TimeRange { min, max } = request.times;
         let timeless = request.timeless().encode();
         let search = Digest::of((tenant, timeless, max.abs_diff(min).checked_ilog2()));
-        Self { search, waited }
+        (request.predicate != Predicate::TRUE).then_some(Self { search, waited })
     }
 }
 
@@ -82,25 +84,25 @@ impl Usage {
 #[cfg(test)]
 mod tests {
     use stratum_model::{HOUR, Signal};
-    use stratum_plan::{Output, Predicate};
+    use stratum_plan::Output;
     use tokio::time::advance;
 
     use super::*;
 
     fn run(tenant: &str, first_hour: i64, hours: i64) -> Run {
         let (min, max) = (first_hour * HOUR, (first_hour + hours) * HOUR);
-        let (all, rows) = (Predicate::all([]), Output::Rows(Vec::new()));
-        let request = ScanRequest::new(Signal::Logs, TimeRange { min, max }, all, rows);
-        Run::new(&tenant.parse().unwrap(), &request, Duration::ZERO)
+        let (filter, rows) = (Predicate::Or(Vec::new()), Output::Rows(Vec::new()));
+        let request = ScanRequest::new(Signal::Logs, TimeRange { min, max }, filter, rows);
+        Run::new(&tenant.parse().unwrap(), &request, Duration::ZERO).unwrap()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_search_is_deferred_by_what_its_repeats_have_lately_cost() {
         let repeats = Repeats::default();
         let millis = |run: Run| repeats.deferral(&run).as_millis();
-        for (hour, expected) in (0..).zip([0, 0, 1600, 3200, 4000]) {
+        for (hour, expected) in (0..).zip([0, 0, 1280, 2560, 3840, 4000]) {
             assert_eq!(millis(run("shop", hour, 1)), expected);
-            repeats.charge(&run("shop", hour, 1), Duration::from_millis(100));
+            repeats.charge(&run("shop", hour, 1), Duration::from_millis(10));
         }
         assert_eq!(millis(run("bank", 0, 1)), 0);
         assert_eq!(millis(run("shop", 0, 24)), 0);

@@ -48,7 +48,7 @@ impl Engine {
         let wait_max = options.timeout / 4;
         let run = move |waited| async move {
             let (mut engine, timeout) = (self.clone(), options.timeout.saturating_sub(waited));
-            engine.1.run = Some(Run::new(tenant, &request, waited));
+            engine.1.run = Run::new(tenant, &request, waited);
             (engine.scan(tenant, request, QueryOptions { timeout, ..options })).await
         };
         Box::pin(self.0.groups.answer(key, wait_max, run))

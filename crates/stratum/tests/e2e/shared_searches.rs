@@ -77,8 +77,8 @@ async fn a_search_is_deferred_only_once_it_keeps_recurring() {
         eventually("it is logged", logged, |it| *it == searches).await;
         bed.log(0).matches("deferred_ms").count()
     };
-    for (searches, query) in (1..).zip(["one", "two", "three", "one"]) {
+    for (searches, query) in (1..).zip(["one", "two", "three", "one", "", "", ""]) {
         assert_eq!(deferred_after(query, searches).await, 0);
     }
-    assert_eq!(deferred_after("one", 5).await, 1);
+    assert_eq!(deferred_after("one", 8).await, 1);
 }
