@@ -54,9 +54,10 @@ A window is now given up only after five minutes of failures. The price is that 
 
 **One reply counted too many records as equal to stored ones.** In seed 73003, a late retry of cut blocks, across a takeover, was told of 122 where its other tries were told of 0 to 6. That was 1 of 6,536 replies, and nothing was lost or doubled. The cause is not known.
 
-**A bulk request's retryable 429 is logged as "refused an export for good".** The client is told rightly. Not fixed.
+**A bulk request's retryable 429 is logged as "refused an export for good".** It was counted as dropped too, which raised `StratumDataDropped`. The client was told rightly.
+The shipped alerts also left lines, Loki's pushes and bulk requests out of the writes, and took a refused line for a failed query. Both are fixed.
 
-## The last runs
+## The first thousand faults
 
 Ten runs of the checker and one of the recorder shared 11 cores, once each, on 34ae8308. The build was a release, with the catalog, the API and the query engine little optimised. Later commits, among them changes to admission, were not run.
 Each had `--rate 500 --faults 400 --stop-after 780s`. *Quick* stands for 20 short kinds of fault: kills, partitions, clocks, caches and the bucket's errors. The machine's load reached 395 in their fourth minute.
@@ -77,7 +78,7 @@ The other tenants added 11,378 panels, 8,072 censuses, 6,674 uses of a limited k
 | 74008 | oddities, quick, `--shippers`, and the servers' own thresholds for fan-out and the window | 131 | passed |
 | 74009 | mixed, `--shippers --backups` | 83 | **failed** `DamageNamed` |
 
-None of the four is fixed, and none was run again.
+This is what was known of the four at first. [Their causes](#the-causes-of-the-four-failures) were found later.
 
 - **`Erased`.** Four of 395 purges were still only `removed` two minutes after the load had stopped. The cause was not established.
 - **`Recovers`.** After a rolling restart, at the peak of the machine's load, few writes were acked for 150 s, and none for 60. Leaders kept losing their leases, and nodes said that the bucket did not answer, while clients retried up to 200 times a second.
@@ -98,6 +99,76 @@ The recorder had the new seed 740156, at 4,000 records a second in place of its 
 | with both fixes | 5, 73101, 73102, 73105, 73107; 8 twice, once on a single core | passed |
 | unlanded builds, from before the clock's fix | 73204, 73301, 73304 | passed |
 | one from before both fixes | 73201 | **failed** `Fires`, 17 of 308, with no wrong clock near. Its logs were deleted before the cause was confirmed |
+
+## The causes of the four failures
+
+Their histories were gone, so each was made again. `Rejections` is told in [ledger.md](ledger.md).
+
+### `Erased`: a PUT that arrived late
+
+The API says `removed` both while summaries are derived again and while the leader waits for the last old object to go. One such object is the copy of an old commit, since a small file can travel inside it.
+A PUT of a copy can time out, be repeated, be superseded and deleted, and only then arrive. The leader did not look for copies that it believed deleted, though the erasure's own listing saw one.
+So **no later purge was erased until another node led.** During a run the next takeover hid that. But the 77th and last fault of seed 74000 was `store-hangs`.
+
+That listing now has the next sweep remove what it saw. The test is `a_commits_copy_that_arrives_late_holds_up_no_erasure`.
+
+| `--removals --id-window 0s --kinds store-hangs --faults 1`, seeds 75001 to 75003 | purges that stayed `removed` |
+|---|---|
+| before | 2 of 7, 3 of 5 and 1 of 8 |
+| after | none of 20. Runs this short are vacuous for expiry by rule |
+
+Seed 74000 itself, run again without the fix, got through 113 faults, and so ended on another. It erased all 415 purges, and failed `DamageNamed`.
+Its logs showed a second way to hold up every purge: **a full cache disk.** The cache's library writes to each block as it forgets its entries. When that failed, the files were never truncated, and the node emptied its caches again at every tick. They are now truncated regardless.
+
+A wrong guess was that compactors had set a file aside, since a job that is overtaken leaves its doubtful setback behind. But the next job that succeeds clears that, and an old purge that waited would have held up hundreds, not four.
+
+### `Recovers`: starvation, and no collapse
+
+A collapse under retries would outlast its trigger. So seed 74001's clients and rolling restarts were run on two cores, once, beside busy loops that came and went.
+
+| seconds | | acks a second | answers a second |
+|---|---|--:|--:|
+| 0 to 40 | no loops | 24 | 22 |
+| 50 to 110 | 80 loops. Tries rose to 84 a second | 0 | 0 |
+| 110 to 140 | no loops | 49 | 8 |
+| 140 to 150 | | 27 | 32 |
+| 160 to 200 | 4 loops | 25 | 3 |
+| 200 to 250 | 4 loops, and most nodes paused until 245 s. Tries rose to 100 a second | 11 | 2 |
+| 250 to 270 | 4 loops | 58 | 0 |
+| 270 to 300 | 4 loops | 28 | 3 |
+
+Acks came back within ten seconds, at twice their usual rate, and the backlog was gone within 30 s. That held with the four loops still running, where a collapse would have been likeliest. Nothing was changed.
+The run kept every promise but `Handover`: three nodes that were starved or paused as they drained took over 30 s. These requests are small, so it says nothing of [floods of large ones](admission.md).
+
+### `DamageNamed`: queries yield to other programs too
+
+**This one is explained, and not fixed.** The table above shows it: four loops cost no acks, and nearly nine answers in ten. A node puts its queries below its writes by niceness, and that also puts them below every other program in the node's scheduling group.
+The counts that timed out in seed 74000 had 40 to 210 ms of CPU in the node, which took about ten times as long, and waited 2 to 4 s for a SQL worker of the same niceness.
+
+Linux divides the processor between cgroups, or else between sessions, before it looks at niceness. Seed 74009 was run twice at once, with only damage and overloads, on six cores that compilers also used:
+
+| | queries that timed out, outside the overloads | `DamageNamed` |
+|---|--:|---|
+| in the compilers' session | 329 of 3,222 | **failed** |
+| in its own | 212 of 3,863 | held |
+
+That is one pair, and the second still shared its session with its own bucket and clients. Both failed `NoOrphans`, most likely since I gave them `--settle 10s` in place of three minutes.
+
+None of the ways out was built. A process without privileges cannot raise its writes in place of lowering its queries, or take a niceness back when writes are few. A node that starts its own session no longer gets Ctrl-C. And without niceness, [acks wait behind reads](overload.md).
+A session for each fault test would make the tests pass more often, and help no user.
+
+## More attacks
+
+**Alert rules on odd measures.** Two real nodes ran 45 rules, and one node was killed meanwhile. The fields held text, booleans, lists, NaN, infinities, numbers as text, and mixtures. `max(service)` and every other measure that met no number raised `StratumRuleFailed` at the webhook.
+Groups such as `1` and `"1"` were counted together, and no notification came twice. Two rules stay `ok` where a user might expect otherwise: a ratio whose divisor is 0, and an average of text that a later `where` filters.
+
+**Exact bounds from cached matches.** Three nodes held 1.16M logs of half a minute. Eight clients asked nine searches between random rows' times, as histograms, tables and rows, through late arrivals, two purges, a kill, and a retention rule that was set and undone.
+All 5,883 answers equalled a count of what was sent. Of those, 412 used cached lists.
+
+**Recoveries among purges.** Seeds 75011 and 75012 had `--removals --alerts --shippers --backups --id-window 0s --id-shards 3` and 20 faults, among them four lost catalogs, each recovered, and three full cache disks. All 252 purges were erased, and no record came back.
+Seed 75011 **failed** `Restores`: one count of a restored backup timed out, before the first fault. Over nine queries in ten of both clusters failed just then, on cores that compilers also used.
+
+**A test that failed now and then.** `month::a_lost_index_…` counts a query's GETs of data files on a restarted node. That node also led, and a new leader reads ids from the flushed files just as it turns ready: 24 GETs, of which any number were counted. The catalog now has a node of its own there, and no assertion changed.
 
 ## Why `Recovers` timed out on a busy machine
 
