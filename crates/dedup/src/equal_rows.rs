@@ -1,6 +1,7 @@
 //! Which stored rows equal those of a request, for the times at which its ids may be gone.
 //!
-//! 1. [`Identity::rows_to_find`] tells which of its rows lie within the [`IdHorizon`].
+//! 1. [`Identity::rows_to_find`] tells which of its rows lie within the [`IdHorizon`]. It adds the logs that
+//!    a block has more often than its stored ids account for, whatever their age. Those are only counted.
 //! 2. The caller reads the stored rows of their services and times. It turns those, and the request's
 //!    own, back into records as they were sent, and takes the [`Fingerprint`] of each.
 //! 3. [`EqualRows`] counts the stored ones, and notes in the identity which of its rows have equals.
@@ -21,8 +22,9 @@ use stratum_model::{
 };
 
 use crate::{
-    IdHorizon, Identity, Shape,
+    IdHorizon, Identity, Ids, Known, Part, Shape,
     digest::{Hasher, Tag},
+    ledger::Ledger,
     record_ids::{OriginHashes, UID_KEY, value_of},
 };
 
@@ -191,7 +193,10 @@ impl EqualRows {
                 may_lack_any_id,
             })
         });
-        request.equal_rows = equal.collect();
+        let (mut equal, late) = (equal.collect_vec(), request.late_rows(horizon));
+        request.counted_rows = equal.iter().map(|it| (it.row, it.stored)).collect();
+        equal.retain(|it| late.binary_search(&it.row).is_ok());
+        request.equal_rows = equal;
     }
 }
 
@@ -240,7 +245,7 @@ impl BlockTimes {
 impl Identity {
     /// Must come before its ids are asked about again. A recovery may have given those rows up since.
     pub fn forget_equal_rows(&mut self) {
-        self.equal_rows = Vec::new();
+        (self.equal_rows, self.counted_rows) = (Vec::new(), Vec::new());
     }
 
     /// Those on which it depends whether a piece of a stored block is certain, in order. No two
@@ -262,8 +267,7 @@ impl Identity {
             })
         };
         let mut gaps = Vec::new();
-        let blocks = (self.parts.iter()).filter(|it| matches!(it.shape, Shape::Block { .. }));
-        for rows in blocks.map(|it| &it.rows) {
+        for rows in self.blocks().map(|it| &it.rows) {
             let place = |row| self.equal_rows.partition_point(|it| it.row < row);
             let equal = &self.equal_rows[place(rows.start)..place(rows.end)];
             let has_twins = || !equal.iter().map(|it| it.fingerprint).all_unique();
@@ -276,8 +280,38 @@ impl Identity {
         gaps
     }
 
+    /// The rows for which the `known` ids do not suffice, in order.
+    pub fn rows_to_find(&self, known: &Known) -> Vec<u32> {
+        let late = self.late_rows(known.horizon).into_iter();
+        late.merge(self.rows_to_count(&known.stored))
+            .dedup()
+            .collect()
+    }
+
+    /// The first row of each log that lies under a `stored` pair, and that its block has more often than ids show.
+    fn rows_to_count(&self, stored: &Ids) -> Vec<u32> {
+        if self.twins.is_empty() || stored.is_empty() {
+            return Vec::new();
+        }
+        let is_stored = |part: &&Part| stored[part.kind].contains(part.id);
+        let pairs = self.parts.iter().filter(|it| it.shape == Shape::Pair);
+        let pairs = Vec::from_iter(pairs.filter(is_stored).map(Part::range));
+        let mut ledger = Ledger::new(self.rows.len(), &self.twins);
+        ledger.show_pairs(&pairs, |row| self.rows[row].names_itself);
+        let whole = self.blocks().filter(is_stored);
+        let whole = AHashSet::from_iter(whole.map(|it| self.block_of(it.range().start)));
+        let is_in_doubt = |twins: &&[(u32, u32)]| {
+            let first = twins[0].0 as usize;
+            (1..twins.len() as u32).contains(&ledger.copies(first))
+                && !self.rows[first].is_stamped
+                && !whole.contains(&self.block_of(first))
+        };
+        let of_logs = self.twins.chunk_by(|a, b| a.0 == b.0);
+        of_logs.filter(is_in_doubt).map(|it| it[0].0).collect()
+    }
+
     /// The rows that may be stored under ids which a look-up with this `horizon` has missed, in order.
-    pub fn rows_to_find(&self, horizon: IdHorizon) -> Vec<u32> {
+    pub fn late_rows(&self, horizon: IdHorizon) -> Vec<u32> {
         let IdHorizon { expired, lost, .. } = horizon;
         let before = expired.join(lost).before;
         if self.request.is_none() || self.rows.iter().all(|row| row.time >= before) {
@@ -306,8 +340,7 @@ impl Identity {
     /// The rows to find need only be sought in files that have rows of this version or an earlier one. So a
     /// backlog is not compared with itself.
     ///
-    /// But a log that occurs twice in its block may be known by ids in one place and by rows in the other.
-    /// Only a count of all its rows tells whether those are two.
+    /// But of a log that occurs twice in its block, only a count of all its rows tells how many are stored.
     pub fn newest_version_to_read(&self, horizon: IdHorizon) -> Version {
         match self.twins.is_empty() {
             true => horizon.expired.join(horizon.lost).version,

@@ -17,8 +17,9 @@
 //! own. *Legacy* ids are weak, and only ever make repeats of a legacy file's rows.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     iter::repeat,
+    num::NonZeroU32,
     ops::{Range, RangeInclusive},
 };
 
@@ -29,7 +30,8 @@ use stratum_wire::{Error, convert, message};
 
 use crate::{
     Id, IdKind, IdSet, Identity, Ids, Part, Receipt, Selection, Shape,
-    evidence::{Row, has_certain_times, has_identity, may_match_by_chance, runs_of, spare_surplus},
+    evidence::{Row, has_certain_times, has_identity, may_match_by_chance, runs_of},
+    ledger::{Fate, Ledger},
     set::{join_hashes, split_hashes, steps, sums},
 };
 
@@ -378,19 +380,9 @@ impl FileIds {
                 .collect()
         };
         self.added = Some(Ids::from_fn(new));
-        let mut held = HeldRows::of_ids_in(std::slice::from_ref(self), Nanos::MIN);
-        for request in &self.requests {
-            let mut twins = Twins::default();
-            for part in (request.strong_ids()).filter(|it| stored[it.kind].contains(it.id)) {
-                let of_id = held.by_id.entry((part.kind, part.id)).or_default();
-                for (_, place) in request.places(part, &mut twins) {
-                    of_id.resize(of_id.len().max(place + 1), true);
-                }
-            }
-        }
         let mut repeats = Vec::new();
         for request in &mut self.requests {
-            let left_out = held.held_of(request);
+            let left_out = request.rows_left_out_by(stored);
             if left_out.contains(&true) {
                 request.kept = left_out.iter().map(|it| !it).collect();
             }
@@ -509,6 +501,7 @@ impl FileIds {
             let is_sound = |part: &Part| {
                 part.rows.start <= part.rows.end
                     && part.rows.end <= request.rows
+                    && (part.shape != Shape::Pair || !part.rows.is_empty())
                     && (has_details || !needs_details(part))
                     && (part.shape != Shape::Sorted
                         || part.range().end <= request.ranks_under(part).len())
@@ -517,7 +510,7 @@ impl FileIds {
             let mut ranks = request.ranks.iter().chain(&request.former_ranks);
             let is_sound = [0, request.rows as usize].contains(&request.kept.len())
                 && ranks.all(|&rank| (rank as usize) < records)
-                && request.twins.iter().all(|it| it.1 < request.rows)
+                && request.twins.iter().all(|it| it.0.max(it.1) < request.rows)
                 && request.all_ids().all(is_sound);
             let left_out = request.kept.iter().filter(|is_kept| !**is_kept).count();
             is_sound.then(|| u64::from(request.rows) - left_out as u64)
@@ -625,10 +618,22 @@ impl Twins {
     }
 }
 
-/// For each of some ids: at which of its places the files that were added hold a row.
+/// Tells the rows of the files that were added from each other. If two got the same number, they would
+/// count as one copy, and a repeat would be kept.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct RowNumber(NonZeroU32);
+
+impl RowNumber {
+    fn new(number: u64) -> Self {
+        Self(NonZeroU32::new(number as u32).unwrap_or(NonZeroU32::MAX))
+    }
+}
+
+/// For each of some ids: which row the files that were added hold at each of its places.
 pub struct HeldRows {
     dropped_before: Nanos,
-    by_id: HashMap<(IdKind, Id), Vec<bool>>,
+    by_id: HashMap<(IdKind, Id), Vec<Option<RowNumber>>>,
+    rows_added: u64,
 }
 
 impl HeldRows {
@@ -640,6 +645,7 @@ impl HeldRows {
         Self {
             dropped_before,
             by_id: parts.map(|it| ((it.kind, it.id), Vec::new())).collect(),
+            rows_added: 0,
         }
     }
 
@@ -657,11 +663,12 @@ impl HeldRows {
             .collect();
         let mut repeats = Vec::new();
         for (request, held) in file.requests.iter().zip(held) {
-            let yields = latest.outdated_rows(request);
+            let (yields, first_number) = (latest.outdated_rows(request), self.rows_added);
+            self.rows_added += u64::from(request.rows);
             repeats.extend(
                 (0..held.len())
                     .filter(|&row| request.is_kept(row))
-                    .map(|row| held[row] || yields[row]),
+                    .map(|row| held[row].is_some() || yields[row]),
             );
             if request.receipt.newest_row < self.dropped_before {
                 continue;
@@ -681,42 +688,101 @@ impl HeldRows {
                         && request.surplus.binary_search(&(row as u32)).is_ok();
                     let is_here =
                         request.is_kept(row) && !is_gone(row) && !is_surplus && !yields[row];
-                    of_id.resize(of_id.len().max(place + 1), false);
-                    of_id[place] |= held[row] || is_here;
+                    let own = is_here.then(|| RowNumber::new(first_number + row as u64));
+                    of_id.resize(of_id.len().max(place + 1), None);
+                    of_id[place] = of_id[place].or(held[row]).or(own);
                 }
             }
         }
         repeats
     }
 
-    fn held_of(&self, request: &RequestIds) -> Vec<bool> {
-        let known = request.strong_ids().filter_map(|part| {
-            let of_id = self.by_id.get(&(part.kind, part.id))?;
-            (!of_id.is_empty()).then_some((part, of_id))
+    /// For each row of the request, a row of an added file that it repeats.
+    fn held_of(&self, request: &RequestIds) -> Vec<Option<RowNumber>> {
+        let of_id = |part: &Part| {
+            self.by_id
+                .get(&(part.kind, part.id))
+                .map_or(&[][..], |it| it)
+        };
+        let (mut ledger, mut held) = (request.ledger(), vec![None; request.rows as usize]);
+        let first_twins = HashMap::<_, _>::from_iter(request.twins.iter().map(|it| (it.1, it.0)));
+        let mut copies = HashMap::<_, HashSet<_>>::new();
+        let is_known = |part: &Part| !of_id(part).is_empty();
+        request.visit_matches(is_known, |part, row, place| {
+            let Some(&Some(number)) = of_id(part).get(place) else {
+                return;
+            };
+            claim(&mut ledger, part, row);
+            held[row].get_or_insert(number);
+            let count = first_twins.get(&(row as u32)).map_or(1, |first| {
+                let copies = copies.entry(first).or_default();
+                copies.insert(number);
+                copies.len()
+            });
+            ledger.show(row, count as u32);
         });
-        let pairs = known.clone().filter(|(part, _)| part.shape == Shape::Pair);
-        let mut is_in_piece = vec![false; request.rows as usize];
-        let mut pairs = pairs.map(|(part, _)| part.range()).collect_vec();
-        pairs.sort_by_key(|it| (it.start, it.end));
-        let runs = runs_of(pairs.clone(), &request.scattered_pairs);
-        for piece in runs.filter(|run| has_identity(&request.details.0[run.clone()])) {
+        let fates = std::iter::zip(ledger.settle(0..held.len()), held);
+        fates
+            .map(|(fate, held)| held.filter(|_| fate != Fate::Kept))
+            .collect()
+    }
+}
+
+fn claim(ledger: &mut Ledger, part: &Part, row: usize) {
+    match part.shape {
+        Shape::Pair => ledger.claim(row, Fate::Retry),
+        _ => ledger.claim_own_copy(row, Fate::Retry),
+    }
+}
+
+impl RequestIds {
+    /// For each row, whether it is a repeat as far as the `stored` ids alone show.
+    fn rows_left_out_by(&self, stored: &Ids) -> Vec<bool> {
+        let is_known = |part: &Part| stored[part.kind].contains(part.id);
+        let mut ledger = self.ledger();
+        ledger.show_pairs(&self.pairs(is_known), |row| {
+            self.details.0[row].names_itself
+        });
+        self.visit_matches(is_known, |part, row, _| claim(&mut ledger, part, row));
+        let fates = ledger.settle(0..self.rows as usize);
+        fates.into_iter().map(|it| it != Fate::Kept).collect()
+    }
+
+    fn ledger(&self) -> Ledger {
+        Ledger::new(self.rows as usize, &self.twins)
+    }
+
+    /// The rows of each pair that `is_known`, in order.
+    fn pairs(&self, is_known: impl Fn(&Part) -> bool) -> Vec<Range<usize>> {
+        let pairs = self
+            .strong_ids()
+            .filter(|it| it.shape == Shape::Pair && is_known(it));
+        pairs
+            .map(Part::range)
+            .sorted_by_key(|it| (it.start, it.end))
+            .collect()
+    }
+
+    /// Visits each row of each part that `is_known`, with its place there. A pair counts only within a run that
+    /// has an identity, and not for a record that names itself.
+    fn visit_matches(
+        &self,
+        is_known: impl Fn(&Part) -> bool,
+        mut visit: impl FnMut(&Part, usize, usize),
+    ) {
+        let (details, mut is_in_piece) = (&self.details.0, vec![false; self.rows as usize]);
+        let runs = runs_of(self.pairs(&is_known), &self.scattered_pairs);
+        for piece in runs.filter(|run| has_identity(&details[run.clone()])) {
             is_in_piece[piece].fill(true);
         }
-        let [mut held, mut by_pairs] = [(); 2].map(|()| vec![false; request.rows as usize]);
         let mut twins = Twins::default();
-        for (part, of_id) in known {
-            for (row, place) in request.places(part, &mut twins) {
-                let is_held = of_id.get(place) == Some(&true);
-                match part.shape {
-                    Shape::Pair => by_pairs[row] |= is_held && is_in_piece[row],
-                    _ => held[row] |= is_held,
+        for part in self.strong_ids().filter(|it| is_known(it)) {
+            for (row, place) in self.places(part, &mut twins) {
+                if part.shape != Shape::Pair || (is_in_piece[row] && !details[row].names_itself) {
+                    visit(part, row, place);
                 }
             }
         }
-        spare_surplus(&mut by_pairs, &pairs, &request.twins);
-        std::iter::zip(held, by_pairs)
-            .map(|it| it.0 || it.1)
-            .collect()
     }
 }
 

@@ -9,9 +9,11 @@
 //! 2. The ingester asks about the batch's [`Ids`]. The registrar of each [`Shard`] looks them up in
 //!    its [`IdIndex`], and gives the ingester [`Holds`] on those that are new.
 //! 3. Most ids are kept only for some hours. For records that lie within the answer's [`IdHorizon`], the
-//!    ingester looks for [`EqualRows`] in the data files.
+//!    ingester looks for [`EqualRows`] in the data files. It also counts there the copies of a log that its
+//!    block repeats, if ids leave their number in doubt.
 //! 4. From what is [`Known`], a [`Selection`] leaves out the rows that are stored, as far as the
-//!    rule in `evidence` allows. A request that meets another batch's hold waits.
+//!    rule in `evidence` allows and the `ledger` has a stored copy for each. A request that meets another
+//!    batch's hold waits.
 //! 5. The commit first claims the new ids. The registrars look them up again, and it is refused if any
 //!    is stored by now.
 //!
@@ -25,6 +27,7 @@ mod holds;
 mod horizon;
 mod id;
 mod index;
+mod ledger;
 mod matches;
 mod receipt;
 mod record_ids;

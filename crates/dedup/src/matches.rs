@@ -23,7 +23,7 @@ impl Known {
     pub fn may_repeat_rows(&self, identity: &Identity) -> bool {
         let mut has_match = false;
         self.visit_matches(identity, |_| has_match = true);
-        has_match || !identity.rows_to_find(self.horizon).is_empty()
+        has_match || !identity.rows_to_find(self).is_empty()
     }
 
     /// Visits every row that is under a stored id or has an equal, perhaps several times.

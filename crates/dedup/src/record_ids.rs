@@ -61,6 +61,8 @@ pub struct Identity {
     pub doubtful_rows: u32,
     /// In order. Empty unless stored rows have been searched.
     pub(crate) equal_rows: Vec<EqualRow>,
+    /// Each row of which that search has counted the stored copies, with their number. In order.
+    pub(crate) counted_rows: Vec<(u32, u32)>,
     pub(crate) has_idempotency_key: bool,
     /// See [`IdentityBuilder::require_certainty`].
     pub(crate) requires_certainty: bool,
@@ -68,6 +70,10 @@ pub struct Identity {
     /// In order.
     weak_blocks: Vec<deliveries::WeakBlock>,
     pub(crate) rows: Vec<Row>,
+    /// For each block that has rows, the row after its last.
+    block_ends: Vec<u32>,
+    /// For each row of a block that has pairs, a hash of its record. It ends with the last such row.
+    pub(crate) record_hashes: Vec<u64>,
     /// For each record that was too old or too new, the rows before it. Another try of the request
     /// may have a row for it.
     pub(crate) refused: Vec<u32>,
@@ -132,6 +138,24 @@ impl Identity {
         self.rows.len()
     }
 
+    /// The number of the row's block, among those that have rows.
+    pub(crate) fn block_of(&self, row: usize) -> usize {
+        self.block_ends.partition_point(|&end| end as usize <= row)
+    }
+
+    /// Those of `twins` that lie in the same block as the row.
+    pub(crate) fn twins_in_block_of(&self, row: usize) -> &[(u32, u32)] {
+        let before =
+            |block| (self.twins).partition_point(|it| self.block_of(it.0 as usize) < block);
+        let block = self.block_of(row);
+        &self.twins[before(block)..before(block + 1)]
+    }
+
+    /// The parts that are a [`Shape::Block`].
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = &Part> {
+        (self.parts.iter()).filter(|it| matches!(it.shape, Shape::Block { .. }))
+    }
+
     /// How many rows the sender must be told were not stored, if the whole request is left out.
     /// `told_before` is what the try that was stored was told.
     pub fn equal_rows_of_retry(&self, told_before: u32) -> u32 {
@@ -161,6 +185,9 @@ impl Identity {
     pub fn memory_bytes(&self) -> usize {
         capacity_bytes(&self.parts)
             + capacity_bytes(&self.equal_rows)
+            + capacity_bytes(&self.counted_rows)
+            + capacity_bytes(&self.block_ends)
+            + capacity_bytes(&self.record_hashes)
             + capacity_bytes(&self.weak_blocks)
             + capacity_bytes(&self.rows)
             + capacity_bytes(&self.refused)
@@ -295,11 +322,14 @@ impl IdentityBuilder {
                 parts: Vec::new(),
                 doubtful_rows: 0,
                 equal_rows: Vec::new(),
+                counted_rows: Vec::new(),
                 requires_certainty: false,
                 has_idempotency_key,
                 key_hash,
                 weak_blocks: Vec::new(),
                 rows: Vec::new(),
+                block_ends: Vec::new(),
+                record_hashes: Vec::new(),
                 refused: Vec::new(),
                 ranks: Vec::new(),
                 scattered_pairs: Vec::new(),
@@ -408,6 +438,7 @@ impl IdentityBuilder {
         self.block.records.shrink_to(LARGE_LIST);
         trim(&mut self.identity.parts);
         trim(&mut self.identity.rows);
+        trim(&mut self.identity.record_hashes);
         Ok(())
     }
 
@@ -437,6 +468,7 @@ impl IdentityBuilder {
         }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
+        self.identity.record_hashes.shrink_to_fit();
         self.identity.weak_blocks.shrink_to_fit();
         Ok(self.identity)
     }
@@ -484,6 +516,7 @@ impl IdentityBuilder {
             .all(|(row, record)| row.is_findable && record.has_time && record.is_accepted);
         self.add_aliases(block);
         let rows = self.take_accepted(block);
+        (self.identity.block_ends).extend((!rows.is_empty()).then_some(rows.end));
         self.note_weakness(
             rows.clone(),
             &block.rows,

@@ -4,20 +4,24 @@
 //! an earlier one.
 //!
 //! A row is left out if it is under an id that is already stored, or came in an earlier block of the
-//! same batch, and that id proves enough (`Shape`). Equal records of one block never cancel each
-//! other, nor do those of one request that has a key.
+//! same batch, and that id proves enough (`Shape`). It also takes a stored copy from the `ledger`. Equal
+//! records of one block never cancel each other, nor do those of one request that has a key.
 
 use std::{ops::Range, sync::Arc};
 
-use ahash::{AHashMap, AHashSet};
+use ahash::AHashMap;
 use stratum_wire::message;
 
 use crate::{
     Id, IdHorizon, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
-    evidence::{Row, has_identity, may_match_by_chance, runs_of, spare_surplus},
+    evidence::{Row, has_identity, may_match_by_chance, runs_of},
+    ledger::{Fate, Ledger},
 };
 
+mod added;
 mod by_rows;
+
+use added::AddedCopies;
 
 /// What the leader knows of the ids that an ingester is about to store.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -91,7 +95,7 @@ impl Selection {
         let mut batch = Batch {
             stored,
             seen: AHashMap::new(),
-            added: by_rows::Added::new(),
+            added: AddedCopies::of_logs_repeated_in(requests),
         };
         let (kept_rows, equal_rows) = (requests.iter().enumerate())
             .map(|(number, request)| batch.add(number, request))
@@ -137,16 +141,6 @@ fn distinct_ids(requests: &[&Identity]) -> Option<Ids> {
     are_distinct.then_some(ids)
 }
 
-/// What becomes of a row. Of two matches, the stronger counts.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Fate {
-    Kept,
-    /// Left out, on evidence that chance could explain.
-    Equal,
-    /// Left out for certain.
-    Retry,
-}
-
 impl Identity {
     fn fate_of_match(&self, evidence: &[Row]) -> Fate {
         if self.is_certain(evidence) {
@@ -157,32 +151,29 @@ impl Identity {
     }
 }
 
-/// Judges the rows that lie in pieces of stored blocks. Such a piece is a run of `known` pairs. Where
+/// Claims the rows that lie in pieces of stored blocks. Such a piece is a run of `known` pairs. Where
 /// logs of very different ages take turns, only halves of pairs may be known. Then the runs of a block
 /// that have one make a piece together.
-fn leave_out_pieces(request: &Identity, known: &[&Part], fates: &mut [Fate]) {
+fn claim_pieces(request: &Identity, known: &[&Part], ledger: &mut Ledger) {
     if known.is_empty() {
         return;
     }
     let (rows, mut known) = (&request.rows, known.to_vec());
     known.sort_by_key(|pair| (pair.rows.start, pair.rows.end));
     let pairs = Vec::from_iter(known.iter().map(|it| it.range()));
+    ledger.show_pairs(&pairs, |row| rows[row].names_itself);
     known.retain(|part| part.rows.len() == 1);
     let group_of_halves = |run: &Range<usize>| {
         let first = known.get(known.partition_point(|it| it.range().start < run.start))?;
         run.contains(&first.range().start).then_some(first.group)
     };
-    let runs = Vec::from_iter(runs_of(pairs.clone(), &request.scattered_pairs));
+    let runs = Vec::from_iter(runs_of(pairs, &request.scattered_pairs));
     let go_together =
         |a: &_, b: &_| group_of_halves(a).is_some_and(|it| group_of_halves(b) == Some(it));
-    let mut verdicts = vec![Fate::Kept; rows.len()];
-    let blocks = (request.parts.iter()).filter(|it| matches!(it.shape, Shape::Block { .. }));
-    let block_ends = Vec::from_iter(blocks.map(|it| it.range().end));
-    let block_of = |row: usize| block_ends.partition_point(|&end| end <= row);
-    let with_twins = AHashSet::from_iter(request.twins.iter().map(|it| block_of(it.1 as usize)));
+    let block_of = |row| request.block_of(row);
     for runs in runs.chunk_by(|a, b| block_of(a.start) == block_of(b.start)) {
         let pieces = runs.chunk_by(go_together);
-        let has_twins = with_twins.contains(&block_of(runs[0].start));
+        let has_twins = !request.twins_in_block_of(runs[0].start).is_empty();
         let may_be_chance = may_match_by_chance(pieces.clone().count(), has_twins);
         for piece in pieces {
             let places = piece.iter().cloned().flatten();
@@ -192,13 +183,8 @@ fn leave_out_pieces(request: &Identity, known: &[&Part], fates: &mut [Fate]) {
             }
             evidence.retain(|row| row.names_itself || !may_be_chance);
             let fate = request.fate_of_match(&evidence);
-            places.for_each(|at| verdicts[at] = fate);
+            places.for_each(|at| ledger.claim(at, fate));
         }
-    }
-    let mut is_matched = Vec::from_iter(verdicts.iter().map(|it| *it != Fate::Kept));
-    spare_surplus(&mut is_matched, &pairs, &request.twins);
-    for at in (0..rows.len()).filter(|&at| is_matched[at]) {
-        fates[at] = fates[at].max(verdicts[at]);
     }
 }
 
@@ -206,7 +192,7 @@ fn leave_out_pieces(request: &Identity, known: &[&Part], fates: &mut [Fate]) {
 struct Batch<'a> {
     stored: &'a Ids,
     seen: AHashMap<(IdKind, Id), Seen>,
-    added: by_rows::Added,
+    added: AddedCopies,
 }
 
 /// The number of a request in its batch, and a group in that.
@@ -226,11 +212,11 @@ impl Batch<'_> {
     /// Returns the request's entries for [`Selection::kept_rows`] and [`Selection::equal_rows`].
     fn add(&mut self, number: usize, request: &Identity) -> (Option<Vec<bool>>, u32) {
         let rows = &request.rows;
-        let mut fates = vec![Fate::Kept; rows.len()];
-        let mut leave_out = |range: Range<usize>, receipt: Option<Receipt>| {
+        let mut ledger = Ledger::new(rows.len(), &request.twins);
+        let mut claim = |range: Range<usize>, receipt: Option<Receipt>| {
             let fate = request.fate_of_match(&rows[range.clone()]);
             for at in range.filter(|&at| receipt.is_none_or(|it| it.covers(&rows[at]))) {
-                fates[at] = fates[at].max(fate);
+                ledger.claim_own_copy(at, fate);
             }
         };
         let widen = |receipt: Receipt, rows: &[Row]| receipt.with(rows, &request.accepted);
@@ -241,7 +227,7 @@ impl Batch<'_> {
                 .1
         });
         if earlier.is_some() {
-            leave_out(0..rows.len(), earlier);
+            claim(0..rows.len(), earlier);
         }
         let mut known_pairs = Vec::new();
         let mut told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
@@ -253,18 +239,20 @@ impl Batch<'_> {
             let known = self.meet(part.kind, part.item(rows), (number, part.group), widen);
             match (known, part.shape) {
                 (None, _) => {}
-                (Some(_), Shape::Named) => leave_out(part.range(), None),
+                (Some(_), Shape::Named) => claim(part.range(), None),
                 (Some(_), Shape::Pair) => known_pairs.push(part),
                 (Some((_, receipt)), Shape::Block { .. } | Shape::Sorted) => {
                     told_before = told_before.max(receipt.map_or(0, |it| it.notes.equal_rows));
-                    leave_out(part.range(), receipt)
+                    claim(part.range(), receipt)
                 }
             }
         }
-        leave_out_pieces(request, &known_pairs, &mut fates);
+        claim_pieces(request, &known_pairs, &mut ledger);
         if !request.equal_rows.is_empty() {
-            by_rows::leave_out(request, &known_pairs, &mut self.added, &mut fates);
+            by_rows::claim(request, &known_pairs, &mut ledger);
         }
+        self.added.show_and_add(request, &mut ledger);
+        let fates = ledger.settle(0..rows.len());
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);

@@ -190,7 +190,7 @@ impl Flusher {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
         };
-        let is_late = |it: &Member| !it.request.identity.rows_to_find(known.horizon).is_empty();
+        let is_late = |it: &Member| !it.request.identity.rows_to_find(&known).is_empty();
         if known.is_empty() && !members.iter().any(is_late) {
             return self.store(object, flush, members, all).await;
         }
@@ -248,7 +248,7 @@ impl Flusher {
         let are_others_waiting = !members.iter().all(needs_files);
         let check = async {
             let mut requests = Vec::from_iter(members.iter_mut().map(|it| &mut it.request));
-            let found = (self.row_finder).find(tenant, history, known.horizon, &mut requests);
+            let found = (self.row_finder).find(tenant, history, known, &mut requests);
             let mut verdicts = found.await;
             let claims = std::iter::zip(&mut verdicts, &members).filter(|it| it.0.is_ok());
             let claims = claims.filter_map(|it| Some((it.0, Claim::of(&it.1.request, known)?)));

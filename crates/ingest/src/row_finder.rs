@@ -1,4 +1,5 @@
-//! Finds the stored rows that equal those of late requests, whose ids may have expired or been lost.
+//! Finds the stored rows that equal those of late requests, whose ids may have expired or been lost. The
+//! copies of a log that a cut retry repeats are counted in the same way, however young it is.
 //!
 //! 1. The leader names the live files of those rows' services and times that are old enough to have such
 //!    ids. After an outage there are none, since a backlog's own files are newer.
@@ -27,7 +28,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Revision};
-use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon};
+use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, Known};
 use stratum_model::{Entry, Signal, Tenant, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::timeout;
@@ -80,15 +81,16 @@ impl RowFinder {
     }
 
     /// Notes in each of the `requests` of one batch which of its rows have stored equals. One for which
-    /// that fails must be refused. The `horizon` is that of the answer about their ids, in that `history`.
+    /// that fails must be refused. What is `known` of their ids is so in that `history`.
     pub async fn find(
         &self,
         tenant: &Tenant,
         history: Option<Revision>,
-        horizon: IdHorizon,
+        known: &Known,
         requests: &mut [&mut Request],
     ) -> Vec<Result<(), WriteError>> {
-        let late = Arc::from_iter(requests.iter().map(|it| LateRows::of(it, horizon)));
+        let horizon = known.horizon;
+        let late = Arc::from_iter(requests.iter().map(|it| LateRows::of(it, known)));
         let versions = std::iter::zip(&*requests, &*late).filter(|it| !it.1.is_empty());
         let versions = versions.map(|it| it.0.identity.newest_version_to_read(horizon));
         let Some(stored_by) = versions.max() else {

@@ -138,7 +138,7 @@ impl Worker {
     async fn find_rows(
         &self,
         (identity, rows): &mut Request,
-        &Known {
+        known @ &Known {
             ref stored,
             horizon,
             ..
@@ -146,7 +146,7 @@ impl Worker {
         history: Option<Revision>,
     ) -> Result<()> {
         let (tenant, signal) = (Tenant::default(), Signal::Logs);
-        let late = identity.rows_to_find(horizon).into_iter();
+        let late = identity.rows_to_find(known).into_iter();
         let late = late.map(|at| (at, rows[at as usize])).collect_vec();
         if late.is_empty() {
             return Ok(());
@@ -250,7 +250,7 @@ impl Worker {
             let mut kept = kept
                 .inspect(|_| self.universe.note("rows left out"))
                 .unwrap_or(vec![true; all.len()]);
-            if !identity.rows_to_find(*horizon).is_empty() {
+            if !identity.late_rows(*horizon).is_empty() {
                 self.keep_the_unstored_twins(all, &mut kept);
             }
             rows.extend(all.iter().zip(kept).filter(|it| it.1).map(|it| *it.0));

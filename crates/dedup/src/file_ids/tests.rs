@@ -197,6 +197,25 @@ fn a_recovery_keeps_all_the_equal_lines_of_a_block_beside_its_piece() {
     assert!(kept >= 4, "each of the equal lines is kept");
 }
 
+/// In the first history the files hold one `e`, which begins two pairs. In the second they hold two.
+#[test]
+fn a_recovery_counts_the_rows_that_lie_under_pairs_and_not_the_pairs() {
+    let (first, last) = (("a@1 e@5 d@4", ""), ("e@5 d@4 e@5 b@2", ""));
+    check(&[first, ("a@1 e@5 b@2", ""), last], &["+++", "--+", "--+-"]);
+    check(&[first, ("c@3 e@5 b@2", ""), last], &["+++", "+++", "----"]);
+    check(
+        &[("b@2 span@1", ""), ("span@1 b@2 span@1", "")],
+        &["++", "--+"],
+    );
+}
+
+#[test]
+fn an_adopted_upload_loses_no_more_copies_of_a_log_than_ids_show() {
+    let stored = Selection::of(&[&identity("a@1 e@5 d@4 | a@1 e@5 b@2")], &Ids::default()).ids;
+    let left_out = file_of(&identity("e@5 d@4 e@5 b@2")).leave_out(&stored);
+    assert_eq!(left_out, [true, true, false, true]);
+}
+
 #[test]
 fn neighbours_without_an_identity_are_no_repeats() {
     let (first, second) = ("a@1000 b@2000 x@1", "a@1000 b@2000 y@1");

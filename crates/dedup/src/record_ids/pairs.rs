@@ -67,8 +67,17 @@ impl IdentityBuilder {
         group: u32,
     ) -> Result<(), TooManyIds> {
         let has_pairs = !self.identity.requires_certainty;
-        let Identity { rows, parts, .. } = &mut self.identity;
+        let Identity {
+            rows,
+            parts,
+            record_hashes,
+            ..
+        } = &mut self.identity;
         let rows = &rows[first_row as usize..];
+        if has_pairs && !rows.iter().all(|it| it.names_itself) {
+            record_hashes.resize(first_row as usize, 0);
+            record_hashes.extend(records.iter().map(|it| it.hash as u64));
+        }
         let mut copies = later_copies(records, rows);
         // A half has no number of its occurrence, so it stands only for the first copy of its line.
         halves.retain(|(at, _)| copies.binary_search_by_key(at, |it| it.1 as usize).is_err());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use stratum_catalog::RowRange;
-use stratum_dedup::{Fingerprint, Fingerprinter, Gap, IdHorizon};
+use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known};
 use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
 use stratum_model::{Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, Version, checksum};
 
@@ -41,10 +41,10 @@ pub(super) struct LateRows {
 }
 
 impl LateRows {
-    pub fn of(request: &Request, horizon: IdHorizon) -> Self {
+    pub fn of(request: &Request, known: &Known) -> Self {
         Self {
             parts: request.parts.clone(),
-            numbers: request.identity.rows_to_find(horizon),
+            numbers: request.identity.rows_to_find(known),
         }
     }
 

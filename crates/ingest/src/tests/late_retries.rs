@@ -171,6 +171,32 @@ async fn late_logs_that_skip_some_of_a_stored_block_are_not_left_out_in_silence(
     assert_eq!(store.send(&[(CART, 5..10)]).await.unwrap(), (4, 4));
 }
 
+/// Each block has its first log twice, under pairs that are all different.
+#[tokio::test(start_paused = true)]
+async fn a_log_that_a_cut_retry_repeats_is_counted_in_young_rows_too() {
+    for (blocks, known_rows) in [
+        (&[&[0, 2, 0, 4, 6][..]][..], 4),
+        (&[&[0, 2], &[0, 4]], 4),
+        (&[&[6, 0, 2], &[6, 0, 4]], 3),
+    ] {
+        let cluster = Cluster::new().await;
+        let send = async |offsets: &[Nanos]| {
+            let times = Vec::from_iter(offsets.iter().map(|it| cluster.now + it * 1000));
+            write(&cluster.ingester(Duration::ZERO), "a", &times)
+                .await
+                .unwrap()
+        };
+        for block in blocks {
+            send(block).await;
+        }
+        assert_eq!(
+            send(&[0, 2, 0, 4]).await.known_rows(),
+            known_rows,
+            "{blocks:?}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_late_records_that_a_lost_file_may_hold_are_refused() {
     let store = Forgetful::new().await;

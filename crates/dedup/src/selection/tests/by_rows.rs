@@ -50,7 +50,12 @@ impl Model {
         }
         let (mut identity, rows) = decode(builder, request, &[("service.name", "cart")]);
 
-        let late = identity.rows_to_find(self.horizon).into_iter();
+        let known = Known {
+            stored: Ids::from_fn(|kind| self.lasting[kind].merged(&self.short_lived[kind])),
+            horizon: self.horizon,
+            ..Known::default()
+        };
+        let late = identity.rows_to_find(&known).into_iter();
         let late = late.map(|at| (at, rows[at as usize])).collect_vec();
         let mut equal = EqualRows::of(late.iter().map(|it| it.1));
         let newest = identity.newest_version_to_read(self.horizon);
@@ -63,7 +68,7 @@ impl Model {
         blocks.note_in(&mut identity);
         let rows = std::iter::zip(rows, identity.rows.iter().map(|it| it.time)).collect_vec();
 
-        let stored = Ids::from_fn(|kind| self.lasting[kind].merged(&self.short_lived[kind]));
+        let stored = known.stored;
         let mut new = Ids::clone(&Selection::of(&[&identity], &stored).ids);
         for kind in IdKind::ALL {
             let [lasting, short_lived] = new.take_families(kind);
@@ -173,6 +178,55 @@ fn a_stored_log_without_a_time_is_not_spent_on_a_twin_that_is_kept() {
     }
 }
 
+#[test]
+fn a_row_that_has_cancelled_a_span_by_its_name_cancels_no_other_through_a_pair() {
+    let model = Model::with("key:span@1000 | b@1002 span@1000");
+    let request = "key:span@1000 span@1000 b@1002 span@1000";
+    model.check(request, "-+-+");
+    model.expired().check(request, "---+");
+    Model::with("b@1002 span@1000").check("span@1000 b@1002 span@1000", "--+");
+}
+
+/// The first two blocks leave one copy of the log, which begins two pairs.
+#[test]
+fn one_stored_log_cancels_one_however_many_pairs_it_lies_under() {
+    for log in ["e@0", "e@1005"] {
+        let model = Model::with(&format!("a@1001 {log} d@2001 | a@1001 {log} b@1002"));
+        for model in [model.expired(), model] {
+            model.check(&format!("{log} d@2001 a@1001 {log} b@1002"), "---+-4");
+        }
+    }
+    let mut model = Model::with("a@1001 e@0 d@2000 | a@1001 e@0 b@1002").expired();
+    model.send("c@1003");
+    model.check("e@0 d@2000 a@1001 e@0 b@1002", "---+-4");
+}
+
+/// Its pairs are all different, so they show only one copy.
+#[test]
+fn a_log_that_a_cut_block_repeats_is_counted_in_the_rows_and_in_its_batch() {
+    let (head, tail) = ("a@1 b@2", "a@1 c@3");
+    let whole = format!("{head} {tail}");
+    Model::with(&format!("{whole} d@4")).check(&whole, "----4");
+    Model::with(&whole).check("a@1 b@2 a@1", "---3");
+    Model::with(&format!("{head} | {tail}")).check(&whole, "----4");
+    Model::with(head).check(&format!("{tail} | {whole}"), "++----4");
+    Model::default().check(&format!("{head} | {tail} | {whole}"), "++++----4");
+    let batch = [head, tail, &whole].map(identity);
+    assert_eq!(store(&mut Ids::default(), &batch), ["++", "++", "----4"]);
+}
+
+/// Both stores know the same pairs of the request, and no row can be found of a log without a time.
+#[test]
+fn a_repeated_log_without_a_time_is_kept_where_ids_cannot_count_it() {
+    let request = "e@0 a@1 e@0 b@2";
+    let twice = Model::with(&format!("{request} c@3"));
+    let once = Model::with("c@3 e@0 a@1 | c@3 e@0 b@2 | a@1 e@0 b@2");
+    let copies = |model: &Model| model.rows.iter().filter(|it| it.2 == 500).count();
+    assert_eq!([&twice, &once].map(copies), [2, 1]);
+    twice.check(request, "--+-3");
+    once.check(request, "--+-3");
+}
+
 /// The same late request is a piece of the one block, and new beside the other.
 #[test]
 fn rows_cannot_tell_a_reused_key_from_a_cut_retry_so_its_sender_is_told() {
@@ -258,16 +312,18 @@ proptest! {
             let ((expected, by_ids), (marks, by_rows)) = (with_ids.send(request), model.send(request));
             let (by_ids, by_rows) = (by_ids.iter().counts(), by_rows.iter().counts());
             for (record, count) in &by_ids {
-                // Pairs can vouch for more copies of a line than there are.
+                // The others were cancelled by an earlier block of this request.
                 let due = Some(count).min(stored.get(record));
                 prop_assert!(by_rows.get(record) >= due, "{marks}, not {expected}");
             }
             // One row cancels one record of each block, and may have come in an earlier block.
             let blocks = request.split('|').count();
-            let cancelling = if blocks == 1 { stored } else { model.rows.iter().counts_by(|it| it.1.hash) };
-            for (record, count) in &by_rows {
-                let [rows, ids] = [cancelling.get(record), by_ids.get(record)].map(|it| *it.unwrap_or(&0));
-                prop_assert!(*count <= rows.max(ids) + rows * (blocks - 1), "{marks}");
+            for (model, left_out, marks) in [(&model, &by_rows, &marks), (&with_ids, &by_ids, &expected)] {
+                let now_stored = model.rows.iter().counts_by(|it| it.1.hash);
+                let cancelling = if blocks == 1 { &stored } else { &now_stored };
+                for (record, count) in left_out {
+                    prop_assert!(*count <= cancelling.get(record).unwrap_or(&0) * blocks, "{marks}");
+                }
             }
             let records = request.split(' ').filter(|it| it.contains('@') && !it.ends_with('!'));
             let logs_left_out = |marks: &str| {
