@@ -11,7 +11,8 @@
 //!    whether it is certain to be a retry.
 //!
 //! What is found is noted in each request's identity, and `stratum_dedup` judges it. A request that
-//! overlaps a file which cannot be read is refused, retryably: it may repeat that file's rows.
+//! overlaps a file which cannot be read is refused, retryably: it may repeat that file's rows. So is one
+//! whose step 4 an outage has interrupted, or its reply would count a certain retry as rejected.
 //!
 //! Invariant: all the files are of one snapshot, which is no older than the answer about ids. So every
 //! row under an id that the answer lacks is seen, and none twice.
@@ -23,13 +24,20 @@
 mod reader;
 mod wanted;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use itertools::izip;
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Revision};
-use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, Known};
-use stratum_model::{Entry, Signal, Tenant, Version};
+use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, Gap, Known};
+use stratum_model::{Entry, Kind, Signal, Tenant, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::timeout;
 
@@ -42,12 +50,13 @@ use crate::{Config, WriteError, intake::Request, retry_check::refusal};
 
 /// Outlasts a takeover. What has been read by then is cached for the next try.
 const TIMEOUT: Duration = Duration::from_secs(20);
-/// A client would rather have its answer.
+/// For step 4, on top of that.
 const GAPS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Files or row groups, of one search. The bytes of all searches are bounded too.
 const READS_AT_ONCE_MAX: usize = 128;
 /// The cache may take this fraction of the memory for writes, on top of that.
 const CACHE_DIVISOR: usize = 8;
+const SLOW: &str = "this node is still looking for these late records among the stored ones";
 
 pub(crate) struct RowFinder {
     catalog: Catalog,
@@ -71,8 +80,10 @@ struct Found {
     /// For each request, those of its rows that have the service and time of a stored one.
     own: Vec<Vec<(u32, Fingerprint)>>,
     equal: EqualRows,
-    unreadable: Vec<(Arc<Entry>, StoreError)>,
 }
+
+/// The files whose reads have failed.
+type Unreadable = Vec<(Arc<Entry>, StoreError)>;
 
 impl RowFinder {
     pub fn new(catalog: Catalog, store: Store, config: &Config) -> Self {
@@ -107,9 +118,8 @@ impl RowFinder {
             late,
         };
 
-        let slow = "this node is still looking for these late records among the stored ones";
         let found = timeout(TIMEOUT, search.equal_rows()).await;
-        let found = found.unwrap_or_else(|_| Err(WriteError::unavailable(slow)));
+        let found = found.unwrap_or_else(|_| Err(WriteError::unavailable(SLOW)));
         let verdict = |(at, request): (usize, &mut &mut Request)| {
             if search.late[at].is_empty() {
                 return Ok(());
@@ -119,38 +129,50 @@ impl RowFinder {
                     "some of its records have just expired",
                 ));
             }
-            let found = found.as_ref().map_err(Clone::clone)?;
-            if !found.unreadable.is_empty() {
+            let (found, unreadable) = found.as_ref().map_err(Clone::clone)?;
+            if !unreadable.is_empty() {
                 let own = Wanted::of_rows(&search.late[at..=at]);
-                if let Some((_, error)) = found.unreadable.iter().find(|it| own.may_be_in(&it.0)) {
+                if let Some((_, error)) = unreadable.iter().find(|it| own.may_be_in(&it.0)) {
                     return Err(refusal(&self.reader.store, "may have been", error));
                 }
             }
             (found.equal).note_in(&mut request.identity, &found.own[at], horizon);
             Ok(())
         };
-        let verdicts = requests.iter_mut().enumerate().map(verdict).collect();
-        timeout(GAPS_TIMEOUT, search.check_gaps(requests))
-            .await
-            .ok();
-        verdicts
+        let verdicts = Vec::from_iter(requests.iter_mut().enumerate().map(verdict));
+
+        let gaps = Vec::from_iter(requests.iter().map(|it| it.identity.gaps_to_check()));
+        let blocks = search.block_times(&gaps).await;
+        let finish = |(verdict, request, gaps): (Result<_, _>, &mut &mut Request, Vec<_>)| {
+            if !gaps.is_empty()
+                && let Some(blocks) = blocks.as_ref().map_err(Clone::clone)?
+            {
+                blocks.note_in(&mut request.identity);
+            }
+            verdict
+        };
+        izip!(verdicts, requests, gaps).map(finish).collect()
     }
 }
 
 impl Search<'_> {
-    /// Begins again if a file that it could not read has been replaced meanwhile.
-    async fn equal_rows(&self) -> Result<Found, WriteError> {
-        let wanted = Wanted::of_rows(&self.late);
-        let mut files = self.live_files(&wanted).await?;
+    /// Has `read` go through the live files that may hold what is `wanted`. It begins again if one that
+    /// could not be read has been replaced meanwhile.
+    async fn read_live_files<'a, T>(
+        &self,
+        wanted: &Wanted,
+        read: impl Fn(Vec<Arc<Entry>>) -> BoxFuture<'a, Result<(T, Unreadable), WriteError>>,
+    ) -> Result<(T, Unreadable), WriteError> {
+        let mut files = self.live_files(wanted).await?;
         loop {
-            let found = self.equal_rows_in(&files, &wanted).await?;
-            if found.unreadable.is_empty() {
-                return Ok(found);
+            let (found, unreadable) = read(files).await?;
+            if unreadable.is_empty() {
+                return Ok((found, unreadable));
             }
-            files = self.live_files(&wanted).await?;
+            files = self.live_files(wanted).await?;
             let is_live = |file: &Entry| files.iter().any(|it| it.object == file.object);
-            if found.unreadable.iter().all(|(file, _)| is_live(file)) {
-                return Ok(found);
+            if unreadable.iter().all(|(file, _)| is_live(file)) {
+                return Ok((found, unreadable));
             }
         }
     }
@@ -163,11 +185,17 @@ impl Search<'_> {
         Ok(files)
     }
 
+    async fn equal_rows(&self) -> Result<(Found, Unreadable), WriteError> {
+        let wanted = &Wanted::of_rows(&self.late);
+        let read = |files| self.equal_rows_in(files, wanted).boxed();
+        self.read_live_files(wanted, read).await
+    }
+
     async fn equal_rows_in(
         &self,
-        files: &[Arc<Entry>],
+        files: Vec<Arc<Entry>>,
         wanted: &Wanted,
-    ) -> Result<Found, WriteError> {
+    ) -> Result<(Found, Unreadable), WriteError> {
         let (reader, mut hits) = (&self.finder.reader, Vec::new());
         let reads = files.iter().map(|it| (it, reader.hits(it, wanted).boxed()));
         let mut unreadable = read_all(reads.collect(), |it| hits.extend(it)).await;
@@ -177,11 +205,7 @@ impl Search<'_> {
         let reads = (hits.iter()).map(|it| (&it.file, reader.fingerprints(it).boxed()));
         let count = |stored: Arc<Vec<_>>| stored.iter().for_each(|it| equal.add(*it));
         unreadable.extend(read_all(reads.collect(), count).await);
-        Ok(Found {
-            own,
-            equal,
-            unreadable,
-        })
+        Ok((Found { own, equal }, unreadable))
     }
 
     async fn own_fingerprints(
@@ -201,19 +225,41 @@ impl Search<'_> {
         self.finder.reader.cpu.run(self.tenant, job).await
     }
 
-    /// If this fails, senders are only told of more of the rows that are left out.
-    async fn check_gaps(&self, requests: &mut [&mut Request]) -> Option<()> {
-        let gaps = Vec::from_iter(requests.iter().map(|it| it.identity.gaps_to_check()));
-        gaps.iter().flatten().next()?;
-        let (reader, wanted) = (&self.finder.reader, Wanted::of_gaps(&self.late, &gaps));
-        let found = Mutex::new(BlockTimes::of(gaps.iter().flatten()));
-        let mut files = self.live_files(&wanted).await.ok()?;
-        files.retain(|it| it.object.kind == stratum_model::Kind::Data);
-        let reads = (files.iter()).map(|it| (it, reader.blocks(it, &wanted, &found).boxed()));
-        let unreadable = read_all(reads.collect(), drop).await;
-        let found = found.into_inner();
-        let note = |request: &mut &mut Request| found.note_in(&mut request.identity);
-        (unreadable.is_empty()).then(|| requests.iter_mut().for_each(note))
+    /// For the `gaps` of each request. `None` if there are none, or if no later try would get further, because
+    /// a file is damaged or too much must be read. Senders are then told of more of the rows that are left out.
+    async fn block_times(&self, gaps: &[Vec<Gap>]) -> Result<Option<BlockTimes>, WriteError> {
+        if gaps.iter().all(Vec::is_empty) {
+            return Ok(None);
+        }
+        let (reader, wanted) = (&self.finder.reader, &Wanted::of_gaps(&self.late, gaps));
+        let rows_to_read = &AtomicUsize::new(0);
+        let read = |mut files: Vec<Arc<Entry>>| {
+            files.retain(|it| it.object.kind == Kind::Data);
+            rows_to_read.store(0, Ordering::Relaxed);
+            let read = async move {
+                let found = Mutex::new(BlockTimes::of(gaps.iter().flatten()));
+                let reads = files
+                    .iter()
+                    .map(|it| (it, reader.blocks(it, wanted, &found, rows_to_read).boxed()));
+                let unreadable = read_all(reads.collect(), drop).await;
+                Ok((found.into_inner(), unreadable))
+            };
+            read.boxed()
+        };
+        let (found, unreadable) =
+            match timeout(GAPS_TIMEOUT, self.read_live_files(wanted, read)).await {
+                Ok(outcome) => outcome?,
+                Err(_) if !reader.can_cache_blocks_of(rows_to_read.load(Ordering::Relaxed)) => {
+                    return Ok(None);
+                }
+                Err(_) => return Err(WriteError::unavailable(SLOW)),
+            };
+        let is_damage =
+            |it: &StoreError| matches!(it, StoreError::Missing(_) | StoreError::Damaged(_));
+        match unreadable.iter().find(|it| !is_damage(&it.1)) {
+            Some((_, outage)) => Err(WriteError::unavailable(outage)),
+            None => Ok(unreadable.is_empty().then_some(found)),
+        }
     }
 }
 
@@ -221,10 +267,7 @@ impl Search<'_> {
 type Read<'a, T> = (&'a Arc<Entry>, BoxFuture<'a, Result<T, StoreError>>);
 
 /// Hands each outcome to `take` as it comes. Returns the files of the reads that failed.
-async fn read_all<T: Send>(
-    reads: Vec<Read<'_, T>>,
-    mut take: impl FnMut(T),
-) -> Vec<(Arc<Entry>, StoreError)> {
+async fn read_all<T: Send>(reads: Vec<Read<'_, T>>, mut take: impl FnMut(T)) -> Unreadable {
     let named = reads.into_iter();
     let named = Vec::from_iter(named.map(|(file, read)| read.map(move |it| (file, it)).boxed()));
     let mut outcomes = stream::iter(named).buffer_unordered(READS_AT_ONCE_MAX);

@@ -5,7 +5,13 @@
 
 mod tombstones;
 
-use std::{any::Any, sync::Arc};
+use std::{
+    any::Any,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use foyer::{Cache, CacheBuilder};
 use futures::future::try_join_all;
@@ -116,12 +122,14 @@ impl Reader {
         self.cached(&file.object, part, load).await
     }
 
-    /// Adds to what is `found` the rows of the row groups that overlap what is `wanted`.
+    /// Adds to what is `found` the rows of the row groups that overlap what is `wanted`. It first adds their
+    /// number to `rows_to_read`.
     pub async fn blocks(
         &self,
         file: &Arc<Entry>,
         wanted: &Wanted,
         found: &Mutex<BlockTimes>,
+        rows_to_read: &AtomicUsize,
     ) -> Result<()> {
         let footer = &self.footer(file).await?;
         let add = |group| async move {
@@ -130,10 +138,17 @@ impl Reader {
             (blocks.iter()).for_each(|&(block, time)| found.add(block, time));
             Ok(())
         };
-        let groups = wanted.keys_by_group(file, footer).into_keys();
-        try_join_all(Vec::from_iter(groups.map(add)))
+        let groups = wanted.keys_by_group(file, footer);
+        let rows = groups.keys().map(|&it| footer.groups()[it].rows as usize);
+        rows_to_read.fetch_add(rows.sum(), Ordering::Relaxed);
+        try_join_all(Vec::from_iter(groups.into_keys().map(add)))
             .await
             .map(drop)
+    }
+
+    /// Whether what [`Self::blocks`] reads of so many `rows` stays cached beside the rest of their search.
+    pub fn can_cache_blocks_of(&self, rows: usize) -> bool {
+        rows * size_of::<(u32, Nanos)>() <= self.cache.capacity() / 4
     }
 
     async fn blocks_of_group(&self, footer: &Arc<Footer>, group: usize) -> Result<Blocks> {

@@ -171,6 +171,43 @@ async fn late_logs_that_skip_some_of_a_stored_block_are_not_left_out_in_silence(
     assert_eq!(store.send(&[(CART, 5..10)]).await.unwrap(), (4, 4));
 }
 
+/// The bucket fails for a while, from each of the search's reads in turn. A takeover stalls it in the same way.
+#[tokio::test(start_paused = true)]
+async fn an_outage_never_makes_a_certain_retry_count_as_rejected() {
+    let mut store = Forgetful::new().await;
+    store.send(&[(CART, 0..200)]).await.unwrap();
+    store.wait_out_the_window().await;
+    let outages = itertools::iproduct!([Fault::Hang, Fault::Error], [3, 9], 0..5);
+    for (number, (fault, seconds, sound_reads)) in (0..).zip(outages) {
+        store.ingester = store.cluster.ingester(Duration::ZERO);
+        let (bucket, piece) = (
+            &store.cluster.bucket,
+            [(CART, 10 * number..10 * number + 5)],
+        );
+        bucket.inject(
+            [
+                vec![Fault::Delay(Duration::ZERO); sound_reads],
+                vec![fault; 1000],
+            ]
+            .concat(),
+        );
+        let recover = async {
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            bucket.inject([]);
+            tokio::time::sleep(Duration::from_mins(1)).await;
+        };
+        let reply = match tokio::join!(store.send(&piece), recover).0 {
+            Err(WriteError::Unavailable(_)) => store.send(&piece).await,
+            reply => reply,
+        };
+        assert_eq!(
+            reply.unwrap(),
+            (5, 0),
+            "{fault:?} for {seconds} s after {sound_reads} reads"
+        );
+    }
+}
+
 /// Each block has its first log twice, under pairs that are all different.
 #[tokio::test(start_paused = true)]
 async fn a_log_that_a_cut_retry_repeats_is_counted_in_young_rows_too() {
