@@ -112,11 +112,13 @@ pub(crate) fn is_certain(rows: &[Row]) -> bool {
     rows.iter().any(|row| row.names_itself) || has_certain_times(rows)
 }
 
-pub(crate) fn has_certain_times(rows: &[Row]) -> bool {
+pub(crate) fn has_certain_times<'a>(
+    rows: impl IntoIterator<Item = &'a Row, IntoIter: Clone>,
+) -> bool {
     let is_fine =
         |time| (MICROSECOND + 1..MILLISECOND - MICROSECOND).contains(&(time % MILLISECOND));
     let has_nanoseconds = |time| is_fine(time) && time % 100 != 0;
-    let fine_rows = rows.iter().filter(|row| !row.is_on_a_tick);
+    let fine_rows = rows.into_iter().filter(|row| !row.is_on_a_tick);
     has_different_times(fine_rows.clone(), NANOSECOND_TIMES_NEEDED, has_nanoseconds)
         || has_different_times(fine_rows, TIMES_NEEDED, is_fine)
 }

@@ -391,12 +391,9 @@ impl FileIds {
         repeats
     }
 
-    /// For each of the file's rows, whether its request has no id at all.
+    /// For each of the file's rows, whether it lies under no id at all.
     pub fn rows_without_ids(&self) -> impl Iterator<Item = bool> {
-        self.requests.iter().flat_map(|request| {
-            let rows = (0..request.rows as usize).filter(|&row| request.is_kept(row));
-            rows.map(|_| request.ids.0.is_empty())
-        })
+        self.rows_in(|_, _| true).into_iter().map(|has_id| !has_id)
     }
 
     /// For each of the file's rows, whether it is under one of the `stored` ids: its own, or that of a

@@ -34,7 +34,7 @@ use crate::{
     Id, IdKind, Item, Receipt,
     digest::{Hasher, SERVICE_KEY, Tag, is_blank},
     equal_rows::EqualRow,
-    evidence::{Row, has_identity, is_certain, shows_ticks},
+    evidence::{Row, has_certain_times, has_identity, is_certain, shows_ticks},
 };
 
 mod deliveries;
@@ -203,7 +203,9 @@ pub struct IdentityBuilder {
     /// Of the blocks that have ended.
     block_hashes: Vec<u128>,
     newest: Option<Nanos>,
+    /// Of one that vouches for the rest of its request.
     has_block_with_identity: bool,
+    all_name_themselves: bool,
     block: Block,
     identity: Identity,
 }
@@ -316,6 +318,7 @@ impl IdentityBuilder {
             block_hashes: Vec::new(),
             newest: None,
             has_block_with_identity: false,
+            all_name_themselves: true,
             block: Block::default(),
             identity: Identity {
                 request: None,
@@ -339,7 +342,9 @@ impl IdentityBuilder {
         }
     }
 
-    /// From now on a block has an identity only if a match would be certain, and its pieces have none.
+    /// From now on the logs of a block that do not name themselves have an identity only by their own certain
+    /// times, and its pieces have none. A named record says nothing of the others: such a sender may repeat it on
+    /// purpose, beside new events.
     pub fn require_certainty(&mut self) {
         self.identity.requires_certainty = true;
     }
@@ -461,7 +466,10 @@ impl IdentityBuilder {
 
     pub fn finish(mut self) -> Result<Identity, TooManyIds> {
         self.end_block()?;
-        let has_id = self.identity.has_idempotency_key || self.has_block_with_identity;
+        let all_name_themselves = self.all_name_themselves && !self.block_hashes.is_empty();
+        let has_id = self.identity.has_idempotency_key
+            || self.has_block_with_identity
+            || all_name_themselves;
         if has_id {
             let hash = self.hasher.combine(Tag::Request, self.block_hashes);
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
@@ -495,20 +503,23 @@ impl IdentityBuilder {
     fn add_block(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
         let hash = block.hash(&mut self.hasher, 0..block.rows.len());
         let newest = block.rows.iter().filter_map(sent_time).max();
-        let block_has_identity = has_identity(&block.rows);
         let all_name_themselves = block.rows.iter().all(|row| row.names_itself);
         let is_known_in_any_order = !all_name_themselves && is_certain(&block.rows);
         let sorted = is_known_in_any_order.then(|| block.sorted(&mut self.hasher));
         if !all_name_themselves && shows_ticks(&block.rows) {
             (block.rows.iter_mut()).for_each(|row| row.is_on_a_tick = true);
         }
-        let block_has_identity =
-            block_has_identity && (!self.identity.requires_certainty || is_certain(&block.rows));
+        let unnamed = block.rows.iter().filter(|row| !row.names_itself);
+        let block_has_identity = match self.identity.requires_certainty {
+            true => has_certain_times(unnamed),
+            false => has_identity(&block.rows),
+        };
         let has_pairs = block_has_identity && !self.identity.requires_certainty;
         let halves = pairs::halves(&mut self.hasher, block, has_pairs);
         self.block_hashes.push(hash);
         self.newest = self.newest.max(newest);
         self.has_block_with_identity |= block_has_identity;
+        self.all_name_themselves &= all_name_themselves;
 
         let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
         let refused_before = refused_before.count() as u32;
@@ -527,11 +538,16 @@ impl IdentityBuilder {
         } else {
             rows.start
         };
-        if !block_has_identity && !self.identity.has_idempotency_key {
-            self.identity.doubtful_rows += rows.len() as u32;
-        }
         if !block_has_identity || rows.is_empty() {
-            return Ok(());
+            let own = self.identity.rows[rows.start as usize..].iter();
+            let unnamed = own.filter(|row| !row.names_itself).count();
+            if !self.identity.has_idempotency_key {
+                self.identity.doubtful_rows += unnamed as u32;
+            }
+            return match unnamed == rows.len() {
+                true => Ok(()),
+                false => self.add_records(&block.records, halves, rows.start, group),
+            };
         }
         let part = |hash: u128, shape| Part {
             kind: IdKind::Block,

@@ -286,6 +286,9 @@ async fn a_document_is_left_out_only_if_it_is_certain_to_be_a_retry() {
         (named("first"), &[], [1, 0]),
         (named("second").repeat(2), &[], [1, 0]),
         (plain.clone(), &[], [1, 1]),
+        (named("third") + &plain, &[], [2, 1]),
+        (named("fourth") + &timed(22_223), &[], [21, 0]),
+        (named("fifth") + &plain, &[KEY], [2, 0]),
         (plain, &[KEY], [1, 0]),
     ] {
         for added in added {

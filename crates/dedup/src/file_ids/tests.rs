@@ -217,6 +217,15 @@ fn an_adopted_upload_loses_no_more_copies_of_a_log_than_ids_show() {
 }
 
 #[test]
+fn a_row_may_lack_an_id_though_another_of_its_request_has_one() {
+    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+    builder.require_certainty();
+    let file = file_of(&identity_in(builder, "uid@0 a@0"));
+    assert!(file.rows_without_ids().eq([false, true]) && !file.stands_alone());
+    assert_eq!(marks_after(&file, &file), "-+");
+}
+
+#[test]
 fn neighbours_without_an_identity_are_no_repeats() {
     let (first, second) = ("a@1000 b@2000 x@1", "a@1000 b@2000 y@1");
     check(&[(first, ""), (second, first)], &["+++", "+++"]);

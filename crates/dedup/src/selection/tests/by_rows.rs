@@ -253,6 +253,18 @@ fn a_stored_name_says_nothing_of_a_line_that_travels_with_it() {
 }
 
 #[test]
+fn where_certainty_is_required_a_named_record_vouches_for_no_other() {
+    for (request, expected) in [
+        ("certain:uid@1001 a@0", "-+"),
+        ("certain:uid@1001 | a@0", "-+"),
+        ("certain:uid@1001 uid@1002 uid@1003 a@1004", "---+"),
+        ("certain:uid@1001 a@1002 b@1003 c@1004 d@0", "-----"),
+    ] {
+        Model::with(request).check(request, expected);
+    }
+}
+
+#[test]
 fn a_request_that_has_lost_its_id_is_known_but_for_logs_without_a_time() {
     for (request, expected) in [
         ("a@1000 | span@1", "--"),
