@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use stratum_model::Nanos;
 
-use super::{FileIds, RequestIds, Twins};
+use super::{FileIds, RequestIds, places::Twins};
 use crate::{Id, IdKind, Shape};
 
 /// A row's place under an id.

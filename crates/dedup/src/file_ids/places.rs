@@ -1,0 +1,112 @@
+//! The place of each row of a flushed request under each of its ids, and which rows some known ids match.
+//!
+//! Under the id of a request or a block, places count the refused records too, since two tries of
+//! it may have had different ones refused. Under the id of a sorted block, a row's place is its rank.
+
+use std::{collections::HashMap, ops::Range};
+
+use itertools::Itertools;
+
+use super::RequestIds;
+use crate::{
+    Id, IdKind, Ids, Part, Shape,
+    evidence::{has_identity, runs_of},
+    ledger::{Fate, Ledger},
+};
+
+pub(super) fn claim(ledger: &mut Ledger, part: &Part, row: usize) {
+    match part.shape {
+        Shape::Pair => ledger.claim(row, Fate::Retry),
+        _ => ledger.claim_own_copy(row, Fate::Retry),
+    }
+}
+
+impl RequestIds {
+    /// Each row of `part`, with its place under the part's id.
+    pub(super) fn places<'a>(
+        &'a self,
+        part: &'a Part,
+        twins: &mut Twins,
+    ) -> impl Iterator<Item = (usize, usize)> + use<'a> {
+        let (Range { start, end }, shape) = (part.range(), part.shape);
+        let first = twins.first_place(part);
+        let refused_up_to = |row| self.refused.partition_point(|&it| it as usize <= row);
+        (start..end).map(move |row| {
+            let refused = match shape {
+                Shape::Sorted => return (row, self.ranks_under(part)[row] as usize),
+                Shape::Named | Shape::Pair => 0,
+                Shape::Block { .. } if part.kind == IdKind::Request => refused_up_to(row),
+                Shape::Block { refused_before } => {
+                    // No more than the request has, whatever a damaged file says.
+                    (refused_before as usize).min(self.refused.len()) + refused_up_to(row)
+                        - refused_up_to(start)
+                }
+            };
+            (row, first + row - start + refused)
+        })
+    }
+
+    /// For each row, whether it is a repeat as far as the `stored` ids alone show.
+    pub(super) fn rows_left_out_by(&self, stored: &Ids) -> Vec<bool> {
+        let is_known = |part: &Part| stored[part.kind].contains(part.id);
+        let mut ledger = self.ledger();
+        ledger.show_pairs(&self.pairs(is_known), |row| {
+            self.details.0[row].names_itself
+        });
+        self.visit_matches(is_known, |part, row, _| claim(&mut ledger, part, row));
+        let fates = ledger.settle(0..self.rows as usize);
+        fates.into_iter().map(|it| it != Fate::Kept).collect()
+    }
+
+    pub(super) fn ledger(&self) -> Ledger {
+        Ledger::new(self.rows as usize, &self.twins)
+    }
+
+    /// The rows of each pair that `is_known`, in order.
+    fn pairs(&self, is_known: impl Fn(&Part) -> bool) -> Vec<Range<usize>> {
+        let pairs = self
+            .strong_ids()
+            .filter(|it| it.shape == Shape::Pair && is_known(it));
+        pairs
+            .map(Part::range)
+            .sorted_by_key(|it| (it.start, it.end))
+            .collect()
+    }
+
+    /// Visits each row of each part that `is_known`, with its place there. A pair counts only within a run that
+    /// has an identity, and not for a record that names itself.
+    pub(super) fn visit_matches(
+        &self,
+        is_known: impl Fn(&Part) -> bool,
+        mut visit: impl FnMut(&Part, usize, usize),
+    ) {
+        let (details, mut is_in_piece) = (&self.details.0, vec![false; self.rows as usize]);
+        let runs = runs_of(self.pairs(&is_known), &self.scattered_pairs);
+        for piece in runs.filter(|run| has_identity(&details[run.clone()])) {
+            is_in_piece[piece].fill(true);
+        }
+        let mut twins = Twins::default();
+        for part in self.strong_ids().filter(|it| is_known(it)) {
+            for (row, place) in self.places(part, &mut twins) {
+                if part.shape != Shape::Pair || (is_in_piece[row] && !details[row].names_itself) {
+                    visit(part, row, place);
+                }
+            }
+        }
+    }
+}
+
+/// A legacy file gives the same id to equal records of one block, which are all meant. So the places of
+/// each follow those of the one before it in its request, and a row of another file cancels only one.
+#[derive(Default)]
+pub(super) struct Twins(HashMap<Id, usize>);
+
+impl Twins {
+    fn first_place(&mut self, part: &Part) -> usize {
+        if part.shape != Shape::Named {
+            return 0;
+        }
+        let next = self.0.entry(part.id).or_default();
+        std::mem::replace(next, *next + part.rows.len())
+    }
+}
