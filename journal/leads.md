@@ -13,13 +13,3 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **From reading**
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
-
-## Past the id window, one copy too many of a repeated record can be left out
-
-After [the last fix](bugs/N-a-copy-is-spent-on-a-twin-that-is-kept.md), the id window's property test ran 17.5M cases and failed twice, both times because more copies were left out than are stored. At 5,000 cases that is about one run in 1,750.
-The causes are from reading. Neither seems to come from that fix, but neither was tried without it.
-
-| stored, and then its ids expire | sent | cause |
-|---|---|---|
-| `key:span@1000 \| b@1002 span@1000` | `key:span@1000 span@1000 b@1002 span@1000` | Two rows cancel the first two spans, and a lasting pair cancels the third, with a plain 200. `Judge::named_records` does not count what pairs have spent, as `apply` does. It takes a reused key, and one span three times in a block |
-| `a@1001 e@0 d@2000 \| a@1001 e@0 b@1002` | `c@1003`, then `e@0 d@2000 a@1001 e@0 b@1002` | One `e` is stored, but it begins two known pairs, which so vouch for two. No row can show a log without a time. The sender is told |
