@@ -41,7 +41,7 @@ The rule is tested against itself: a model store in which ids expire must leave 
 | the tester | Under a reused key, new logs that equalled scattered stored ones were dropped with a plain 200. I had reasoned that a key is always certain | `partial_success` counts them |
 | the tester | A whole block in another order was counted in `partial_success` | It is certain if the stored block has no other row within its times |
 
-The model also showed a flaw of ids that rows do not have, and which stays. After `c b` and `c b a`, or the like, pairs can vouch for two copies of a line of which one is stored. The sender is told. So the property asks of rows only as many copies as are stored.
+The model also showed a flaw of ids that rows do not have, and which stayed until [the ledger](ledger.md). After `c b` and `c b a`, or the like, pairs can vouch for two copies of a line of which one is stored. The sender is told. So the property asks of rows only as many copies as are stored.
 Nor does it ask that the sender be told of three or more logs with certain times, since rows take neighbours in time for neighbours in their block.
 
 A second reader found the first of those excuses right, since rows that cancelled more copies would lose a record. The others were wider than their reasons: any request with a span, or with any three records left out, need tell nothing, and one of two blocks could leave out anything.
@@ -94,4 +94,4 @@ Nor was a thin backlog among rows of the true density, which reads 4 bytes for e
 
 Past the window, new logs under a reused `Idempotency-Key` are left out if each equals a row of that key. No fix exists. Store `a c b` under a key in one history, and `a b c` in another. Both leave the same rows, since a row does not keep its place in its block.
 They differ only in the hash of the whole request, which tells an order only to whoever tries every one. A late `a c` under that key is a cut retry in the first, and must be left out. So it is left out in the second, and its sender is told.
-Keeping the order is what the pairs' ids did, at the size that the window is there to save. `rows_cannot_tell_a_reused_key_from_a_cut_retry_so_its_sender_is_told` has both histories. To use no key twice was only advice, and is now a rule of the interface and the guarantees.
+Keeping the order is what the pairs' ids did, at the size that the window is there to save. `rows_cannot_tell_a_reused_key_from_a_cut_retry_so_its_sender_is_told` has both histories. To use no key twice was for a while a rule of the interface and the guarantees, and is [advice again](ledger.md#three-other-questions-of-identity).

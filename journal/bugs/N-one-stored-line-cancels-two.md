@@ -26,7 +26,7 @@ No line ever vanished altogether. The histories that kept too few copies of a li
 | by a recovery that ranks the files at random, with cut tries | 26 | 10 |
 | the same, with shuffled tries, cut or not | 37 | 33 |
 
-What was left is cured by counting (`spare_surplus`). A line counts as stored only as often as it begins a known pair, or ends one, or once more than it follows itself. Its other copies are kept, by commits and recoveries alike.
+What was left is cured by counting (`spare_surplus`). A line counts as stored only as often as it begins a known pair, or ends one, or once more than it follows itself. Its other copies are kept, by commits and recoveries alike. That count was still too high, and [a ledger](../ledger.md) has replaced it.
 The third test tries 130,000 pairs of blocks, and failed with that switched off. The fourth failed on c796b1d. A first attempt kept every later copy of a line, and the simulation showed that to double plain cut retries.
 
 Pieces of one block can look alike only if its sender repeats logs to the nanosecond. If a piece shows that, by holding a log twice, its times prove nothing: what it shares with a stored piece is counted as rejected (`may_match_by_chance`).

@@ -550,3 +550,6 @@ The table names one test for each, and its file has the rest. A test named `know
 | [N](N-a-refused-recovery-uploads-a-file.md) | A recovery that refuses has uploaded a file | fixed | `simulation::seeds::the_invariants_hold_while_files_travel_with_their_commits` |
 | [N](N-a-copy-is-spent-on-a-twin-that-is-kept.md) | Rows keep a log without a time that ids would leave out | fixed | `selection::tests::by_rows::a_stored_log_without_a_time_is_not_spent_on_a_twin_that_is_kept` |
 | [N](N-lost-tombstones-undo-a-purge.md) | A recovery without a purge's tombstones brings its records back | fixed | `accidents::purges::no_purge_is_undone_in_silence_for_want_of_its_tombstones` |
+| [N](../ledger.md) | More copies of a repeated record are left out than are stored | fixed | `selection::tests::by_rows::one_stored_log_cancels_one_however_many_pairs_it_lies_under` |
+| [N](../ledger.md#three-other-questions-of-identity) | One `_id` makes a whole bulk request pass for a retry | fixed | `inputs::tests::a_document_is_left_out_only_if_it_is_certain_to_be_a_retry` |
+| [N](N-an-outage-makes-a-certain-retry-count-as-rejected.md) | An outage makes a certain retry count as rejected | fixed | `tests::late_retries::an_outage_never_makes_a_certain_retry_count_as_rejected` |
