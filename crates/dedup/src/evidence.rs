@@ -153,6 +153,34 @@ pub(crate) fn runs_of(
     known_pairs.into_iter().coalesce(join)
 }
 
+/// Takes back from `is_matched` the equal rows that only the two sides of one stored log may have matched. An equal
+/// log may be stored elsewhere, but no pair says that they are its retry.
+///
+/// A stored `x a y` matches both `a`s of `x a a y`, one by each of its pairs. So a log stays matched only as often as
+/// it begins one of the `known_pairs`, or as often as it ends one, or once more than it follows itself. Those are
+/// in order, and `twins` is as in `Identity::twins`.
+pub(crate) fn spare_surplus(
+    is_matched: &mut [bool],
+    known_pairs: &[Range<usize>],
+    twins: &[(u32, u32)],
+) {
+    let is_known = |start: usize, end: usize| {
+        (known_pairs.binary_search_by_key(&(start, end), |it| (it.start, it.end))).is_ok()
+    };
+    for of_line in twins.chunk_by(|a, b| a.0 == b.0) {
+        let rows = of_line.iter().map(|it| it.1 as usize);
+        let rows = rows.filter(|&row| is_matched[row]).collect_vec();
+        let begins = rows.iter().filter(|&&row| is_known(row, row + 2));
+        let ends = (rows.iter()).filter(|&&row| row > 0 && is_known(row - 1, row + 1));
+        let neighbours = rows.iter().tuple_windows();
+        let follows = neighbours.filter(|&(&a, &b)| b == a + 1 && is_known(a, b + 1));
+        let matches = begins.count().max(ends.count()).max(follows.count() + 1);
+        for &row in rows.iter().skip(matches) {
+            is_matched[row] = false;
+        }
+    }
+}
+
 fn has_different_times<'a>(
     rows: impl IntoIterator<Item = &'a Row>,
     needed: usize,

@@ -9,9 +9,10 @@
 //! committed, the store has at least as many copies of each record as the block has, which is what its
 //! ids show to later requests.
 
-use std::ops::Range;
+use std::{hash::Hash, ops::Range};
 
 use ahash::AHashMap;
+use itertools::Itertools;
 
 /// What becomes of a row. Of two matches, the stronger counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +67,16 @@ impl Ledger {
     pub fn show(&mut self, row: usize, copies: u32) {
         let account = self.0[row].account as usize;
         self.0[account].copies = copies.max(self.0[account].copies);
+    }
+
+    /// Each of the `matches` is a row, and the name of a stored copy of it. Copies with different names add up.
+    pub fn show_distinct(&mut self, matches: Vec<(usize, impl Copy + Eq + Hash)>) {
+        let copies = matches
+            .into_iter()
+            .map(|(row, copy)| (self.0[row].account, copy));
+        for (account, copies) in copies.unique().counts_by(|it| it.0) {
+            self.show(account as usize, copies as u32);
+        }
     }
 
     /// Notes what the stored ids of these `pairs`, and halves of pairs, show of their logs. They show

@@ -14,7 +14,7 @@ use stratum_wire::message;
 
 use crate::{
     Id, IdHorizon, IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Shape,
-    evidence::{Row, has_identity, may_match_by_chance, runs_of},
+    evidence::{Row, has_identity, may_match_by_chance, runs_of, spare_surplus},
     ledger::{Fate, Ledger},
 };
 
@@ -167,9 +167,10 @@ fn claim_pieces(request: &Identity, known: &[&Part], ledger: &mut Ledger) {
         let first = known.get(known.partition_point(|it| it.range().start < run.start))?;
         run.contains(&first.range().start).then_some(first.group)
     };
-    let runs = Vec::from_iter(runs_of(pairs, &request.scattered_pairs));
+    let runs = Vec::from_iter(runs_of(pairs.clone(), &request.scattered_pairs));
     let go_together =
         |a: &_, b: &_| group_of_halves(a).is_some_and(|it| group_of_halves(b) == Some(it));
+    let mut verdicts = vec![Fate::Kept; rows.len()];
     let block_of = |row| request.block_of(row);
     for runs in runs.chunk_by(|a, b| block_of(a.start) == block_of(b.start)) {
         let pieces = runs.chunk_by(go_together);
@@ -183,8 +184,13 @@ fn claim_pieces(request: &Identity, known: &[&Part], ledger: &mut Ledger) {
             }
             evidence.retain(|row| row.names_itself || !may_be_chance);
             let fate = request.fate_of_match(&evidence);
-            places.for_each(|at| ledger.claim(at, fate));
+            places.for_each(|at| verdicts[at] = fate);
         }
+    }
+    let mut is_matched = Vec::from_iter(verdicts.iter().map(|it| *it != Fate::Kept));
+    spare_surplus(&mut is_matched, &pairs, &request.twins);
+    for at in (0..rows.len()).filter(|&at| is_matched[at]) {
+        ledger.claim(at, verdicts[at]);
     }
 }
 

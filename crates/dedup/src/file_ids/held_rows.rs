@@ -6,17 +6,11 @@
 //! repeat only if another file really holds the row at the same place under the same id. As in a
 //! commit, a pair counts only within a run of pairs that has an identity.
 
-use std::{
-    collections::{HashMap, HashSet},
-    num::NonZeroU32,
-};
+use std::{collections::HashMap, num::NonZeroU32};
 
 use stratum_model::Nanos;
 
-use super::{
-    FileIds, LatestStamps, RequestIds,
-    places::{Twins, claim},
-};
+use super::{FileIds, LatestStamps, RequestIds, places::Twins};
 use crate::{Id, IdKind, Part, Shape, evidence::Row, ledger::Fate};
 
 /// Tells the rows of the files that were added from each other. If two got the same number, they would
@@ -105,23 +99,15 @@ impl HeldRows {
                 .get(&(part.kind, part.id))
                 .map_or(&[][..], |it| it)
         };
-        let (mut ledger, mut held) = (request.ledger(), vec![None; request.rows as usize]);
-        let first_twins = HashMap::<_, _>::from_iter(request.twins.iter().map(|it| (it.1, it.0)));
-        let mut copies = HashMap::<_, HashSet<_>>::new();
+        let (mut held, mut matches) = (vec![None; request.rows as usize], Vec::new());
         let is_known = |part: &Part| !of_id(part).is_empty();
-        request.visit_matches(is_known, |part, row, place| {
-            let Some(&Some(number)) = of_id(part).get(place) else {
-                return;
-            };
-            claim(&mut ledger, part, row);
-            held[row].get_or_insert(number);
-            let count = first_twins.get(&(row as u32)).map_or(1, |first| {
-                let copies = copies.entry(first).or_default();
-                copies.insert(number);
-                copies.len()
-            });
-            ledger.show(row, count as u32);
+        let mut ledger = request.claim_matches(is_known, |part, row, place| {
+            let number = of_id(part).get(place).copied().flatten();
+            matches.extend(number.map(|it| (row, it)));
+            held[row] = held[row].or(number);
+            number.is_some()
         });
+        ledger.show_distinct(matches);
         let fates = std::iter::zip(ledger.settle(0..held.len()), held);
         fates
             .map(|(fate, held)| held.filter(|_| fate != Fate::Kept))

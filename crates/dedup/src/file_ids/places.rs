@@ -10,16 +10,9 @@ use itertools::Itertools;
 use super::RequestIds;
 use crate::{
     Id, IdKind, Ids, Part, Shape,
-    evidence::{has_identity, runs_of},
+    evidence::{has_identity, runs_of, spare_surplus},
     ledger::{Fate, Ledger},
 };
-
-pub(super) fn claim(ledger: &mut Ledger, part: &Part, row: usize) {
-    match part.shape {
-        Shape::Pair => ledger.claim(row, Fate::Retry),
-        _ => ledger.claim_own_copy(row, Fate::Retry),
-    }
-}
 
 impl RequestIds {
     /// Each row of `part`, with its place under the part's id.
@@ -49,17 +42,12 @@ impl RequestIds {
     /// For each row, whether it is a repeat as far as the `stored` ids alone show.
     pub(super) fn rows_left_out_by(&self, stored: &Ids) -> Vec<bool> {
         let is_known = |part: &Part| stored[part.kind].contains(part.id);
-        let mut ledger = self.ledger();
+        let mut ledger = self.claim_matches(is_known, |_, _, _| true);
         ledger.show_pairs(&self.pairs(is_known), |row| {
             self.details.0[row].names_itself
         });
-        self.visit_matches(is_known, |part, row, _| claim(&mut ledger, part, row));
         let fates = ledger.settle(0..self.rows as usize);
         fates.into_iter().map(|it| it != Fate::Kept).collect()
-    }
-
-    pub(super) fn ledger(&self) -> Ledger {
-        Ledger::new(self.rows as usize, &self.twins)
     }
 
     /// The rows of each pair that `is_known`, in order.
@@ -73,26 +61,36 @@ impl RequestIds {
             .collect()
     }
 
-    /// Visits each row of each part that `is_known`, with its place there. A pair counts only within a run that
-    /// has an identity, and not for a record that names itself.
-    pub(super) fn visit_matches(
+    /// Claims each row of each part that `is_known`, if it `is_held` at its place there. A pair counts only within a run
+    /// that has an identity, and not for a record that names itself.
+    pub(super) fn claim_matches(
         &self,
         is_known: impl Fn(&Part) -> bool,
-        mut visit: impl FnMut(&Part, usize, usize),
-    ) {
+        mut is_held: impl FnMut(&Part, usize, usize) -> bool,
+    ) -> Ledger {
         let (details, mut is_in_piece) = (&self.details.0, vec![false; self.rows as usize]);
-        let runs = runs_of(self.pairs(&is_known), &self.scattered_pairs);
+        let pairs = self.pairs(&is_known);
+        let runs = runs_of(pairs.clone(), &self.scattered_pairs);
         for piece in runs.filter(|run| has_identity(&details[run.clone()])) {
             is_in_piece[piece].fill(true);
         }
-        let mut twins = Twins::default();
+        let mut ledger = Ledger::new(self.rows as usize, &self.twins);
+        let (mut twins, mut is_paired) = (Twins::default(), vec![false; self.rows as usize]);
         for part in self.strong_ids().filter(|it| is_known(it)) {
             for (row, place) in self.places(part, &mut twins) {
-                if part.shape != Shape::Pair || (is_in_piece[row] && !details[row].names_itself) {
-                    visit(part, row, place);
+                if part.shape == Shape::Pair {
+                    is_paired[row] |=
+                        is_in_piece[row] && !details[row].names_itself && is_held(part, row, place);
+                } else if is_held(part, row, place) {
+                    ledger.claim_own_copy(row, Fate::Retry);
                 }
             }
         }
+        spare_surplus(&mut is_paired, &pairs, &self.twins);
+        for row in is_paired.into_iter().positions(|it| it) {
+            ledger.claim(row, Fate::Retry);
+        }
+        ledger
     }
 }
 

@@ -207,12 +207,19 @@ fn a_log_that_a_cut_block_repeats_is_counted_in_the_rows_and_in_its_batch() {
     let (head, tail) = ("a@1 b@2", "a@1 c@3");
     let whole = format!("{head} {tail}");
     Model::with(&format!("{whole} d@4")).check(&whole, "----4");
-    Model::with(&whole).check("a@1 b@2 a@1", "---3");
     Model::with(&format!("{head} | {tail}")).check(&whole, "----4");
     Model::with(head).check(&format!("{tail} | {whole}"), "++----4");
     Model::default().check(&format!("{head} | {tail} | {whole}"), "++++----4");
     let batch = [head, tail, &whole].map(identity);
     assert_eq!(store(&mut Ids::default(), &batch), ["++", "++", "----4"]);
+}
+
+/// Two copies are stored, but both known pairs are those of the second.
+#[test]
+fn an_equal_row_of_another_block_cancels_no_log_in_silence() {
+    let model = Model::with("a@1001 | span@1000 a@1001 span@1000");
+    model.check("a@1001 span@1000 a@1001", "--+");
+    model.expired().check("a@1001 span@1000 a@1001", "---1");
 }
 
 /// Both stores know the same pairs of the request, and no row can be found of a log without a time.
