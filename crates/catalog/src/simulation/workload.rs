@@ -154,6 +154,14 @@ impl Worker {
         if identity.has_dropped_rows(horizon) {
             return Err(CatalogError::unavailable("it has expired meanwhile"));
         }
+        let only_counts = identity.late_rows(horizon).is_empty();
+        let note = |event| {
+            self.universe.note(if only_counts {
+                "count of a repeated log"
+            } else {
+                event
+            })
+        };
         let times = late.iter().map(|it| it.1.time).collect_vec();
         let mut fingerprinter = Fingerprinter::new(&tenant, signal);
         let late = late
@@ -175,21 +183,21 @@ impl Worker {
         for stored in try_join_all(reads.collect_vec()).await? {
             let stored = stored.ok_or_else(|| CatalogError::unavailable("it was replaced"))?;
             for row in stored.iter().filter(|row| times.contains(&row.time)) {
-                self.universe.note("read of stored rows");
+                note("read of stored rows");
                 equal.add(row.fingerprint(&mut fingerprinter));
             }
         }
         for file in files.iter().filter(|it| it.object.kind == Kind::Tombstones) {
             let purged = self.universe.oracle.lock().purge(&file.object).rows.clone();
             for row in purged.iter().filter(|row| times.contains(&row.time)) {
-                self.universe.note("read of tombstones");
+                note("read of tombstones");
                 equal.add(row.fingerprint(&mut fingerprinter));
             }
         }
         let by_ids = Selection::of(&[identity], stored).kept_rows;
         equal.note_in(identity, &late, horizon);
         if Selection::of(&[identity], stored).kept_rows != by_ids {
-            self.universe.note("retry known only by rows");
+            note("retry known only by rows");
         }
         Ok(())
     }
