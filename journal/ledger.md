@@ -40,7 +40,7 @@ Flushes, adoptions and recoveries all use it. A new rule cannot spend a copy twi
 
 One node of each build got 200 random blocks for each row, once. A block had 8 to 40 logs of eight texts, five to each nanosecond, and was cut in three. The figures are the blocks that ended with too few copies of some log, and with too many.
 
-| tries | before | now |
+| tries | before | the first version |
 |---|--:|--:|
 | whole, then cut | 0; 12 | 0; 7 |
 | cut, then whole | 1; 53 | 0; 17 |
@@ -54,9 +54,14 @@ In just two blocks, both cuts made [pieces that look like each other's retries](
 **The cost is in the last two rows.** A log with neither a time nor an observed time is stamped on arrival, so its rows cannot be found and counted. Its repeats in a cut retry are now kept.
 `a_repeated_log_without_a_time_is_kept_where_ids_cannot_count_it` has two stores that know the same pairs, and hold one copy and two. An id for each later copy would mend the first of those rows, but not the second.
 
+**That version went too far.** It dropped the old count altogether, so an unrelated equal row let the two pairs of one stored `x a y` cancel two `a`s, with a plain 200. The property test found that about once in 600,000 cases.
+The old count is back as a limit on what pairs may claim (`spare_surplus`), and the ledger can only lower it. The table was not measured again. The fall of doubles in its first four rows is probably gone.
+
 An ingester also holds 8 more bytes for each log without a uid, and a recovery 4 in place of 1 for each place under an id. CPU time was not measured. A batch without a stored id does not reach the ledger.
 
-The property test now holds ids to the stored count as well.
+The property test now holds ids to the stored count as well. The final version passed 14M cases.
+
+The simulation's story with accidents failed once, though each of its 1,000 seeds passed. It forbids any search for rows where no id expires, and 11 seeds now count a repeated log. That count has become an event of its own.
 
 ## Three other questions of identity
 
