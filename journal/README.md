@@ -89,6 +89,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [query-engine.md](query-engine.md) | DataFusion above, our own scan below |
 | [query-costs.md](query-costs.md) | where the CPU of queries goes, and five changes that were not kept |
+| [exact-edges.md](exact-edges.md) | sharing both edges of an exact range between viewers, and a gap in the first summary |
 | [overload-tails.md](overload-tails.md) | the tail is the dashboards' burst; searches that recur give way |
 | [scan-request.md](scan-request.md) | one typed way into stored data, and what becomes of SQL that it cannot say |
 | [planning.md](planning.md), [whole-rows.md](whole-rows.md), [long-repeats.md](long-repeats.md) | partitions of the catalog; what one scattered row costs; patterns with long repeats |

@@ -85,7 +85,7 @@ So the usual edge seems a third cheaper, which is near the noise of such runs. *
 ### Later: caching which rows match
 
 The viewers of one dashboard ask the same thing, with bounds a few seconds apart. Which rows of a row group match does not depend on the bound. So the whole ten seconds around it are searched once, and the matching rows are cached
-(`scan/src/aggregate/cut.rs`). Any bound in those ten seconds then reads only their times, so it works for edges that move.
+(since replaced by [match lists](exact-edges.md)). Any bound in those ten seconds then reads only their times, so it works for edges that move.
 
 With `--bounds exact --engineers 30 --dashboards 40` and four counting kinds, once each way, a term's chart in all services went from 150 CPU-ms to 119, and a term by service stayed at 117. The p99 went from 1,085 ms to 477, but the binaries
 differed in other ways too, and one run's p99 says little. **A first asker's edge is unchanged:** 320 CPU-ms, 24 MB and 284 row groups, at a fifth of the services.

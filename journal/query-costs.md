@@ -55,7 +55,7 @@ Subtraction is also easy to get wrong. Summaries still count rows that a purge o
 |---|---|
 | Builds fall to queries | On real machines, pages of one service's rows that read under 10 MB were charged 3 CPU-seconds. By the code, the window's builds give way to every waiting query, until one needs them, pays for them, and ranks as a scan. The fourth change is meant for that, and needs timing in overload |
 | An exact edge | It needs finer counts, or row groups that are short in time. Both change what is stored |
-| Gaps in summaries | In that run some counts scanned 696 periods and 500 MB, with 15M rows. The cause was not found |
+| Gaps in summaries | In that run some counts scanned 696 periods and 500 MB, with 15M rows. A cause was [found later](exact-edges.md#three-faults) |
 
 ## Long repeats
 
