@@ -59,7 +59,7 @@ The old count is back as a limit on what pairs may claim (`spare_surplus`), and 
 
 An ingester also holds 8 more bytes for each log without a uid, and a recovery 4 in place of 1 for each place under an id. CPU time was not measured. A batch without a stored id does not reach the ledger.
 
-The property test now holds ids to the stored count as well. The final version passed 14M cases.
+The property test now holds ids to the stored count as well. The final version passed 28M cases.
 
 The simulation's story with accidents failed once, though each of its 1,000 seeds passed. It forbids any search for rows where no id expires, and 11 seeds now count a repeated log. That count has become an event of its own.
 
