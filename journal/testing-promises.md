@@ -5,6 +5,8 @@ Names like `Durable` are [the checker's](../docs/checker.md). *The recorder* is 
 
 ## The promises
 
+The verdicts are those of the first thousand faults. [The last runs](#the-last-runs) came after their fixes.
+
 | | promise | how it was checked | verdict |
 |--:|---|---|---|
 | 1 | An acked record is in every later snapshot, intact, and a request is stored whole or not at all | `Durable`, `Whole`, `Intact`; the recorder | held |
@@ -163,12 +165,38 @@ A session for each fault test would make the tests pass more often, and help no 
 Groups such as `1` and `"1"` were counted together, and no notification came twice. Two rules stay `ok` where a user might expect otherwise: a ratio whose divisor is 0, and an average of text that a later `where` filters.
 
 **Exact bounds from cached matches.** Three nodes held 1.16M logs of half a minute. Eight clients asked nine searches between random rows' times, as histograms, tables and rows, through late arrivals, two purges, a kill, and a retention rule that was set and undone.
-All 5,883 answers equalled a count of what was sent. Of those, 412 used cached lists.
+All 5,883 answers equalled a count of what was sent. Of those, 412 used cached lists. Two more seeds were as right: 7,642 answers with the cache of rows, and 10,151 on the build of the last runs.
 
 **Recoveries among purges.** Seeds 75011 and 75012 had `--removals --alerts --shippers --backups --id-window 0s --id-shards 3` and 20 faults, among them four lost catalogs, each recovered, and three full cache disks. All 252 purges were erased, and no record came back.
 Seed 75011 **failed** `Restores`: one count of a restored backup timed out, before the first fault. Over nine queries in ten of both clusters failed just then, on cores that compilers also used.
 
 **A test that failed now and then.** `month::a_lost_index_…` counts a query's GETs of data files on a restarted node. That node also led, and a new leader reads ids from the flushed files just as it turns ready: 24 GETs, of which any number were counted. The catalog now has a node of its own there, and no assertion changed.
+
+## The last runs
+
+Eight runs of the checker and one of the recorder shared 12 cores, once each, on a fully optimised build of c08f947d's code. Each run of the checker had `--rate 500` and a session of its own, and began faults for about 680 s, the last for 220.
+The aim was 1,000 faults. But the cores were full, at first also with a benchmark and a compiler, and more runs would have starved the nodes further.
+
+**In 633 faults, no record of 16.5M was lost or doubled, and no answer of 67,021 was wrong. One run of the eight failed, and so did the recorder, each for one slow query.** Another 29,030 queries got an error or no reply.
+All 688 purges were erased, none of 62,406 replies broke `Rejections`, and `Recovers` held 307 times. `DamageNamed` held, but was observed only three times.
+
+| seed | scenario and flags | faults | outcome |
+|---|---|--:|---|
+| 76000 | mixed, `--alerts --removals --id-window 0s --id-shards 3` | 77 | passed |
+| 76001 | accidents, `--alerts --shippers --backups --id-window 0s --id-shards 3` | 39 | **failed** `Restores` |
+| 76002 | mixed, `--shippers --backups` | 86 | passed |
+| 76003 | accidents, quick and `lost-catalog,lost-derived`, `--id-window 0s` | 67 | passed |
+| 76004 | oddities, quick, `--removals --id-window 0s` | 123 | passed |
+| 76005 | oddities, quick, `--shippers --fan-out-above 16MiB` | 101 | passed |
+| 76006 | oddities, quick, `--alerts --shippers --id-shards 3` | 106 | passed |
+| 76007 | oddities, `--alerts --shippers` | 34 | passed |
+
+In seed 76001, one count of a restored backup got a 504. Just then 131 of its cluster's 140 queries failed too, while acks kept their rate, as they do [when queries are starved](#damagenamed-queries-yield-to-other-programs-too).
+
+The recorder had the new seed 760109, and was set to its usual 25,000 records a second: 10.9M records, 8,349 queries and 53 faults. Nothing was lost or wrong, and only the two documented doubles of logs without an identity showed.
+**It failed its limit of 2 s for a trace by id:** one look-up of 17 took 4.3 s. The median of all reads was 1.3 s just then, and another node's query took 5.3 s to get 0.1 s of CPU. So starvation is likely, but that look-up's own waits were not logged.
+**It called the run vacuous** for six promises: how soon acks resume after a leader dies or falls sick, how soon a node without the bucket turns unready, that it passes queries on, and how soon a silent or a full bucket refuses writes.
+Neither failure was run again. The recorder has yet to judge this code's times on idle cores.
 
 ## Why `Recovers` timed out on a busy machine
 
