@@ -13,3 +13,12 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 
 **From reading**
 - Not tried: upgrades from 62a37f9 and 646a48f, and JDBC.
+
+## What is weakest, worst first
+
+1. At the full rate, [queries miss their target tenfold, and with exact bounds they time out](true-rate.md#three-pairs-and-the-allocator). The best lead is room in memory. The deferral of recurring searches may do harm.
+2. In the storm, about half of people's queries time out, which is more than with 9246220c. [The cause is not known](overload-tails.md#the-storm).
+3. Nothing has run on a cloud's own storage, nor [for over five minutes on real machines](real-machines.md), where acks miss their target too.
+4. An SDK that sends straight to a node drops what it logs faster than acks return.
+5. [The ledger](ledger.md) has had no attack aimed at it by anyone but its author, and no run of 100,000 seeds. A rolling upgrade can still double logs that have a uid and no service's name.
+6. On a node that also ingests, [queries starve beside other programs](testing-promises.md), and that has failed runs of the checker.

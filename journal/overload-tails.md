@@ -9,7 +9,7 @@ Queries of under 128 CPU-ms go in order of arrival, so one of 2 ms waited two se
 **The roofline.** At full size a burst is 1,800 panels of 17 to 140 CPU-ms, or about 120 CPU-seconds if none shares a run. The cores have [about 85](isolation.md) in that time.
 So the burst cannot fit, and somebody must wait. People's own queries in those seconds need about a fifth of the cores (all computed).
 
-**What was kept** lets people go first, and costs the panels. **It does not reach 500 ms, and the final code has no clean timing at this size.**
+**What was kept** lets people go first, and costs the panels. **It does not reach 500 ms, and the final code has no clean timing at this size.** At full size, an earlier form of it [showed no gain](true-rate.md#three-pairs-and-the-allocator).
 
 ## Method
 

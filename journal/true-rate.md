@@ -158,6 +158,31 @@ Quiet senders are no longer refused, and before the backlog 10 of 720 queries fa
 The comparisons on `dense`, with 9246220c and with ClickHouse, gave nothing: every run ended at once, and my script kept the end of the backtrace and not the message. I had not rehearsed it.
 Two loads of 8M dense records did finish, at 52.2 and 52.3 bytes and 12.9 and 13.1 µs a record. A day's backlog of 60M took 114 s against 78 s, once each and under different loads beside them. Commit 1f0fa11 was not timed.
 
+## Three pairs, and the allocator
+
+*Before* is 3465b9e8. *After* is e51e3bb6, with [the work on edges](exact-edges.md), and also [the deferral, the cache of rows and the tier's reads in place](overload-tails.md) as of e625574c.
+It lacks 996fb32f and e236cb04, so **the final deferral and the window's cached aggregates were not timed at this size.** All runs replayed one recording, on a quiet machine, in this order. No checked answer was wrong.
+
+| round bounds, ms | one term: p99 | rows: p50, p99 | last minute: p99 | a panel: p50, p99 | peak MB | main number |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 1,455 | 530, 4,411 | 2,557 | 512, 2,803 | 7,036 | 4,411 |
+| after | 2,054 | 561, 6,406 | 3,049 | 953, 5,393 | 6,925 | **6,406** |
+| before | 1,773 | 583, 4,746 | 7,151 | 585, 4,393 | 7,636 | 4,746 |
+| after | 2,346 | 976, 6,952 | 33,090 | 1,006, 8,715 | 6,825 | **17,504** |
+| before | 2,171 | 575, 5,960 | 15,655 | 342, 5,297 | 7,214 | 6,065 |
+| after | 2,119 | 543, 5,208 | 4,487 | 638, 5,531 | 7,231 | **5,208** |
+| after, with the same budgets, but the allocator and the governor told of 16 GiB | 1,307 | 414, 2,904 | 2,287 | 405, 4,175 | 7,950 | 2,904 |
+| after, with the budgets and caches cut to 65% | 1,358 | 471, 3,133 | 20,672 | 438, 4,376 | 6,454 | 3,133 |
+
+**What gained at a fifth of the size gained nothing here.** The main number was worse in two pairs of three, and panels were slower in all. The changes were not timed apart.
+The deferral is the first suspect, since it delays panels by design. It is still in the product, and should go unless its final form wins at this size.
+With exact bounds, 210 queries failed in one run, where 559 had on 1c871104. A count of all services still takes about 900 CPU-ms.
+
+**The last two rows point at memory.** In a profile, the kernel had 28% of the query nodes' CPU, and page faults and TLB shootdowns about 6%. The nodes peak at about 7 GB of their 8 GiB.
+Above three quarters of `--memory` the allocator returns every freed page at once, and above 82% the governor stops large queries and runs them again. So a node whose caches are merely full
+seems to live in the mode that was meant for emergencies. The two runs with room were the best of the eight. Each is a single run, reruns were not counted, and neither change was kept:
+the first gives up the limit, and the second also shrinks the window, which the last minute needs. The next trial should keep the window and shrink the other caches.
+
 ## The month: every counted row exists
 
 | option | |
