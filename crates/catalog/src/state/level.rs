@@ -40,8 +40,10 @@ impl Level {
     pub const REMOVALS: Self = Self(1);
     /// The catalog may log a commit's ids by naming its file.
     pub const IDS_IN_FILES: Self = Self(1);
+    /// The state of an alert rule is stored under the rule's name, with what its receivers have confirmed.
+    pub const ALERTS_BY_NAME: Self = Self(2);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
-    pub const NEWEST: Self = Self::COMMITS_WITH_DATA;
+    pub const NEWEST: Self = Self::ALERTS_BY_NAME;
 
     /// `None` if it is a later release's.
     pub fn known(number: u32) -> Option<Self> {
