@@ -70,9 +70,12 @@ pub trait Bucket: Send + Sync {
         None
     }
     async fn read(&self, path: &str) -> Result<Option<(Bytes, Tag)>>;
+    /// Once this succeeds, the object is stored.
+    async fn write(&self, path: &str, bytes: Bytes) -> Result<()>;
     /// `None` if the condition did not hold, which this write's own hidden first attempt may have
     /// caused.
-    async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>>;
+    async fn write_if(&self, path: &str, bytes: Bytes, condition: Condition)
+    -> Result<Option<Tag>>;
     /// Uploads a data file. To do so again, with the same bytes, is harmless.
     async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()>;
     async fn has(&self, object: &ObjectName) -> Result<bool>;
@@ -161,7 +164,6 @@ pub struct Tag(pub String);
 
 #[derive(Clone, Debug)]
 pub enum Condition {
-    Always,
     Absent,
     Unchanged(Tag),
 }

@@ -1,15 +1,19 @@
-//! Only the bucket's own word shows that an object is absent.
+//! Only the bucket's own word shows that an object is absent, or that its name is taken.
 //!
 //! A gateway that has no route to the bucket may answer every request with a 404. So a 404 counts only
 //! if it says `NoSuchKey` or `BlobNotFound`, and is otherwise an outage. The reply to a HEAD says nothing,
 //! so a GET must bear it out.
+//!
+//! The client takes every 409 for "it exists already". But most mean that the PUT met another operation,
+//! wrote nothing, and should be sent again. So a 409 counts only if the PUT was to create the object and
+//! the reply says that it exists, as Azure's does. Any other is an outage.
 //!
 //! A gateway may also show a page of its own, with a 200. That would pass for an empty listing, so a
 //! listing counts only if it reads as one, and so does the reply to a deletion. A PUT's reply counts only
 //! if it has no body, as S3's has none. `authenticity` judges what a reply says of an object.
 
 use async_trait::async_trait;
-use http::{Method, StatusCode};
+use http::{Method, StatusCode, header::IF_NONE_MATCH};
 use object_store::{
     ClientOptions, Result,
     client::{
@@ -25,7 +29,7 @@ use crate::{
 const LISTING_TAGS: [&str; 3] = ["<ListBucket", "<IsTruncated", "<EnumerationResults"];
 const QUOTED_CHARS_MAX: usize = 300;
 
-/// Turns every 404 that is not about an object, and every page, into an error of the connection.
+/// Turns every 404 or 409 that is not about an object, and every page, into an error of the connection.
 #[derive(Debug)]
 pub(crate) struct Check404<T>(pub T);
 
@@ -43,6 +47,7 @@ impl HttpService for Check404<HttpClient> {
         let (is_upload, is_listing) =
             (request.method() == Method::PUT && !is_copy, lists(&request));
         let is_deletion = matches!(request.uri().query(), Some("delete" | "delete="));
+        let is_creation = request.headers().contains_key(IF_NONE_MATCH);
         let response = self.0.execute(request).await?;
         if is_deletion && response.status().is_success() {
             return unless_a_page(response, |text| text.contains("<Delete")).await;
@@ -53,6 +58,9 @@ impl HttpService for Check404<HttpClient> {
         }
         if is_upload && response.status().is_success() {
             return unless_a_page(response, |text| text.trim().is_empty()).await;
+        }
+        if is_upload && response.status() == StatusCode::CONFLICT {
+            return unless_aborted(response, is_creation).await;
         }
         if is_head || response.status() != StatusCode::NOT_FOUND {
             return Ok(response);
@@ -67,14 +75,30 @@ impl HttpService for Check404<HttpClient> {
             true => HttpErrorKind::Unknown,
             false => HttpErrorKind::Request,
         };
-        // A gateway's own words, such as "not found", would read as if the object were lost.
-        let mut error = "a 404 that is not about an object, as from a gateway".to_owned();
-        if text.contains("<Code>") {
-            error.push_str(": ");
-            error.extend(text.trim().chars().take(QUOTED_CHARS_MAX));
-        }
-        Err(HttpError::new_boxed(kind, error.into()))
+        let what = "a 404 that is not about an object, as from a gateway";
+        Err(outage(kind, what, &text))
     }
+}
+
+async fn unless_aborted(reply: HttpResponse, is_creation: bool) -> Result<HttpResponse, HttpError> {
+    let (parts, body) = reply.into_parts();
+    let body = body.bytes().await?;
+    let text = without_echo(&String::from_utf8_lossy(&body));
+    if is_creation && text.contains("AlreadyExists</Code>") {
+        return Ok(HttpResponse::from_parts(parts, body.into()));
+    }
+    let what = "a 409, after which nothing has been written";
+    Err(outage(HttpErrorKind::Request, what, &text))
+}
+
+fn outage(kind: HttpErrorKind, what: &str, reply: &str) -> HttpError {
+    let mut error = what.to_owned();
+    // A gateway's own words, such as "not found", would read as if the object were lost.
+    if reply.contains("<Code>") {
+        error.push_str(": ");
+        error.extend(reply.trim().chars().take(QUOTED_CHARS_MAX));
+    }
+    HttpError::new_boxed(kind, error.into())
 }
 
 async fn unless_a_page(

@@ -151,16 +151,28 @@ impl Authentic {
     }
 
     /// It lists that one name, since its caller waits no longer than for a reply's first byte.
-    async fn is_borne_out(&self, path: &Path, statement: &Statement<'_>) -> Result<bool> {
+    async fn listed(&self, path: &Path) -> Result<Option<ObjectMeta>> {
         let key = Path::from_iter(self.prefix.parts().chain(path.parts()));
         let mut start = key.to_string();
         // Azure's client leaves out a name that is the whole prefix.
         if self.provider == Provider::Azure {
             start.pop();
         }
-        let page = (self.bucket).list_paginated(Some(&start), Default::default());
-        let mut objects = page.await?.result.objects.into_iter();
-        let Some(listed) = objects.find(|it| it.location == key) else {
+        // A page may be short, or empty, and still not be the last.
+        let mut options = PaginatedListOptions::default();
+        loop {
+            let page = self.bucket.list_paginated(Some(&start), options.clone());
+            let page = page.await?;
+            let listed = (page.result.objects.into_iter()).find(|it| it.location == key);
+            options.page_token = page.page_token.filter(|it| !it.is_empty());
+            if listed.is_some() || options.page_token.is_none() {
+                return Ok(listed);
+            }
+        }
+    }
+
+    async fn is_borne_out(&self, path: &Path, statement: &Statement<'_>) -> Result<bool> {
+        let Some(listed) = self.listed(path).await? else {
             return Ok(false);
         };
         if statement.agrees_with(&listed) {

@@ -489,6 +489,49 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_409_is_an_outage_unless_it_says_that_the_object_exists() {
+        use object_store::PutMode::{Create, Overwrite, Update};
+        let replies = [
+            "<Error><Code>OperationAborted</Code></Error>",
+            "<Error><Code>ConditionalRequestConflict</Code></Error>",
+            "<Error><Code>BlobAlreadyExists</Code></Error>",
+            "Conflict",
+        ];
+        for reply in replies {
+            let client = served_by_one(409, reply).await.data;
+            for mode in [
+                Overwrite,
+                Create,
+                Update(Provider::S3.version_of("1".into())),
+            ] {
+                let exists = mode == Create && reply.contains("Exists");
+                let put = client.put_opts(&"a".into(), "".into(), mode.into()).await;
+                let error = put.unwrap_err();
+                let says_exists = matches!(error, object_store::Error::AlreadyExists { .. });
+                assert_eq!(says_exists, exists, "{error}");
+                assert_eq!(crate::is_unanswered(&error), !exists, "{error}");
+            }
+        }
+    }
+
+    async fn served_by_one(status: u16, reply: &'static str) -> Backend {
+        served_with(TAG.into(), move |_, _| Some((status, reply))).await
+    }
+
+    #[tokio::test]
+    async fn a_listing_bears_a_reply_out_though_its_first_page_is_empty() {
+        const EMPTY: &str = "<ListBucketResult><IsTruncated>true</IsTruncated>\
+            <NextContinuationToken>more</NextContinuationToken></ListBucketResult>";
+        let reply = |_, text: &str| match text.contains("list-type") {
+            true if text.contains("continuation-token=more") => Some((200, LISTED_IN_2020)),
+            true => Some((200, EMPTY)),
+            false => Some((200, "abc")),
+        };
+        let client = served_with("etag: \"1\"".into(), reply).await.data;
+        client.get(&"a/b".into()).await.unwrap();
+    }
+
+    #[tokio::test]
     async fn a_gateways_page_is_neither_an_object_nor_a_listing() {
         let pages = [
             (

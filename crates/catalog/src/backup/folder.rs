@@ -10,7 +10,7 @@ use stratum_model::{SnapshotNumber, Version};
 
 use crate::{
     checksummed,
-    env::{Bucket, Condition},
+    env::Bucket,
     error::{CatalogError, Result},
     image::Image,
     leader::{CopyName, Mark},
@@ -116,6 +116,6 @@ pub async fn write_snapshot(bucket: &dyn Bucket, image: &Image) -> Result<Name> 
 }
 
 async fn write(bucket: &dyn Bucket, name: Name, bytes: bytes::Bytes) -> Result<Name> {
-    let written = bucket.write(&name.path(), bytes, Condition::Always).await;
+    let written = bucket.write(&name.path(), bytes).await;
     written.map(|_| name)
 }

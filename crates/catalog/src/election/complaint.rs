@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::{
-    env::{Bucket, Condition, Host, within},
+    env::{Bucket, Host, within},
     leader::Leader,
 };
 
@@ -21,7 +21,7 @@ const CHECK_PERIOD: Duration = Duration::from_secs(4);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn complain(host: &dyn Host, bucket: &dyn Bucket) {
-    let write = bucket.write(PATH, host.random().to_string().into(), Condition::Always);
+    let write = bucket.write(PATH, host.random().to_string().into());
     within(REQUEST_TIMEOUT, "complaining", write).await.ok();
 }
 

@@ -31,7 +31,7 @@ const IDLE_SKIPS: u32 = 2;
 pub async fn probe(bucket: &dyn Bucket) -> Result<()> {
     let is_accepted = async |condition| -> Result<bool> {
         Ok(bucket
-            .write(PATH, "probe".into(), condition)
+            .write_if(PATH, "probe".into(), condition)
             .await?
             .is_some())
     };

@@ -120,7 +120,7 @@ impl Content {
         condition: Condition,
     ) -> Result<Option<(Self, Tag)>> {
         let bytes = serde_json::to_vec(&self).expect("plain data always encodes");
-        let write = context.bucket.write(PATH, bytes.into(), condition);
+        let write = context.bucket.write_if(PATH, bytes.into(), condition);
         let tag = within(REQUEST_TIMEOUT, "writing the lease", write).await?;
         note_date(&context);
         Ok(tag.map(|tag| (self, tag)))

@@ -47,7 +47,6 @@ use super::{
     leadership::Leadership,
 };
 use crate::{
-    env::Condition,
     error::Result,
     provenance::Provenance,
     rebuild::{Checkpoint, Markers, may_share_rows},
@@ -320,9 +319,7 @@ impl Collector {
         if unknown != *before {
             let bytes = serde_json::to_vec(&unknown).expect("plain data always encodes");
             *before = unknown;
-            bucket
-                .write(UNKNOWN_PATH, bytes.into(), Condition::Always)
-                .await?;
+            bucket.write(UNKNOWN_PATH, bytes.into()).await?;
         }
 
         for path in expired {

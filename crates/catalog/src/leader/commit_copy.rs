@@ -38,7 +38,7 @@ use tokio::time::sleep;
 
 use crate::{
     checksummed,
-    env::{Bucket, Condition, transfer_time, within},
+    env::{Bucket, transfer_time, within},
     error::{CatalogError, Result},
     protocol::Operation,
     provenance::{Epoch, Loss},
@@ -196,10 +196,8 @@ impl CopyName {
 
     pub async fn write(self, bucket: &dyn Bucket, copy: &CommitCopy) -> Result<()> {
         let (path, bytes) = (self.path(), checksummed::seal(stratum_wire::encode(copy)));
-        let write = || bucket.write(&path, bytes.clone(), Condition::Always);
-        with_retries("copying a commit", bytes.len(), write)
-            .await
-            .map(drop)
+        let write = || bucket.write(&path, bytes.clone());
+        with_retries("copying a commit", bytes.len(), write).await
     }
 
     /// The operations of a version that has these copies. Of several leaders only the latest can have had

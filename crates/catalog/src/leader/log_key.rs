@@ -12,7 +12,7 @@ use stratum_model::ObjectName;
 use super::context::Context;
 use crate::{
     checksummed,
-    env::{Bucket, Condition},
+    env::Bucket,
     error::{CatalogError, Result},
 };
 
@@ -30,10 +30,7 @@ impl LogKey {
         let id = context.host.random();
         let secret = std::array::from_fn(|_| context.host.random() as u8);
         let bytes = checksummed::seal(stratum_wire::encode(&(secret,)));
-        context
-            .bucket
-            .write(&path(id), bytes, Condition::Always)
-            .await?;
+        context.bucket.write(&path(id), bytes).await?;
         Ok(Arc::new(Self { id, secret }))
     }
 

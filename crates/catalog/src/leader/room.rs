@@ -7,10 +7,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
 use super::{commit_copy::CopyName, context::Context, leadership::Leadership};
-use crate::{
-    env::{Condition, within},
-    error::Result,
-};
+use crate::{env::within, error::Result};
 
 /// As large as a write of the metadata DB under load.
 const PROBE_BYTES: usize = 64 << 10;
@@ -43,7 +40,7 @@ pub async fn probe_with(context: &Context, bytes: usize) -> Result<()> {
     let (bucket, (tell, told)) = (context.bucket.clone(), tokio::sync::oneshot::channel());
     // In a task of its own, to clean up after a caller that has given up.
     context.host.spawn(Box::pin(async move {
-        let write = bucket.write(&path, Bytes::from(vec![0; bytes]), Condition::Always);
+        let write = bucket.write(&path, Bytes::from(vec![0; bytes]));
         let written = within(PROBE_TIMEOUT, "a write", write).await;
         let exists = written.is_ok();
         tell.send(written.map(drop)).ok();

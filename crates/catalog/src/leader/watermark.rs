@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{commit_copy::CopyName, context::Context, epochs::Epochs};
 use crate::{
-    env::{Bucket, Condition, within},
+    env::{Bucket, within},
     error::Result,
     watched::Watched,
 };
@@ -126,9 +126,7 @@ impl Watermark {
             return Ok(());
         };
         within(REQUEST_TIMEOUT, "writing the high-water mark", async {
-            bucket
-                .write(&mark.path(), Bytes::new(), Condition::Always)
-                .await?;
+            bucket.write(&mark.path(), Bytes::new()).await?;
             let previous = self.written.lock().replace(mark);
             match previous {
                 Some(previous) => bucket.remove(&previous.path()).await,

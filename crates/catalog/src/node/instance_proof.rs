@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     election,
-    env::{Condition, within},
+    env::within,
     error::{CatalogError, Result},
     leader::Context,
     protocol::{Call, Reply, Request},
@@ -108,7 +108,7 @@ async fn prove(link: &Link, leader: &UnprovenLeader) -> Result<Option<Standing>>
     let standing = |is_observer| Standing { token, is_observer };
 
     let path = nonce_path(nonce);
-    let write = bucket.write(&path, "place".into(), Condition::Always);
+    let write = bucket.write(&path, "place".into());
     if within(REQUEST_TIMEOUT, "a write", write).await.is_ok() {
         let found = read_there(Some(nonce)).await;
         let bucket = bucket.clone();

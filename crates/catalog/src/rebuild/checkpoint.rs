@@ -20,7 +20,7 @@ use stratum_wire::{Message, message};
 
 use crate::{
     checksummed,
-    env::{Bucket, Condition},
+    env::Bucket,
     error::{CatalogError, Result},
     provenance::{Epoch, Provenance},
     settings::Settings,
@@ -219,7 +219,7 @@ impl Checkpoint {
         let bytes = Self::encode(state, ids, settings, history).await;
         let paths = FOLDERS.map(|folder| path(folder, state.version()));
         for path in &paths {
-            bucket.write(path, bytes.clone(), Condition::Always).await?;
+            bucket.write(path, bytes.clone()).await?;
         }
         for (version, path) in list(bucket).await? {
             if version < state.version() {

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use stratum_model::{Kind, ObjectName, Version, checksum};
 
 use crate::{
-    env::{Bucket, Condition},
+    env::Bucket,
     error::Result,
     state::{Position, State},
 };
@@ -54,7 +54,6 @@ impl LiveList {
             tokio::task::consume_budget().await;
         }
         bytes.extend(checksum(&bytes).to_le_bytes());
-        let written = bucket.write(LIVE_PATH, bytes.into(), Condition::Always);
-        written.await.map(drop)
+        bucket.write(LIVE_PATH, bytes.into()).await
     }
 }

@@ -31,11 +31,7 @@ use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName, Version};
 
 use super::{FileInventory, LIVE_PATH, LiveList, Plan, Recovered, inventory::Standing};
-use crate::{
-    env::{Bucket, Condition},
-    error::Result,
-    state::State,
-};
+use crate::{env::Bucket, error::Result, state::State};
 
 const FOLDER: &str = "unlisted";
 const ABANDONED_SUFFIX: &str = ".abandoned";
@@ -95,7 +91,7 @@ impl Markers {
             Self::abandoned_path(file),
             Bytes::from_static(ABANDONED_TEXT),
         );
-        bucket.write(&path, text, Condition::Always).await.map(drop)
+        bucket.write(&path, text).await
     }
 
     /// Removes the ingesters' markers of the files that are below the commit `floor`, and are not
@@ -116,10 +112,8 @@ impl Markers {
         if !self.files.is_empty() {
             LiveList::write(bucket, state).await?;
         }
-        let write = |path: String| async move {
-            let written = bucket.write(&path, Bytes::from_static(TEXT), Condition::Always);
-            written.await.map(drop)
-        };
+        let write =
+            |path: String| async move { bucket.write(&path, Bytes::from_static(TEXT)).await };
         let writes = stream::iter(self.paths_without(there)).map(write);
         writes.buffered(REQUESTS_AT_ONCE_MAX).try_collect().await
     }

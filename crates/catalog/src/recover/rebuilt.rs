@@ -20,7 +20,6 @@ use super::{
     valid_ids::find_valid_ids,
 };
 use crate::{
-    env::Condition,
     error::Result,
     leader::{self, Context, DAMAGED_FOLDER},
     provenance::{self, Baseline, Epoch, ValidIds},
@@ -147,10 +146,7 @@ impl<'a> Rebuilt<'a> {
                 && let Some((bytes, _)) = context.bucket.read(&file.to_string()).await?
             {
                 let copy = format!("{DAMAGED_FOLDER}/{file}");
-                context
-                    .bucket
-                    .write(&copy, bytes, Condition::Always)
-                    .await?;
+                context.bucket.write(&copy, bytes).await?;
                 recovery.saved.push(copy);
             }
         }

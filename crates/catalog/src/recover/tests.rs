@@ -8,7 +8,6 @@ use stratum_model::{DAY, Entry, ObjectName};
 use super::*;
 use crate::{
     Config, Settings,
-    env::Condition,
     leader::Mark,
     rebuild::{Lineages, Upload, ids_of, tests::flush_with_key},
     state::Head,
@@ -92,7 +91,7 @@ async fn a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed() {
         let copy = CommitCopy::of(&Head::default(), Settings::default(), 0);
         (CopyName::new(version, epoch).write(bucket, &copy).await).unwrap();
         let write = async |(path, bytes): (String, Bytes)| {
-            bucket.write(&path, bytes, Condition::Always).await.unwrap();
+            bucket.write(&path, bytes).await.unwrap();
         };
         write((Mark { version, epoch }.path(), Bytes::new())).await;
         take(bucket, &["checkpoints", "spare"]).await;
@@ -191,7 +190,7 @@ async fn the_segments_of_killed_attempts_raise_no_alarm() {
         left.extend(take(&*bucket, &["ids"]).await);
         assert!(!left.is_empty());
         for (path, bytes) in left.clone() {
-            bucket.write(&path, bytes, Condition::Always).await.unwrap();
+            bucket.write(&path, bytes).await.unwrap();
         }
     }
 }

@@ -20,7 +20,7 @@ use super::{
     service::Registrar,
 };
 use crate::{
-    env::{Condition, poll_while},
+    env::poll_while,
     protocol::{Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::first_segment_unique,
     watched::Watched,
@@ -233,9 +233,7 @@ impl Registrar {
 
     async fn copy_manifest(self: Arc<Self>) {
         let copy = stratum_wire::encode(&*self.index.manifest()).into();
-        let write = self
-            .bucket
-            .write(MANIFEST_COPY_PATH, copy, Condition::Always);
+        let write = self.bucket.write(MANIFEST_COPY_PATH, copy);
         timeout(COPY_TIMEOUT, write).await.ok();
     }
 

@@ -77,6 +77,41 @@ impl SimulatedBucket {
         written
     }
 
+    async fn write_control(
+        &self,
+        path: &str,
+        bytes: Bytes,
+        condition: Option<Condition>,
+    ) -> Result<Option<Tag>> {
+        self.universe.check_reachable(path)?;
+        let (name, path) = (Some(path.to_owned()), path.to_owned());
+        let put = move |universe: &Universe| {
+            let stored = &mut *universe.stored.lock();
+            let (control, ignored_since) = (&mut stored.control, stored.ignores_conditions_since);
+            let holds = match condition {
+                None => true,
+                Some(Condition::Absent) => !control.contains_key(&path),
+                Some(Condition::Unchanged(expected)) => {
+                    control.get(&path).map(tag) == Some(expected)
+                }
+            };
+            if let Some(since) = ignored_since.filter(|_| path == accidents::LEASE) {
+                let (displaced, old) = (&mut stored.displaced, control.get(&path));
+                accidents::judge_unchecked_lease(universe, since, displaced, old, &bytes);
+            }
+            let written = (holds || ignored_since.is_some()).then(|| tag(&bytes))?;
+            rebuilding::saw_control_object(universe, &path, Some(&bytes));
+            if path == accidents::LEASE {
+                stored.lease_writes.push(tokio::time::Instant::now());
+            }
+            control.insert(path, bytes);
+            // The client's hidden retry after a lost reply is refused because of the first attempt.
+            let flakiness = universe.network.lock().flakiness;
+            (!universe.chance(flakiness)).then_some(written)
+        };
+        self.send_write(name, put).await
+    }
+
     fn reached(&self) -> Arc<Universe> {
         let repointed = &self.universe.network.lock().repointed;
         repointed
@@ -131,32 +166,17 @@ impl Bucket for SimulatedBucket {
         read
     }
 
-    async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
-        self.universe.check_reachable(path)?;
-        let (name, path) = (Some(path.to_owned()), path.to_owned());
-        let put = move |universe: &Universe| {
-            let stored = &mut *universe.stored.lock();
-            let (control, ignored_since) = (&mut stored.control, stored.ignores_conditions_since);
-            let holds = match condition {
-                Condition::Always => true,
-                Condition::Absent => !control.contains_key(&path),
-                Condition::Unchanged(expected) => control.get(&path).map(tag) == Some(expected),
-            };
-            if let Some(since) = ignored_since.filter(|_| path == accidents::LEASE) {
-                let (displaced, old) = (&mut stored.displaced, control.get(&path));
-                accidents::judge_unchecked_lease(universe, since, displaced, old, &bytes);
-            }
-            let written = (holds || ignored_since.is_some()).then(|| tag(&bytes))?;
-            rebuilding::saw_control_object(universe, &path, Some(&bytes));
-            if path == accidents::LEASE {
-                stored.lease_writes.push(tokio::time::Instant::now());
-            }
-            control.insert(path, bytes);
-            // The client's hidden retry after a lost reply is refused because of the first attempt.
-            let flakiness = universe.network.lock().flakiness;
-            (!universe.chance(flakiness)).then_some(written)
-        };
-        self.send_write(name, put).await
+    async fn write(&self, path: &str, bytes: Bytes) -> Result<()> {
+        self.write_control(path, bytes, None).await.map(drop)
+    }
+
+    async fn write_if(
+        &self,
+        path: &str,
+        bytes: Bytes,
+        condition: Condition,
+    ) -> Result<Option<Tag>> {
+        self.write_control(path, bytes, Some(condition)).await
     }
 
     async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {

@@ -109,7 +109,7 @@ async fn check_metadata_db(bucket: &dyn Bucket) {
 async fn check_conditions(bucket: &dyn Bucket) {
     let write = async |text: &'static str, condition| {
         bucket
-            .write("cluster/x", text.into(), condition)
+            .write_if("cluster/x", text.into(), condition)
             .await
             .unwrap()
     };

@@ -8,7 +8,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, PutResult, UpdateVersion};
 use stratum_dedup::{Ids, SegmentName, SegmentStore, Unavailable};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
 use stratum_store::Store;
@@ -70,6 +70,15 @@ impl StoreBucket {
             anchors: Arc::default(),
         }
     }
+
+    async fn put_as(&self, path: &str, bytes: Bytes, mode: PutMode) -> Result<PutResult, Error> {
+        let put = || {
+            let (objects, path) = (self.store.raw(), path.into());
+            let (bytes, mode) = (bytes.clone().into(), mode.clone().into());
+            async move { objects.put_opts(&path, bytes, mode).await }
+        };
+        self.hedge.send(CopyName::parse(path).is_some(), put).await
+    }
 }
 
 async fn sorted_paths(
@@ -107,18 +116,22 @@ impl Bucket for StoreBucket {
         (self.hedge.send(path == LEASE_PATH, get).await).map_err(CatalogError::unavailable)
     }
 
-    async fn write(&self, path: &str, bytes: Bytes, condition: Condition) -> Result<Option<Tag>> {
+    async fn write(&self, path: &str, bytes: Bytes) -> Result<()> {
+        let put = self.put_as(path, bytes, PutMode::Overwrite).await;
+        put.map(drop).map_err(CatalogError::unavailable)
+    }
+
+    async fn write_if(
+        &self,
+        path: &str,
+        bytes: Bytes,
+        condition: Condition,
+    ) -> Result<Option<Tag>> {
         let mode = match condition {
-            Condition::Always => PutMode::Overwrite,
             Condition::Absent => PutMode::Create,
             Condition::Unchanged(Tag(tag)) => PutMode::Update(self.store.version_of(tag)),
         };
-        let put = || {
-            let (objects, path) = (self.store.raw(), path.into());
-            let (bytes, mode) = (bytes.clone().into(), mode.clone().into());
-            async move { objects.put_opts(&path, bytes, mode).await }
-        };
-        match self.hedge.send(CopyName::parse(path).is_some(), put).await {
+        match self.put_as(path, bytes, mode).await {
             Ok(put) => Ok(Some(Tag(self.store.tag_of(put.into())))),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(None),
             Err(error) => Err(CatalogError::unavailable(error)),

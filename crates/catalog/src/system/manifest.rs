@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
@@ -196,7 +197,7 @@ impl ClusterManifest {
             if (Self::read(bucket, path).await?).is_some_and(|found| found.format >= format) {
                 continue;
             }
-            raised.write(bucket, path, Condition::Always).await?;
+            bucket.write(path, raised.encode()).await?;
             tracing::warn!(
                 path,
                 format,
@@ -214,7 +215,7 @@ impl ClusterManifest {
     /// Writes both copies to a backup, over any that are there.
     pub async fn copy_to(&self, backup: &dyn Bucket) -> Result<()> {
         for path in [&self.copy_path(), PATH] {
-            self.write(backup, path, Condition::Always).await?;
+            backup.write(path, self.encode()).await?;
         }
         Ok(())
     }
@@ -224,13 +225,13 @@ impl ClusterManifest {
     }
 
     async fn create(&self, bucket: &dyn Bucket, path: &str) -> Result<bool> {
-        self.write(bucket, path, Condition::Absent).await
+        let created = bucket.write_if(path, self.encode(), Condition::Absent);
+        Ok(created.await?.is_some())
     }
 
-    /// Returns whether the `condition` held.
-    async fn write(&self, bucket: &dyn Bucket, path: &str, condition: Condition) -> Result<bool> {
-        let bytes = serde_json::to_vec_pretty(self).expect("plain data always encodes");
-        Ok(bucket.write(path, bytes.into(), condition).await?.is_some())
+    fn encode(&self) -> Bytes {
+        let json = serde_json::to_vec_pretty(self);
+        json.expect("plain data always encodes").into()
     }
 
     async fn read(bucket: &dyn Bucket, path: &str) -> Result<Option<Self>> {

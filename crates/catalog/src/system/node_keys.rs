@@ -21,11 +21,7 @@ use tokio::{
 };
 
 use super::peers;
-use crate::{
-    env::{Bucket, Condition},
-    node::Link,
-    state::Level,
-};
+use crate::{env::Bucket, node::Link, state::Level};
 
 const FOLDER: &str = "probe";
 const PREFIX: &str = "probe/node-key-";
@@ -48,7 +44,7 @@ pub async fn publish_key(keys: &NodeKeys, bucket: &dyn Bucket) {
 
 async fn publish(keys: &NodeKeys, bucket: &dyn Bucket) {
     let path = path_of(keys.own_id());
-    if (bucket.write(&path, "key".into(), Condition::Always).await).is_ok() {
+    if (bucket.write(&path, "key".into()).await).is_ok() {
         keys.note_published();
     }
 }

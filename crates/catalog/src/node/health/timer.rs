@@ -100,7 +100,7 @@ impl Timer {
             context.host.spawn(Box::pin(async move {
                 let bytes = vec![0; LARGE_BYTES].into();
                 bucket
-                    .write(LARGE_PATH, bytes, Condition::Absent)
+                    .write_if(LARGE_PATH, bytes, Condition::Absent)
                     .await
                     .ok();
             }));
