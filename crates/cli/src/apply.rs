@@ -1,13 +1,17 @@
 //! `stratum apply`: saves searches, dashboards and alert rules from files.
 
 use std::{
-    collections::BTreeMap,
-    fs,
+    fmt, fs,
     path::{Path, PathBuf},
 };
 
 use futures::{StreamExt, stream};
-use serde_json::{Map, Value};
+use itertools::Itertools;
+use serde::{
+    Deserializer,
+    de::{MapAccess, Visitor},
+};
+use serde_json::{Value, value::RawValue};
 
 use crate::{
     client::Connection,
@@ -28,35 +32,43 @@ pub struct Args {
     connection: Connection,
 }
 
-/// A kind and a name, and the document.
-type Named = ((&'static str, String), Value);
+struct Document<'f> {
+    file: &'f Path,
+    kind: &'static str,
+    name: String,
+    json: Value,
+}
+
+/// A kind and a name, and the text of the document.
+type Named = (&'static str, String, Box<RawValue>);
+/// An error says what is wrong with a file.
+type Checked<T> = std::result::Result<T, String>;
+/// Those of a JSON object, in their order, and even if two have one key.
+type Members = Vec<(String, Box<RawValue>)>;
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut documents = BTreeMap::new();
-    for file in &args.files {
-        let wrong = |why: String| Failure::Mistake(format!("{}: {why}", file.display()));
-        for ((kind, name), document) in read(file).map_err(wrong)? {
-            if documents
-                .insert((kind, name.clone()), (file, document))
-                .is_some()
-            {
-                return Err(wrong(format!("{kind}/{name} is given twice")));
-            }
-        }
-    }
+    let (documents, mistakes) = read_all(&args.files);
+    mistakes.iter().for_each(|it| say!("{it}"));
     let client = &args.connection.open()?;
-    let saves = stream::iter(&documents).map(|((kind, name), (file, document))| async move {
-        let escaped = String::from_iter(name.bytes().map(|it| format!("%{it:02X}")));
-        let saved = client
-            .put(&format!("/api/v1/saved/{kind}/{escaped}"), document)
-            .await;
-        saved.map_err(|failure| match failure {
-            Failure::Mistake(why) => {
-                Failure::Mistake(format!("{}: {kind}/{name}: {why}", file.display()))
-            }
-            other => other,
-        })
-    });
+    let saves = stream::iter(&documents).map(
+        |Document {
+             file,
+             kind,
+             name,
+             json,
+         }| async move {
+            let escaped = String::from_iter(name.bytes().map(|it| format!("%{it:02X}")));
+            let saved = client
+                .put(&format!("/api/v1/saved/{kind}/{escaped}"), json)
+                .await;
+            saved.map_err(|failure| match failure {
+                Failure::Mistake(why) => {
+                    Failure::Mistake(format!("{}: {kind}/{name}: {why}", file.display()))
+                }
+                other => other,
+            })
+        },
+    );
     let (mut saves, mut refused) = (saves.buffered(REQUESTS_IN_FLIGHT_MAX), 0);
     while let Some(saved) = saves.next().await {
         match saved {
@@ -71,44 +83,129 @@ pub async fn run(args: Args) -> Result<()> {
         "{} saved",
         counted(documents.len() as u64 - refused, "document")
     );
-    match refused {
+    match refused + mistakes.len() as u64 {
         0 => Ok(()),
-        _ => Err(Failure::Mistake(format!(
+        refused => Err(Failure::Mistake(format!(
             "{} refused",
             counted(refused, "document")
         ))),
     }
 }
 
-fn read(file: &Path) -> std::result::Result<Vec<Named>, String> {
+/// The documents that can be sent, and what is wrong with each file or document that cannot.
+fn read_all(files: &[PathBuf]) -> (Vec<Document<'_>>, Vec<String>) {
+    let (mut found, mut documents, mut mistakes) = (Vec::new(), Vec::new(), Vec::new());
+    for file in files {
+        for named in read(file).unwrap_or_else(|why| vec![Err(why)]) {
+            match named {
+                Ok((kind, name, text)) => found.push((kind, name, text, file)),
+                Err(why) => mistakes.push(format!("{}: {why}", file.display())),
+            }
+        }
+    }
+    let counts = found.iter().counts_by(|it| (it.0, &it.1));
+    for (kind, name, text, file) in &found {
+        // No URL can name these, so the server could not say what is wrong with them.
+        let json = match name.as_str() {
+            "" | "." | ".." => Err("a name cannot be empty, `.` or `..`".into()),
+            _ if counts[&(*kind, name)] > 1 => Err("it is given twice".into()),
+            _ => check_keys(text)
+                .and_then(|()| serde_json::from_str(text.get()).map_err(|it| it.to_string())),
+        };
+        match json {
+            Ok(json) => documents.push(Document {
+                file,
+                kind,
+                name: name.clone(),
+                json,
+            }),
+            Err(why) => mistakes.push(format!("{}: {kind}/{name}: {why}", file.display())),
+        }
+    }
+    (documents, mistakes)
+}
+
+fn read(file: &Path) -> Checked<Vec<Checked<Named>>> {
     let text = fs::read_to_string(file).map_err(|it| it.to_string())?;
-    let object: Map<String, Value> = serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|it| format!("it is no JSON object: {it}"))?;
-    if !KINDS.iter().any(|it| object.contains_key(*it)) {
-        let has_any = |keys: &[&str]| keys.iter().any(|it| object.contains_key(*it));
+    let no_object = |error| format!("it is no JSON object: {error}");
+    let whole: Box<RawValue> =
+        serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(no_object)?;
+    let sections = members(&whole).map_err(no_object)?;
+    let has_any = |keys: &[&str]| sections.iter().any(|it| keys.contains(&&*it.0));
+    if !has_any(&KINDS) {
         let kind = match has_any(&["panels"]) {
             true => "dashboards",
             false if has_any(&["window", "every", "above", "below", "no_data"]) => "alerts",
             false => "searches",
         };
         let name = file.file_stem().unwrap_or_default().to_string_lossy();
-        return Ok(vec![((kind, name.into()), object.into())]);
+        return Ok(vec![Ok((kind, name.into(), whole))]);
     }
     let mut all = Vec::new();
-    for (key, documents) in object {
-        let (Some(kind), Value::Object(documents)) =
-            (KINDS.into_iter().find(|it| *it == key), documents)
-        else {
-            return Err(format!(
+    for (key, section) in sections {
+        match (KINDS.into_iter().find(|it| *it == key), members(&section)) {
+            (Some(kind), Ok(named)) => {
+                all.extend(named.into_iter().map(|it| Ok((kind, it.0, it.1))))
+            }
+            _ => all.push(Err(format!(
                 "{key}: the keys are {}, each with an object of documents by name",
                 KINDS.join(", ")
-            ));
-        };
-        all.extend(
-            documents
-                .into_iter()
-                .map(|(name, document)| ((kind, name), document)),
-        );
+            ))),
+        }
     }
     Ok(all)
+}
+
+/// A [`Value`] keeps only the last of two fields with one name, so the server would never see the other.
+fn check_keys(document: &RawValue) -> Checked<()> {
+    let keys = members(document).into_iter().flatten().map(|it| it.0);
+    (keys.duplicates().next()).map_or(Ok(()), |key| Err(format!("`{key}` is given twice")))
+}
+
+fn members(object: &RawValue) -> serde_json::Result<Members> {
+    struct EachMember;
+    impl<'de> Visitor<'de> for EachMember {
+        type Value = Members;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(
+            self,
+            mut map: A,
+        ) -> std::result::Result<Members, A::Error> {
+            std::iter::from_fn(|| map.next_entry().transpose()).collect()
+        }
+    }
+    object.deserialize_map(EachMember)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mistake_refuses_its_own_document_and_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = ["bad.json", "good.json"].map(|it| folder.path().join(it));
+        fs::write(&files[1], "{}").unwrap();
+        for (text, names, refused) in [
+            (r#"{"query": "a",}"#, "good", 1),
+            (r#"{"query": "a", "query": "b"}"#, "good", 1),
+            (r#"{"searches": {"": {}, "a": {}}}"#, "a good", 1),
+            (r#"{"searches": {"a": {}}, "alert": {}}"#, "a good", 1),
+            (r#"{"alerts": {"a": {}, "a": {}, "b": {}}}"#, "b good", 2),
+            (
+                r#"{"alerts": {"a": {}}, "alerts": {"b": {}}}"#,
+                "a b good",
+                0,
+            ),
+        ] {
+            fs::write(&files[0], text).unwrap();
+            let (documents, mistakes) = read_all(&files);
+            let found = documents.iter().map(|it| &it.name).join(" ");
+            assert_eq!((&*found, mistakes.len()), (names, refused), "{text}");
+        }
+    }
 }
