@@ -15,6 +15,7 @@ mod node;
 mod notifier;
 mod preview;
 mod quota;
+mod reading;
 mod runner;
 mod scheduler;
 mod state;
@@ -23,9 +24,10 @@ mod status;
 mod tests;
 
 pub use self::{
-    node::{Node, Question, SearchError, Table},
+    node::{Node, Question, Row, SearchError, Table},
     notifier::{Notifier, Receiver, ReceiverKind},
     preview::{Preview, preview},
+    reading::label_value,
     scheduler::run,
     status::{RuleStatus, statuses},
 };

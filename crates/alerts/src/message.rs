@@ -6,7 +6,7 @@ use stratum_model::{Nanos, Tenant};
 use stratum_search::format_time;
 
 use crate::{
-    group::Labels,
+    reading::Labels,
     state::{Alert, Cause},
 };
 

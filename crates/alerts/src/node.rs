@@ -1,8 +1,6 @@
 //! What alerts need from the node that they run on.
 
 use async_trait::async_trait;
-use serde::Deserialize;
-use serde_json::Value;
 use stratum_model::{Nanos, Signal, Tenant};
 
 #[async_trait]
@@ -17,6 +15,7 @@ pub trait Node: Send + Sync {
     /// better run twice than not at all.
     async fn evaluators(&self) -> Vec<String>;
 
+    /// An answer that may lack records is an error.
     async fn search(&self, question: Question) -> Result<Table, SearchError>;
 }
 
@@ -31,24 +30,39 @@ pub struct Question {
     pub services: Option<Vec<String>>,
     /// The rule's own `services`, beyond which it sees nothing.
     pub limit: Option<Vec<String>>,
+    /// Asks for the groups that the steps drop too, so that one which is not listed has no rows.
+    pub minds_silence: bool,
     pub from: Nanos,
     /// Not included.
     pub to: Nanos,
 }
 
-/// As `/api/v1/search/table` answers.
-#[derive(Debug, Deserialize)]
+/// The groups that have rows, with their first measure.
+#[derive(Debug, Default)]
 pub struct Table {
-    pub columns: Vec<String>,
-    pub roles: Vec<String>,
-    pub units: Vec<Option<String>>,
-    pub rows: Vec<Vec<Value>>,
-    /// No step has dropped a group, so one that is not listed has no rows.
-    pub all_groups: bool,
-    /// For each column that measures a field, how many of its values were no numbers.
-    pub skipped: Vec<Option<i64>>,
-    pub partial: bool,
-    pub stale: bool,
+    /// The name of each field by which the search groups.
+    pub keys: Vec<String>,
+    /// The name of the measure.
+    pub measure: String,
+    /// Its values are nanoseconds.
+    pub is_duration: bool,
+    /// It met values, and gave no number in any group.
+    pub finds_no_number: bool,
+    /// What it is for a group without rows, as a count is 0.
+    pub value_without_rows: Option<f64>,
+    pub rows: Vec<Row>,
+}
+
+/// One group of a [`Table`].
+#[derive(Debug)]
+pub struct Row {
+    /// As [`crate::label_value`] spells them.
+    pub keys: Box<[Option<Box<str>>]>,
+    pub value: Option<f64>,
+    /// By the steps after `stats`.
+    pub is_kept: bool,
+    /// Those would keep it if it fell silent.
+    pub is_kept_without_rows: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -13,6 +13,7 @@ use crate::{
     group::{Rule, evaluate},
     node::{Node, SearchError},
     quota::{Quota, Reservation},
+    reading::Readings,
     state::GroupState,
     status::ShownAlert,
 };
@@ -47,12 +48,17 @@ pub async fn preview(
     let (mut state, mut ended) = (GroupState::default(), Vec::new());
     // One rule's state has bounds of its own.
     let mut memory = Reservation::new(Quota::new(usize::MAX));
-    while let Some((end, readings)) = readings.try_next().await?
+    while let Some((end, table)) = readings.try_next().await?
         && ended.len() <= ALERTS_MAX
     {
         ended.extend(
             state
-                .judge(&rules[0], &readings[0], end, &mut memory)
+                .judge(
+                    &rules[0],
+                    &Readings::new(&table, &rules[0]).of(&rules[0]),
+                    end,
+                    &mut memory,
+                )
                 .into_iter()
                 .filter(|it| it.ended.is_some()),
         );

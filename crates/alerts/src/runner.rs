@@ -15,6 +15,7 @@ use crate::{
     node::{Node, SearchError},
     notifier::Notifier,
     quota::{Quota, Reservation},
+    reading::Readings,
     state::{Alert, GroupState},
 };
 
@@ -159,11 +160,10 @@ impl Runner {
                 is_passing: false,
             });
         }
-        let place = self.memory.quota.searches.acquire().await;
-        let readings = evaluate(&*self.context.node, rules, end).await;
-        drop(place);
-        let readings = match readings {
-            Ok(readings) => readings,
+        let quota = self.memory.quota.clone();
+        let _place = quota.searches.acquire().await;
+        let table = match evaluate(&*self.context.node, rules, end).await {
+            Ok(table) => table,
             Err(error) if error.is_passing => return Err(error),
             Err(error) => {
                 let (attempts, since) = self.failed_attempts.get_or_insert((0, now));
@@ -180,7 +180,9 @@ impl Runner {
             self.failed_attempts,
         ) = (end, None, None);
         let pending_before = self.state.pending_count();
-        for (rule, reading) in rules.iter().zip(readings).filter(|it| first(it.0) <= end) {
+        let readings = Readings::new(&table, oldest);
+        for rule in rules.iter().filter(|it| first(it) <= end) {
+            let reading = readings.of(rule);
             let changes = self.state.judge(rule, &reading, end, &mut self.memory);
             self.announce(&changes);
         }

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use itertools::Itertools;
 use object_store::path::Path;
 use stratum_model::Tenant;
-use stratum_saved::{Kind, Library, Saved};
+use stratum_saved::{Error, Kind, Library, Saved};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -13,10 +13,11 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    group::{Labels, Rule, groups_of},
+    group::{Rule, groups_of},
     node::Node,
     notifier::Notifier,
     quota::Quota,
+    reading::Labels,
     runner::{ALERT_LIFETIME, Context, Runner},
     state::{Alert, GroupState, RuleState},
 };
@@ -103,7 +104,12 @@ impl Scheduler {
         let (mut known, mut unreadable) = (std::mem::take(&mut self.rules), Vec::new());
         for (tenant, saved) in listed {
             let rule = saved
-                .map_err(|it| (it.to_string(), it.to_string()))
+                .map_err(|it| match &it {
+                    Error::Damaged(path) | Error::Unreadable(path, _) => {
+                        (path.to_string(), it.to_string())
+                    }
+                    _ => (it.to_string(), it.to_string()),
+                })
                 .and_then(|saved| {
                     let key = (tenant.clone(), saved.name.clone());
                     let rule = match known.remove(&key).filter(|it| Arc::ptr_eq(&it.0, &saved)) {

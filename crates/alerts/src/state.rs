@@ -1,7 +1,7 @@
 //! What is pending and firing, and how a reading changes that. No I/O, no clocks.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     time::Duration,
 };
 
@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use stratum_model::{DAY, Nanos};
 
 use crate::{
-    group::{Labels, Reading, Rule},
+    group::Rule,
+    node::Row,
     quota::Reservation,
+    reading::{Labels, Reading},
 };
 
 /// Of one rule. With more, nobody could read the notifications, and the rule raises that instead.
@@ -20,7 +22,7 @@ const FIRING_MAX: usize = 5_000;
 const REPEATED_BYTES_MAX: usize = 2 << 20;
 /// With those that are only pending, or are watched for falling silent.
 const SERIES_MAX: usize = 20_000;
-/// A group that has had no rows for so long is taken to be gone for good, as a replaced pod is.
+/// A group whose silence has fired for so long is taken to be gone for good, as a replaced pod is.
 const SILENCE_MAX: Nanos = DAY;
 const HISTORY_MAX: usize = 1_000;
 /// A new alert needs room for itself, and for its notification to a receiver of each kind.
@@ -51,11 +53,16 @@ pub struct RuleState {
 }
 
 /// One group of a rule's answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Series {
     pub labels: Labels,
     /// When it last had rows.
     pub seen: Nanos,
+    /// The first window after that.
+    pub silent: Option<Nanos>,
+    /// The steps after `stats` would drop it if it had no rows, so it then has no value.
+    pub is_dropped_without_rows: bool,
     /// Since when the condition has held.
     pub breached: Option<Nanos>,
     pub firing: Option<Alert>,
@@ -146,7 +153,22 @@ fn bytes_of(labels: &Labels) -> usize {
     LABELS_BYTES_MIN + each.sum::<usize>()
 }
 
+/// What a window has of one series.
+#[derive(Clone, Copy)]
+enum Found<'t> {
+    Rows(&'t Row),
+    Silence,
+    /// It has no rows, and none are expected any more.
+    Nothing,
+}
+
 impl Series {
+    /// Its value in a window in which it has no rows, and how that meets the condition.
+    fn without_rows(&self, rule: &Rule, reading: &Reading) -> (Option<f64>, Option<String>) {
+        let value = (reading.table.value_without_rows).filter(|_| !self.is_dropped_without_rows);
+        (value, breach(rule, reading, value, false))
+    }
+
     /// Without its alert.
     fn bytes(&self) -> usize {
         size_of::<Self>() + bytes_of(&self.labels)
@@ -244,56 +266,21 @@ impl RuleState {
         memory: &mut Reservation,
     ) -> Vec<Alert> {
         let definition = &rule.definition;
-        let minds_silence = reading.is_complete
-            && breach(rule, reading, reading.value_without_rows, false).is_some();
-        let mut all = BTreeMap::from_iter(self.series.drain(..).map(|it| (it.labels.clone(), it)));
-        // If nothing matches and no group is known, the rule as a whole is silent.
-        let is_watched = |it: &Series| !it.labels.is_empty() && at - it.seen < SILENCE_MAX;
-        let is_all_silent = reading.values.is_empty() && !all.values().any(is_watched);
-        let needs_watching = |labels: &Labels| match reading.values.get(labels) {
-            Some(&value) => {
-                breach(rule, reading, Some(value), true).is_some()
-                    || (minds_silence && !labels.is_empty())
-            }
-            None => minds_silence,
-        };
-        let mut is_full = false;
-        for labels in reading
-            .values
-            .keys()
-            .cloned()
-            .chain(is_all_silent.then(Labels::new))
-        {
-            let new = Series {
-                labels: labels.clone(),
-                seen: at,
-                breached: None,
-                firing: None,
-            };
-            match all.contains_key(&labels)
-                || !needs_watching(&labels)
-                || memory.try_grow(new.bytes())
-            {
-                true => all.entry(labels).or_insert(new).seen = at,
-                false => is_full = true,
-            }
-        }
-
+        let (all, mut is_full) = self.pair_with_rows(rule, reading, at, memory);
         let own_labels = definition.labels.iter().flat_map(<[_; 2]>::from);
         let repeated: usize = own_labels
             .chain(&definition.description)
             .map(String::len)
             .sum();
         let firing_max = FIRING_MAX.min(REPEATED_BYTES_MAX / (repeated + rule.link(at).len()));
-        let mut room = firing_max.saturating_sub(all.values().flat_map(|it| &it.firing).count());
+        let mut room = firing_max.saturating_sub(all.iter().flat_map(|it| &it.0.firing).count());
         let (mut changes, mut is_crowded) = (Vec::new(), false);
-        for mut series in all.into_values() {
-            let measured = reading.values.get(&series.labels).copied();
-            let is_silent = minds_silence
-                && (is_watched(&series) || (is_all_silent && series.labels.is_empty()));
-            let value = measured.or(reading.value_without_rows);
-            let summary = breach(rule, reading, value, measured.is_some())
-                .filter(|_| measured.is_some() || is_silent);
+        for (mut series, found) in all {
+            let (value, summary) = match found {
+                Found::Rows(row) => (row.value, breach_of_row(rule, reading, row)),
+                Found::Silence => series.without_rows(rule, reading),
+                Found::Nothing => (None, None),
+            };
             series.breached = summary.as_ref().map(|_| series.breached.unwrap_or(at));
             let is_due = series
                 .breached
@@ -313,7 +300,10 @@ impl RuleState {
                     }
                 }
             }
-            if series.breached.is_some() || (minds_silence && is_watched(&series)) {
+            let is_watched = matches!(found, Found::Rows(_))
+                && !series.labels.is_empty()
+                && series.without_rows(rule, reading).1.is_some();
+            if series.breached.is_some() || is_watched {
                 match series.firing.is_some() || self.series.len() < SERIES_MAX {
                     true => self.series.push(series),
                     false => is_crowded = true,
@@ -329,15 +319,76 @@ impl RuleState {
                 let why = "the node has no memory for more of its tenant's alerts. Group by less, or mend the receivers";
                 self.fail(rule, why, at)
             }
-            false => match &reading.not_a_number {
-                Some(measure) => {
-                    let why = format!("`{measure}` finds values, but no number");
-                    self.fail(rule, &why, at)
-                }
-                None => self.failure.take().map(|it| it.ended_at(at)),
-            },
+            false if reading.table.finds_no_number => {
+                let why = format!("`{}` finds values, but no number", reading.table.measure);
+                self.fail(rule, &why, at)
+            }
+            false => self.failure.take().map(|it| it.ended_at(at)),
         });
         changes
+    }
+
+    /// Takes out the series, adds those that the reading calls for, and says what it found of each. Also
+    /// returns whether any was left out for want of memory.
+    fn pair_with_rows<'t>(
+        &mut self,
+        rule: &Rule,
+        reading: &Reading<'t>,
+        at: Nanos,
+        memory: &mut Reservation,
+    ) -> (Vec<(Series, Found<'t>)>, bool) {
+        let known = std::mem::take(&mut self.series);
+        let labels = known
+            .iter()
+            .map(|it| Vec::from_iter(it.labels.iter().map(|it| (&**it.0, &**it.1))));
+        let places = HashMap::<_, _>::from_iter(labels.zip(0..));
+        let silence_breaches =
+            breach(rule, reading, reading.table.value_without_rows, false).is_some();
+        let (mut found, mut all) = (vec![Found::Silence; known.len()], Vec::new());
+        let (mut has_data, mut is_full) = (false, false);
+        // A measure that has no value counts as no data.
+        for &row in reading.rows.iter().filter(|it| it.value.is_some()) {
+            has_data = true;
+            let labels = Vec::from_iter(reading.labels(row));
+            if let Some(&place) = places.get(&labels) {
+                found[place] = Found::Rows(row);
+                continue;
+            }
+            let minds_silence = (row.is_kept_without_rows && silence_breaches)
+                || (row.is_kept && rule.definition.no_data);
+            let is_needed = (minds_silence && !labels.is_empty())
+                || breach_of_row(rule, reading, row).is_some();
+            if is_needed && !is_full {
+                let series = Series {
+                    labels: labels.iter().map(|it| (it.0.into(), it.1.into())).collect(),
+                    ..Series::default()
+                };
+                is_full = !memory.try_grow(series.bytes());
+                all.extend((!is_full).then_some((series, Found::Rows(row))));
+            }
+        }
+        all.extend(known.into_iter().zip(found));
+        let (every, hold) = (rule.definition.every.0, rule.definition.hold.0);
+        let silence_max = SILENCE_MAX + (hold + every - 1) / every * every;
+        for (series, found) in &mut all {
+            if let Found::Rows(row) = found {
+                (series.seen, series.silent) = (at, None);
+                series.is_dropped_without_rows = !row.is_kept_without_rows;
+            } else if series.labels.is_empty()
+                || at - *series.silent.get_or_insert(at) >= silence_max
+            {
+                *found = Found::Nothing;
+            }
+        }
+        all.sort_by(|a, b| a.0.labels.cmp(&b.0.labels));
+        // If nothing matches and no group is known, the rule as a whole is silent.
+        if !has_data && all.iter().all(|it| matches!(it.1, Found::Nothing)) {
+            match all.first_mut().filter(|it| it.0.labels.is_empty()) {
+                Some(whole) => whole.1 = Found::Silence,
+                None => all.push((Series::default(), Found::Silence)),
+            }
+        }
+        (all, is_full)
     }
 
     fn fail(&mut self, rule: &Rule, why: &str, at: Nanos) -> Option<Alert> {
@@ -353,11 +404,15 @@ impl RuleState {
     }
 }
 
+fn breach_of_row(rule: &Rule, reading: &Reading, row: &Row) -> Option<String> {
+    breach(rule, reading, row.value.filter(|_| row.is_kept), true)
+}
+
 /// In words, how a group meets the rule's condition, if it does.
 fn breach(rule: &Rule, reading: &Reading, value: Option<f64>, has_rows: bool) -> Option<String> {
     let (rule, window) = (&rule.definition, rule.definition.window);
     let shown = |number: f64| match Duration::try_from_secs_f64(number / 1e9) {
-        Ok(duration) if reading.is_duration => format!("{duration:?}"),
+        Ok(duration) if reading.table.is_duration => format!("{duration:?}"),
         _ => number.to_string(),
     };
     let passes = |value, side: &str, limit| {

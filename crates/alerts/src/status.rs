@@ -11,7 +11,8 @@ use stratum_saved::{Kind, Library, Saved};
 use stratum_search::format_time;
 
 use crate::{
-    group::{Labels, Rule, groups_of},
+    group::{Rule, groups_of},
+    reading::Labels,
     runner::read_state,
     state::{Alert, Cause, GroupState, RuleState},
 };
@@ -93,6 +94,13 @@ pub async fn statuses(
         .list(Kind::Alerts, Some(tenant))
         .await
         .map_err(|it| it.to_string())?;
+    if let Some(error) = listed.iter().find_map(|it| {
+        it.1.as_ref()
+            .err()
+            .filter(|it| matches!(it, stratum_saved::Error::Unreadable(..)))
+    }) {
+        return Err(error.to_string());
+    }
     let saved = listed
         .into_iter()
         .filter_map(|it| it.1.ok())

@@ -9,19 +9,19 @@ use std::{
 
 use async_trait::async_trait;
 use itertools::Itertools;
-use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use serde_json::{Value, json, value::to_raw_value};
 use stratum_model::{MINUTE, Nanos, SECOND, Tenant, nanos};
 use stratum_saved::{AlertRule, Document, Expected, Kind, Library};
 use stratum_search::parse_time;
+use stratum_store::faulty::FaultyStore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::*;
 
 struct World {
-    bucket: Arc<InMemory>,
+    bucket: Arc<FaultyStore>,
     started: Instant,
     /// The time at second 0: a whole minute, so far ahead that every rule was saved before it.
     origin: Nanos,
@@ -73,18 +73,25 @@ impl Node for TestNode {
             .map(|(service, it)| (*service, it.end.min(to) - it.start.max(from)));
         let counts = counts.filter(|it| it.1 > 0).into_grouping_map().sum();
         let has_texts = *self.0.has_texts.lock();
+        if *self.0.is_stale.lock() {
+            return Err(SearchError {
+                message: "stale".into(),
+                is_passing: true,
+            });
+        }
+        let row = |(service, count)| Row {
+            keys: [Some(label_value(service))].into(),
+            value: (!has_texts).then_some(count as f64),
+            is_kept: true,
+            is_kept_without_rows: true,
+        };
         Ok(Table {
-            columns: vec!["service".into(), "count".into()],
-            roles: vec!["group".into(), "count".into()],
-            units: vec![None, None],
-            rows: counts
-                .into_iter()
-                .map(|(service, count)| vec![service.into(), (!has_texts).then_some(count).into()])
-                .collect(),
-            all_groups: true,
-            skipped: vec![None, Some(has_texts.into())],
-            partial: false,
-            stale: *self.0.is_stale.lock(),
+            keys: vec!["service".into()],
+            measure: "count".into(),
+            is_duration: false,
+            finds_no_number: has_texts,
+            value_without_rows: Some(0.0),
+            rows: counts.into_iter().map(row).collect(),
         })
     }
 }
@@ -524,4 +531,41 @@ async fn rules_that_find_no_memory_say_so_and_fire_once_there_is_some() {
     );
     world.until(300).await;
     assert_eq!(world.managed(), ["shop"; 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_the_bucket_does_not_give_fails_alone() {
+    let world = World::new(&[("cart", 0..900)]);
+    for name in ["busy", "unlucky"] {
+        world.save(name, json!({ "above": 15 })).await;
+    }
+    let id = &blake3::hash(b"unlucky").to_hex()[..32];
+    (world.bucket).fail_only(&format!("saved/alerts/default/{id}/0000000001.json"));
+    let _node = world.start("a");
+    world.until(100).await;
+    assert_eq!(world.managed(), ["-", "cart"]);
+}
+
+#[global_allocator]
+static ALLOCATOR: stratum_memory::Metered<std::alloc::System> =
+    stratum_memory::Metered(std::alloc::System);
+
+#[test]
+fn rules_that_share_a_search_share_its_answer() {
+    let judge = async {
+        let name = |number: u32| &*number.to_string().leak();
+        let world = World::new(&Vec::from_iter((0..10_000).map(|it| (name(it), -99..99))));
+        for number in 0..20 {
+            world
+                .save(&format!("r{number}"), json!({ "above": 100 + number }))
+                .await;
+        }
+        let _node = world.start("a");
+        world.until(30).await;
+        assert_eq!(world.status().await["state"], "ok");
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    let meter = stratum_memory::Meter::with_limit(16 << 20);
+    meter.run(|| runtime.block_on(judge)).unwrap();
 }

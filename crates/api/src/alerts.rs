@@ -242,6 +242,7 @@ impl Node for Evaluator {
             filters,
             services,
             limit,
+            minds_silence,
             from,
             to,
         } = question;
@@ -257,15 +258,11 @@ impl Node for Evaluator {
                 .unwrap_or_else(|| self.principal.services.clone()),
             ..self.principal.clone()
         };
-        let reply = search::run(&self.node, &principal, request)
-            .await
-            .map_err(|failure| SearchError {
-                is_passing: failure.retryable && failure.status != StatusCode::GATEWAY_TIMEOUT,
-                message: failure.message,
-            })?;
-        serde_json::from_slice(&reply.0).map_err(|error| SearchError {
-            message: error.to_string(),
-            is_passing: false,
+        let answer = move |_, context| search::table_for_rules(context, minds_silence);
+        let table = search::run_with(&self.node, &principal, request, answer).await;
+        table.map_err(|failure| SearchError {
+            is_passing: failure.retryable && failure.status != StatusCode::GATEWAY_TIMEOUT,
+            message: failure.message,
         })
     }
 }

@@ -3,15 +3,18 @@
 //! A document is about its `services`, or without them about all. For someone who is limited to some, it exists
 //! only if theirs cover those, and what they save is about their own.
 
+use std::{convert::Infallible, iter::once, sync::Arc};
+
 use axum::{
     Json,
     body::Body,
     extract::{Path, State},
     response::IntoResponse,
 };
+use futures::stream;
 use http::{
     HeaderMap, Method, StatusCode, Uri,
-    header::{CACHE_CONTROL, ETAG, IF_MATCH, IF_NONE_MATCH},
+    header::{CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH},
 };
 use itertools::Itertools;
 use schemars::JsonSchema;
@@ -21,7 +24,9 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 use stratum_model::Tenant;
-use stratum_saved::{AlertRule, Dashboard, Document, Error, Expected, Invalid, Kind, SavedSearch};
+use stratum_saved::{
+    AlertRule, Dashboard, Document, Error, Expected, Invalid, Kind, Saved, SavedSearch,
+};
 use stratum_search::format_time;
 
 use crate::{
@@ -135,20 +140,34 @@ async fn list(
     Principal {
         tenant, services, ..
     }: Principal,
-) -> Result<Json<List>, Failure> {
+) -> Result<impl IntoResponse, Failure> {
     let listed = node.library()?.list(kind, Some(&tenant)).await?;
-    let item = |(_, saved): (_, Result<std::sync::Arc<stratum_saved::Saved>, _>)| {
-        saved.map(|it| Item {
+    let mut all: Vec<_> = listed.into_iter().map(|it| it.1).try_collect()?;
+    all.retain(|it| !services.is_limited() || services.covers(&services_of(&it.json)));
+    all.sort_by(|a, b| a.name.cmp(&b.name));
+    let pieces = stream::iter(pieces_of_list(all).map(Ok::<_, Infallible>));
+    Ok((
+        [(CONTENT_TYPE, "application/json")],
+        Body::from_stream(pieces),
+    ))
+}
+
+/// A [`List`] as JSON. Documents are shared, and each is copied only as it is sent, so a slow reader holds little.
+fn pieces_of_list(all: Vec<Arc<Saved>>) -> impl Iterator<Item = Vec<u8>> {
+    let items = all.into_iter().enumerate().map(|(place, it)| {
+        let item = Item {
             name: it.name.clone(),
             revision: it.revision,
             saved_at: format_time(it.saved_at),
             document: it.json.clone(),
-        })
-    };
-    let mut items: Vec<_> = listed.into_iter().map(item).try_collect()?;
-    items.retain(|it| services.covers(&services_of(&it.document)));
-    items.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(Json(List { items }))
+        };
+        let mut piece = Vec::from_iter((place > 0).then_some(b','));
+        serde_json::to_writer(&mut piece, &item).expect("it is JSON already");
+        piece
+    });
+    once(br#"{"items":["#.into())
+        .chain(items)
+        .chain(once(b"]}".into()))
 }
 
 async fn get(
@@ -327,7 +346,31 @@ impl From<Error> for Failure {
                 retryable: false,
                 ..Self::unavailable(error)
             },
-            Error::Bucket(_) => Self::unavailable(error),
+            Error::Unreadable(..) | Error::IgnoresConditions | Error::Bucket(_) => {
+                Self::unavailable(error)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_is_written_one_document_at_a_time() {
+        let saved = Arc::new(Saved {
+            tenant: Tenant::default(),
+            name: "a".into(),
+            revision: 1,
+            saved_at: 0,
+            json: to_raw_value(&"x".repeat(60_000)).unwrap(),
+        });
+        for count in [0, 1, 100] {
+            let pieces = Vec::from_iter(pieces_of_list(vec![saved.clone(); count]));
+            assert!(pieces.iter().all(|it| it.len() < 64 << 10));
+            let list: Value = serde_json::from_slice(&pieces.concat()).unwrap();
+            assert_eq!(list["items"].as_array().unwrap().len(), count);
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{StreamExt, future::join_all, stream};
 use object_store::{
     Error::{AlreadyExists, NotFound},
     ObjectStore, ObjectStoreExt, PutMode,
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use stratum_model::{Nanos, Tenant};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     document::{Invalid, Kind, require},
@@ -23,6 +23,8 @@ use crate::{
 };
 
 pub(crate) const READS_MAX: usize = 32;
+/// So that a document whose GET hangs holds up no other.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const NAME_BYTES_MAX: usize = 200;
 const DOCUMENT_BYTES_MAX: usize = 64 << 10;
 /// Of one tenant's documents of one kind: some 30,000 rules, or 2,000 dashboards.
@@ -33,6 +35,9 @@ const COUNT_LIFETIME: Duration = Duration::from_secs(10);
 const REVISIONS_KEPT: usize = 10;
 /// Each attempt that fails has lost to another writer.
 const ATTEMPTS_MAX: usize = 50;
+const PROBE_PATH: &str = "probe/saved";
+/// So that saving many documents does not probe the bucket for each.
+const CHECK_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -42,6 +47,12 @@ pub enum Error {
     Changed,
     #[error("{0} is damaged. Save or delete that document again, or remove the object")]
     Damaged(Path),
+    #[error("the bucket does not give {0}: {1}")]
+    Unreadable(Path, String),
+    #[error(
+        "the bucket does not honour conditional PUTs, so one save could overwrite another. Look for a new proxy, or a change to the bucket's settings"
+    )]
+    IgnoresConditions,
     #[error("the bucket failed: {0}")]
     Bucket(#[from] object_store::Error),
 }
@@ -77,6 +88,7 @@ pub struct Library {
     /// The last that was read in each folder.
     cache: Mutex<HashMap<String, (Revision, Arc<Saved>)>>,
     bytes: Mutex<HashMap<(Kind, Tenant), (Instant, u64)>>,
+    conditions_checked: Mutex<Option<Instant>>,
 }
 
 impl Library {
@@ -85,6 +97,7 @@ impl Library {
             objects,
             cache: Mutex::default(),
             bytes: Mutex::default(),
+            conditions_checked: Mutex::default(),
         }
     }
 
@@ -105,7 +118,7 @@ impl Library {
             .transpose()
     }
 
-    /// Those of one tenant, or of all. One that is damaged fails alone.
+    /// Those of one tenant, or of all. One that cannot be read fails alone.
     pub async fn list(&self, kind: Kind, tenant: Option<&Tenant>) -> Result<Listed, Error> {
         self.read_all(&folder_of_kind(kind, tenant)).await
     }
@@ -138,10 +151,10 @@ impl Library {
             document: document.to_owned(),
         };
         let content = serde_json::to_vec(&stored).expect("it is JSON already");
-        self.make_room(kind, tenant, content.len() as u64).await?;
-        let (_, revision) = self
-            .write(&folder_of(kind, tenant, name), &content, expected)
+        let folder = folder_of(kind, tenant, name);
+        self.make_room(kind, tenant, &folder, content.len() as u64)
             .await?;
+        let (_, revision) = self.write(&folder, &content, expected).await?;
         Ok(revision)
     }
 
@@ -167,6 +180,7 @@ impl Library {
         content: &[u8],
         expected: Expected,
     ) -> Result<(bool, u64), Error> {
+        self.check_conditions().await?;
         for _ in 0..ATTEMPTS_MAX {
             let last = revisions::list(&*self.objects, folder).await?.pop();
             let live = last.as_ref().filter(|it| !it.is_deletion());
@@ -175,21 +189,35 @@ impl Library {
                 return Err(Error::Changed);
             }
             let number = last.as_ref().map_or(0, |it| it.number);
-            let is_unchanged = match live {
-                Some(it) => {
-                    it.object.size == content.len() as u64
-                        && self.holds(&it.object.location, content).await?
-                }
-                None => content.is_empty(),
-            };
-            if is_unchanged {
-                return Ok((live.is_some(), number));
+            // Even unchanged content takes a revision, which a PUT that is still on its way would otherwise get.
+            if live.is_none() && content.is_empty() {
+                return Ok((false, number));
             }
             if self.append(folder, number + 1, content).await? {
                 return Ok((live.is_some(), number + 1));
             }
         }
         Err(Error::Changed)
+    }
+
+    /// Fails unless the bucket refuses to create an object that exists. The first try may be what creates it.
+    async fn check_conditions(&self) -> Result<(), Error> {
+        let checked = *self.conditions_checked.lock();
+        if checked.is_some_and(|it| it.elapsed() < CHECK_LIFETIME) {
+            return Ok(());
+        }
+        let path = PROBE_PATH.into();
+        for _ in 0..2 {
+            let create = PutMode::Create.into();
+            match self.objects.put_opts(&path, "probe".into(), create).await {
+                Err(AlreadyExists { .. }) => {
+                    *self.conditions_checked.lock() = Some(Instant::now());
+                    return Ok(());
+                }
+                created => drop(created?),
+            }
+        }
+        Err(Error::IgnoresConditions)
     }
 
     /// Returns whether `content` became revision `number`.
@@ -224,27 +252,35 @@ impl Library {
         }
     }
 
-    async fn make_room(&self, kind: Kind, tenant: &Tenant, bytes: u64) -> Result<(), Error> {
+    /// Counts `bytes` for the document in `folder`, if they fit. It may always keep its size, or shrink.
+    async fn make_room(
+        &self,
+        kind: Kind,
+        tenant: &Tenant,
+        folder: &str,
+        bytes: u64,
+    ) -> Result<(), Error> {
         let key = (kind, tenant.clone());
-        let known = self.bytes.lock().get(&key).copied();
-        let is_good = |(at, total): &(Instant, u64)| {
-            at.elapsed() < COUNT_LIFETIME && total + bytes <= KIND_BYTES_MAX
-        };
-        let (counted, total) = match known.filter(is_good) {
-            Some(known) => known,
-            None => {
-                let all =
-                    revisions::newest(&*self.objects, &folder_of_kind(kind, Some(tenant))).await?;
-                (Instant::now(), all.iter().map(|it| it.object.size).sum())
-            }
-        };
+        if let Some((counted, total)) = self.bytes.lock().get_mut(&key)
+            && counted.elapsed() < COUNT_LIFETIME
+            && *total + bytes <= KIND_BYTES_MAX
+        {
+            *total += bytes;
+            return Ok(());
+        }
+        let all = revisions::newest(&*self.objects, &folder_of_kind(kind, Some(tenant))).await?;
+        let replaced = all
+            .iter()
+            .find(|it| it.folder == folder)
+            .map_or(0, |it| it.object.size);
+        let total = all.iter().map(|it| it.object.size).sum::<u64>() - replaced + bytes;
         let refusal = format!(
             "a tenant's {} may have {} MiB: delete some",
             kind.name(),
             KIND_BYTES_MAX >> 20
         );
-        require(total + bytes <= KIND_BYTES_MAX, ".", refusal)?;
-        self.bytes.lock().insert(key, (counted, total + bytes));
+        require(total <= KIND_BYTES_MAX || bytes <= replaced, ".", refusal)?;
+        self.bytes.lock().insert(key, (Instant::now(), total));
         Ok(())
     }
 
@@ -255,12 +291,15 @@ impl Library {
             self.cache.lock().remove(&revision.folder);
         }
         let reads = stream::iter(live).map(|revision| async move {
-            match self.read(&revision).await {
-                Err(error @ Error::Bucket(_)) => Err(error),
-                read => Ok((revision.tenant, read)),
-            }
+            let unreadable = |why| Err(Error::Unreadable(revision.object.location.clone(), why));
+            let read = match timeout(READ_TIMEOUT, self.read(&revision)).await {
+                Ok(Err(Error::Bucket(error))) => unreadable(error.to_string()),
+                Ok(read) => read,
+                Err(_) => unreadable("it takes too long".into()),
+            };
+            (revision.tenant, read)
         });
-        reads.buffered(READS_MAX).try_collect().await
+        Ok(reads.buffered(READS_MAX).collect().await)
     }
 
     async fn read(&self, revision: &Revision) -> Result<Arc<Saved>, Error> {
@@ -303,6 +342,7 @@ mod tests {
         throttle::{ThrottleConfig, ThrottledStore},
     };
     use serde_json::value::to_raw_value;
+    use stratum_store::faulty::{Fault, FaultyStore};
 
     use super::*;
     use crate::{Kind::Searches, mirror};
@@ -366,12 +406,65 @@ mod tests {
         );
     }
 
-    #[tokio::test]
-    async fn revisions_go_on_after_a_deletion_and_stand_still_without_a_change() {
-        let (library, tenant) = (node(&Arc::default(), 0), Tenant::default());
-        for _ in 0..2 {
-            assert_eq!(put(&library, "Ü <b>", 1, Expected::Anything).await, Some(1));
+    #[tokio::test(start_paused = true)]
+    async fn a_held_put_does_not_replace_a_later_save_of_unchanged_content() {
+        let bucket = Arc::default();
+        let (quick, held) = (node(&bucket, 1), node(&bucket, 1000));
+        put(&quick, "a", 1, Expected::Absent).await.unwrap();
+        let outcomes = tokio::join!(
+            put(&held, "a", 99, Expected::Revision(1)),
+            put(&quick, "a", 1, Expected::Anything)
+        );
+        assert_eq!(
+            (outcomes, get(&quick, "a").await),
+            ((None, Some(2)), Some(1))
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_is_saved_while_the_bucket_ignores_conditions() {
+        let bucket = Arc::new(FaultyStore::default());
+        let library = Library::new(bucket.clone());
+        for (value, fault, revision) in [
+            (1, None, Some(1)),
+            (2, Some(Fault::IgnoreCondition), None),
+            (3, None, Some(2)),
+        ] {
+            bucket.fail_under(fault.map(|it| ("", it)));
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert_eq!(
+                put(&library, "a", value, Expected::Anything).await,
+                revision
+            );
         }
+    }
+
+    #[tokio::test]
+    async fn a_tenant_at_its_limit_can_still_replace_a_document() {
+        let (library, tenant) = (node(&Arc::default(), 0), Tenant::default());
+        let large = to_raw_value(&"x".repeat(60_000)).unwrap();
+        let save = async |name: usize| {
+            library
+                .put(
+                    Searches,
+                    &tenant,
+                    &name.to_string(),
+                    &large,
+                    Expected::Anything,
+                )
+                .await
+        };
+        let mut saved = 0;
+        while save(saved).await.is_ok() {
+            saved += 1;
+        }
+        assert_eq!((saved, save(0).await.ok()), (139, Some(2)));
+    }
+
+    #[tokio::test]
+    async fn revisions_go_on_after_a_deletion() {
+        let (library, tenant) = (node(&Arc::default(), 0), Tenant::default());
+        assert_eq!(put(&library, "Ü <b>", 1, Expected::Anything).await, Some(1));
         let other = "other".parse().unwrap();
         assert!(
             library

@@ -9,6 +9,7 @@ mod computed;
 mod durations;
 mod filter;
 mod integers;
+mod silence;
 mod sql;
 
 use std::{cmp::Ordering, collections::BTreeMap};
@@ -75,6 +76,8 @@ pub struct Stats {
     text_tests: Vec<(usize, Predicate)>,
     /// Each has the place among those of its whole value's test. That of its items follows.
     possible_lists: Vec<(usize, Mistake)>,
+    /// See [`Self::scan_every_group`].
+    scans_every_group: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -115,6 +118,7 @@ impl Stats {
             doubled: Vec::new(),
             text_tests: Vec::new(),
             possible_lists: Vec::new(),
+            scans_every_group: false,
         };
         let columns = Vec::from_iter(measures.iter().map(|it| stats.add_column(it.name.clone())));
         for (measurement, column) in measures.iter().zip(columns) {
@@ -209,7 +213,7 @@ impl Stats {
             _ => return None,
         };
         // The scans for conditions cannot tell which groups this one kept.
-        let may_cut = limit <= GROUPS_MAX && self.conditions.is_empty();
+        let may_cut = limit <= GROUPS_MAX && self.conditions.is_empty() && !self.scans_every_group;
         (may_cut && order.iter().all(|it| self.is_count(it.column))).then_some((order, limit))
     }
 

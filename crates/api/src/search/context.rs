@@ -248,6 +248,11 @@ impl SearchContext {
         matches!(self.watch, Some(Watch::Preview(_)))
     }
 
+    /// Whether its answer would be marked as stale or partial.
+    pub fn may_lack_rows(&self) -> bool {
+        self.stale || self.partial || self.has_partial_try.load(Relaxed)
+    }
+
     pub fn other_range(
         &self,
         from: &Option<String>,

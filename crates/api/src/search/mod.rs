@@ -3,6 +3,7 @@
 
 mod context;
 mod counts;
+mod for_rules;
 mod hints;
 mod history;
 mod patterns;
@@ -23,7 +24,8 @@ use futures::future::BoxFuture;
 pub use self::context::on_own_thread;
 use self::context::{Route, SearchReply};
 pub use self::{
-    run::{Request, run},
+    for_rules::table_for_rules,
+    run::{Request, run, run_with},
     table::TableRequest,
 };
 use crate::{

@@ -73,6 +73,20 @@ pub async fn run<T: Route>(
     principal: &Principal,
     request: Request<T>,
 ) -> Result<JsonReply, Failure> {
+    run_with(node, principal, request, T::answer).await
+}
+
+/// As [`run`], with another `answer` than the route's own.
+pub async fn run_with<
+    T: Route,
+    A: Send + 'static,
+    F: Future<Output = Result<A, Failure>> + Send,
+>(
+    node: &AppState,
+    principal: &Principal,
+    request: Request<T>,
+    answer: impl FnOnce(T, SearchContext) -> F + Clone + Send + 'static,
+) -> Result<A, Failure> {
     let catalog = node.catalog()?.clone();
     let timeout = node.timeout_beside(request.particulars.wait(), request.timeout_ms)?;
     let wait_until = Instant::now() + request.particulars.wait().saturating_sub(time_spent());
@@ -116,7 +130,7 @@ pub async fn run<T: Route>(
             if !T::RESOLVES_ITSELF {
                 context.resolve(context.times).await?;
             }
-            route.answer(context).await
+            answer(route, context).await
         },
     );
     answer.await

@@ -106,11 +106,11 @@ impl Route for TableRequest {
     }
 }
 
-/// With what each column skipped.
-async fn groups(
+/// As [`scan_groups`], with every measure worked out, and the step as it was run in the end.
+pub(super) async fn measured(
     context: &mut SearchContext,
     mut stats: Stats,
-) -> Result<(RecordBatch, Vec<Option<i64>>), Failure> {
+) -> Result<(Stats, RecordBatch, Vec<ArrayRef>), Failure> {
     let (mut table, mut columns) = scan_groups(context, &stats).await?;
     let is_final = !context.is_preview();
     if is_final && let Some(again) = with_durations(context, &stats, &columns).await? {
@@ -130,6 +130,16 @@ async fn groups(
     let computed = stats.computed_columns(&all_cells(&columns), &counted);
     replace(computed, &mut table, &mut columns)?;
     context.search.replace_stats(stats.clone());
+    Ok((stats, table, columns))
+}
+
+/// With what each column skipped.
+async fn groups(
+    context: &mut SearchContext,
+    stats: Stats,
+) -> Result<(RecordBatch, Vec<Option<i64>>), Failure> {
+    let (stats, table, columns) = measured(context, stats).await?;
+    let is_final = !context.is_preview();
     // Its filters may search long texts with slow patterns.
     let (steps, until) = (stats.clone(), Interrupt::at(context.deadline));
     let finish = move || -> Result<_, Failure> {
@@ -276,7 +286,7 @@ fn numbers(cells: &[Cell]) -> Result<ArrayRef, Failure> {
     Ok(Arc::new(mixed.map_err(unreadable)?))
 }
 
-fn all_cells(columns: &[ArrayRef]) -> Vec<Vec<Cell<'_>>> {
+pub(super) fn all_cells(columns: &[ArrayRef]) -> Vec<Vec<Cell<'_>>> {
     columns.iter().map(cells).collect()
 }
 

@@ -216,3 +216,67 @@ async fn an_alert_on_latency_states_durations_with_their_units() {
     let summary = &preview["alerts"][0]["summary"];
     assert_eq!(summary, "1ms is above 250µs, over 1h", "{preview}");
 }
+
+#[tokio::test]
+async fn silence_and_hidden_groups_are_judged_whatever_the_steps() {
+    const DAY: u64 = 86_400_000_000_000;
+    let (bed, today) = (Bed::single().await, now() / DAY * DAY);
+    for (service, lines, days) in [("cart", 20, 1..6), ("pay", 8, 3..6), ("batch", 8, 3..6)] {
+        let times = days.flat_map(|day| (1..=lines).map(move |it| today - day * DAY + it));
+        bed.store(&logs_of(service, times.map(|it| log(it, "done"))))
+            .await;
+    }
+    let (below, no_data) = (json!({ "below": 1 }), json!({ "no_data": true }));
+    let cases: [(&str, &Value, &[&str]); 10] = [
+        ("| stats count() by service", &no_data, &["batch", "pay"]),
+        ("| stats count() / 4 by service", &below, &["batch", "pay"]),
+        (
+            "| stats count() by service | where count<5",
+            &below,
+            &["batch", "pay"],
+        ),
+        (
+            "| stats count() by service | where -service:batch",
+            &below,
+            &["pay"],
+        ),
+        (
+            "| stats count() by service | where -service:batch",
+            &no_data,
+            &["pay"],
+        ),
+        (
+            "| stats count() by service | where count>5",
+            &json!({ "below": 7 }),
+            &[],
+        ),
+        (
+            "| stats count() by service | sort -count | limit 1",
+            &no_data,
+            &[],
+        ),
+        ("service:pay | stats count() / 4", &no_data, &["-"]),
+        (
+            "service:pay | stats count() | where count<5",
+            &below,
+            &["-"],
+        ),
+        (
+            "| stats count() by service | fields count",
+            &json!({ "above": 10 }),
+            &["cart"],
+        ),
+    ];
+    for (query, limits, expected) in cases {
+        let mut rule = limits.clone();
+        for (name, text) in [("query", query), ("window", "1d"), ("every", "1d")] {
+            rule[name] = text.into();
+        }
+        let asking = bed.client(0).post("/api/v1/alerts/preview");
+        let asking = asking.json(&json!({ "rule": rule, "from": "now-4d" }));
+        let preview: Value = asking.send().await.unwrap().json().await.unwrap();
+        let alerts = preview["alerts"].as_array().unwrap().iter();
+        let services = alerts.map(|it| it["labels"]["service"].as_str().unwrap_or("-"));
+        assert_eq!(Vec::from_iter(services), expected, "{rule}");
+    }
+}

@@ -1,0 +1,117 @@
+//! What a `stats` step would give for a group without rows, which no scan lists. Alert rules ask that.
+
+use super::{Cell, GroupStep, Stats};
+
+impl Stats {
+    /// Has the scan give even the groups that a `limit` drops.
+    pub fn scan_every_group(&mut self) {
+        self.scans_every_group = true;
+    }
+
+    /// Adds a count of each group's rows that is not shown. Returns its place in the scan's answer.
+    pub fn add_row_count(&mut self) -> usize {
+        self.add_column("rows".into())
+    }
+
+    /// Those of the first columns of the scan's answer, whether or not `fields` shows them.
+    pub fn key_names(&self) -> &[String] {
+        &self.names[..self.keys.len()]
+    }
+
+    /// The place of the first measure among the columns that are shown.
+    pub fn first_measure(&self) -> Option<usize> {
+        self.shown.iter().position(|&it| it >= self.keys.len())
+    }
+
+    /// A cell for each column of a group without rows. Its keys are NULL.
+    pub fn without_rows(&self) -> Vec<Cell<'static>> {
+        let cell = |column| match self.is_count(column) {
+            true => vec![Cell::Integer(0)],
+            false => vec![Cell::Null],
+        };
+        let mut columns = Vec::from_iter((0..self.names.len()).map(cell));
+        let no_groups = vec![Vec::new(); self.keys.len() + 1];
+        let counted = vec![no_groups; self.conditions.len()];
+        for (column, cells) in self.computed_columns(&columns, &counted) {
+            columns[column] = cells;
+        }
+        columns.concat()
+    }
+
+    /// For each group, whether the steps would keep it if it had no rows. The arguments are those of
+    /// [`Self::finish`], and whether that kept each group.
+    pub fn kept_without_rows(
+        &self,
+        columns: &[Vec<Cell>],
+        verdicts: &[Vec<bool>],
+        is_kept: &[bool],
+    ) -> Vec<bool> {
+        let keys = self.keys.len();
+        let measures = self.without_rows().into_iter().skip(keys);
+        let measures = measures.map(|cell| vec![cell; is_kept.len()]);
+        let emptied = Vec::from_iter(columns[..keys].iter().cloned().chain(measures));
+        let kept = is_kept.iter().filter(|it| **it).count();
+        let would_be_kept = |row: usize| {
+            let mut is_least_first = false;
+            self.steps.iter().all(|step| match step {
+                GroupStep::Where(test) => test.passes(&emptied, verdicts, row),
+                GroupStep::Sort(order) => {
+                    is_least_first = order[0].column >= keys && !order[0].descending;
+                    true
+                }
+                GroupStep::Limit(limit) => is_kept[row] || is_least_first || kept < *limit,
+            })
+        };
+        (0..is_kept.len()).map(would_be_kept).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::Signal;
+
+    use super::*;
+    use crate::Search;
+
+    fn stats(text: &str) -> Stats {
+        let search = Search::compile(Signal::Logs, &format!("| stats {text}")).unwrap();
+        search.stats().unwrap().clone()
+    }
+
+    #[test]
+    fn a_group_without_rows_has_counts_and_their_arithmetic() {
+        for (measure, expected) in [
+            ("count()", Cell::Integer(0)),
+            ("count_if(level:error)", Cell::Integer(0)),
+            ("count() / 4", Cell::Float(0.0)),
+            ("1 - distinct(user)", Cell::Float(1.0)),
+            ("count_if(level:error) / count()", Cell::Null),
+            ("avg(took)", Cell::Null),
+        ] {
+            let cells = stats(&format!("{measure} by host")).without_rows();
+            assert_eq!(cells[1], expected, "{measure}");
+        }
+    }
+
+    #[test]
+    fn the_steps_say_which_groups_would_be_kept_without_rows() {
+        let columns = [
+            ["a", "b"].map(Cell::Text).to_vec(),
+            [10, 1000].map(Cell::Integer).to_vec(),
+        ];
+        for (steps, expected) in [
+            ("", [true, true]),
+            ("| where count<5", [true, true]),
+            ("| where count<5 | limit 1", [true, true]),
+            ("| where count>5", [false, false]),
+            ("| sort -count | limit 1", [false, true]),
+            ("| sort count | limit 1", [true, true]),
+        ] {
+            let stats = stats(&format!("count() by host {steps}"));
+            let kept = stats.finish(&columns, &[]);
+            let is_kept = [0, 1].map(|row| kept.contains(&row));
+            let found = stats.kept_without_rows(&columns, &[], &is_kept);
+            assert_eq!(found, expected, "{steps}");
+        }
+    }
+}
