@@ -26,6 +26,7 @@ pub(crate) enum Tag {
     Block = 9,
     Request = 10,
     HalfPair = 11,
+    Place = 15,
     Line = 20,
     Key = 30,
 }

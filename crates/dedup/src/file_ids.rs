@@ -92,12 +92,17 @@ impl FileIds {
                 is_short_lived: false,
             };
             let ungrouped = |part: &Part| Part {
+                // Either stands for one row by itself.
+                shape: match part.shape {
+                    Shape::Place { .. } => Shape::Named,
+                    shape => shape,
+                },
                 group: 0,
                 is_short_lived: false,
                 ..part.clone()
             };
             let parts = request.parts.iter().map(ungrouped);
-            let mut receipt = Receipt::of(&request.rows);
+            let mut receipt = request.receipt();
             receipt.notes.equal_rows = *equal_rows;
             let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();
             let has_details = request.parts.iter().any(needs_details)
@@ -173,10 +178,7 @@ impl FileIds {
             // The file may have several tries itself. Each widens the receipt, as in its commit.
             let mut receipts = HashMap::new();
             let items = parts.map(|(request, part)| {
-                let (id, own) = match part.kind {
-                    IdKind::Request => (part.id, Some(request.receipt)),
-                    IdKind::Block | IdKind::Record => part.item(&request.details.0),
-                };
+                let (id, own) = (part.id, request.receipt_of(part));
                 let widen = |own| {
                     let before = receipts.get(&id).copied();
                     let before = before.or_else(|| stored[wanted].get(id)?.1);
@@ -297,6 +299,15 @@ impl RequestIds {
 
     fn all_ids(&self) -> impl Iterator<Item = &Part> {
         self.strong_ids().chain(&self.legacy_ids.0)
+    }
+
+    /// That with which this try alone would store the `part`.
+    fn receipt_of(&self, part: &Part) -> Option<Receipt> {
+        if part.kind == IdKind::Request {
+            return Some(self.receipt);
+        }
+        let has_holes = self.receipt.notes.has_holes && part.is_block();
+        Some(part.item(&self.details.0).1?.with_holes(has_holes))
     }
 
     /// No record of these times was refused.

@@ -113,6 +113,11 @@ impl Ledger {
         self.claim(row, fate);
     }
 
+    /// Takes back every claim of a row whose stored copy is gone.
+    pub fn revoke(&mut self, row: usize) {
+        self.0[row].claim = Fate::Kept;
+    }
+
     /// The fates of some `rows`, which must be whole blocks, by what is known so far.
     pub fn settle(&self, rows: Range<usize>) -> Vec<Fate> {
         let (start, entries) = (rows.start, self.0[rows].iter());

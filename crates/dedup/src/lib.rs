@@ -20,6 +20,7 @@
 //! Nothing here knows a wire format, a data file, or who leads.
 
 mod digest;
+mod dropped_rows;
 mod equal_rows;
 mod evidence;
 mod file_ids;

@@ -1,12 +1,14 @@
 //! What is kept with the id of a request or a block: which of its records were stored.
 //!
 //! Which records are too old or too new changes with time and with the retention, so two tries of
-//! one request can have different rows. But what is accepted at any moment is one range of times.
-//! So the range from the oldest stored row to the newest tells exactly which records are stored. A
+//! one request can have different rows. Mostly a try accepts one range of times. Then
+//! the range from the oldest stored row to the newest tells exactly which records are stored. A
 //! try that has rows outside it stores those, and commits the next revision of the receipt.
 //!
 //! Tries that come over a retention apart may both refuse a record that lies between theirs. So a receipt
 //! can have a second, earlier range.
+//!
+//! Any other try has *holes*, and its receipts say so (`record_ids::holes`).
 
 use std::{cmp::Reverse, ops::RangeInclusive};
 
@@ -35,6 +37,9 @@ pub struct Notes {
     pub equal_rows: u32,
     /// The records of these times are stored too.
     pub earlier: TimeRange,
+    /// Records between the oldest row and the newest may have been refused, so it covers only `earlier`.
+    /// Each other stored record has an id of its own.
+    pub has_holes: bool,
 }
 
 impl Default for Notes {
@@ -43,6 +48,7 @@ impl Default for Notes {
             revision: 0,
             equal_rows: 0,
             earlier: TimeRange::EMPTY,
+            has_holes: false,
         }
     }
 }
@@ -52,19 +58,22 @@ struct StoredNotes {
     revision: u32,
     equal_rows: u32,
     earlier: Option<TimeRange>,
+    has_holes: bool,
 }
-message!(StoredNotes { 5 revision, 6 equal_rows, 7 earlier });
+message!(StoredNotes { 5 revision, 6 equal_rows, 7 earlier, 20 has_holes });
 convert!(
     Notes as StoredNotes,
     |notes| StoredNotes {
         revision: notes.revision,
         equal_rows: notes.equal_rows,
         earlier: Some(notes.earlier).filter(|it| !it.is_empty()),
+        has_holes: notes.has_holes,
     },
     |stored| Ok(Notes {
         revision: stored.revision,
         equal_rows: stored.equal_rows,
         earlier: stored.earlier.unwrap_or(TimeRange::EMPTY),
+        has_holes: stored.has_holes,
     })
 );
 
@@ -79,6 +88,12 @@ impl Receipt {
         }
     }
 
+    /// The same, of a try that may have had holes.
+    pub(crate) fn with_holes(mut self, has_holes: bool) -> Self {
+        self.notes.has_holes = has_holes;
+        self
+    }
+
     /// From its oldest row to its newest.
     pub(crate) fn times(self) -> TimeRange {
         TimeRange {
@@ -87,35 +102,44 @@ impl Receipt {
         }
     }
 
-    /// The latest first.
+    /// Those of which every record is stored, the latest first.
     fn ranges(self) -> impl Iterator<Item = TimeRange> {
         let (min, max) = (self.oldest_row, self.newest_row);
         let ranges = [TimeRange { min, max }, self.notes.earlier];
-        ranges.into_iter().filter(|it| !it.is_empty())
+        let whole = ranges.into_iter().skip(self.notes.has_holes.into());
+        whole.filter(|it| !it.is_empty())
     }
 
-    /// Whether the record of `row` is stored. One that states no time is never refused.
+    /// Whether the record of `row` is stored. A try that refuses one which states no time has holes.
     pub(crate) fn covers(&self, row: &Row) -> bool {
-        row.is_stamped || self.ranges().any(|it| it.contains(row.time))
+        (row.is_stamped && !self.notes.has_holes) || self.ranges().any(|it| it.contains(row.time))
     }
 
     /// Whether it covers every row that `other` does.
     pub(crate) fn takes_in(&self, other: &Self) -> bool {
-        (other.ranges()).all(|range| self.ranges().any(|it| it.covers(range)))
-    }
-
-    /// The receipt once `rows` are stored too, by a try that refused no record within `accepted`.
-    pub(crate) fn with(self, rows: &[Row], accepted: &RangeInclusive<Nanos>) -> Self {
-        if rows.iter().all(|row| self.covers(row)) {
-            return self;
-        }
-        self.united(Self::of(rows), accepted)
+        let mut ranges = other
+            .ranges()
+            .chain(other.notes.has_holes.then(|| other.times()));
+        ranges.all(|range| self.ranges().any(|it| it.covers(range)))
     }
 
     /// What this and `new` cover, if the try of `new` refused no record within `accepted`. A range stays
     /// apart if a record that both tries refused may lie between them. Of three, the oldest is forgotten:
     /// its rows expired over a retention before the newest were stored.
     pub(crate) fn united(self, new: Self, accepted: &RangeInclusive<Nanos>) -> Self {
+        if self.notes.has_holes || new.notes.has_holes {
+            let times = self.times().hull(new.times());
+            let whole = self.ranges().chain(new.ranges()).next();
+            return Self {
+                oldest_row: times.min,
+                newest_row: times.max,
+                notes: Notes {
+                    earlier: whole.unwrap_or(TimeRange::EMPTY),
+                    has_holes: true,
+                    ..self.notes
+                },
+            };
+        }
         let (mut ranges, joined): (Vec<_>, Vec<_>) = self.ranges().partition(|it| {
             *accepted.start() > it.max.saturating_add(1)
                 || *accepted.end() < it.min.saturating_sub(1)
@@ -141,6 +165,7 @@ impl Receipt {
             self.newest_row,
             Reverse(self.oldest_row),
             self.notes.revision,
+            self.notes.has_holes,
             (earlier.max, Reverse(earlier.min)),
         )
     }

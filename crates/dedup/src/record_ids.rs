@@ -22,7 +22,7 @@
 //! one that was refused, or one that names itself.
 //!
 //! Every id covers the tenant, the signal and the key. None covers which records were refused as too
-//! old or too new: a receipt tells that.
+//! old or too new: a receipt tells that, or else each row has an id for its place (`holes`).
 
 use std::ops::{Range, RangeInclusive};
 
@@ -38,6 +38,7 @@ use crate::{
 };
 
 mod deliveries;
+mod holes;
 mod pairs;
 
 pub(crate) const UID_KEY: &str = "log.record.uid";
@@ -88,6 +89,10 @@ pub struct Identity {
     pub(crate) twins: Vec<(u32, u32)>,
     /// The times between those of the records that were too old and too new.
     pub(crate) accepted: RangeInclusive<Nanos>,
+    /// Whether this try or an earlier one has holes, so that every row has an id of its own.
+    pub(crate) has_holes: bool,
+    /// See [`Self::set_dropped_rows`].
+    pub(crate) dropped_rows: Vec<u32>,
 }
 
 /// Rows that have an id. Parts overlap: a row can be in its block and in two pairs.
@@ -119,11 +124,21 @@ pub enum Shape {
     },
     /// The block of the part before it, with its records sorted. It proves as much as a block.
     Sorted,
+    /// One record, by its place in its block or request. It is stored.
+    Place {
+        /// Whether a match of that block or request would be.
+        is_certain: bool,
+    },
 }
 
 impl Part {
     pub(crate) fn range(&self) -> Range<usize> {
         self.rows.start as usize..self.rows.end as usize
+    }
+
+    /// Whether its receipt tells which of its rows are stored.
+    pub(crate) fn is_block(&self) -> bool {
+        matches!(self.shape, Shape::Block { .. } | Shape::Sorted)
     }
 
     /// Its id as it is first stored. `rows` are those of its request.
@@ -194,6 +209,7 @@ impl Identity {
             + capacity_bytes(&self.ranks)
             + capacity_bytes(&self.scattered_pairs)
             + capacity_bytes(&self.twins)
+            + capacity_bytes(&self.dropped_rows)
     }
 }
 
@@ -206,6 +222,8 @@ pub struct IdentityBuilder {
     /// Of one that vouches for the rest of its request.
     has_block_with_identity: bool,
     all_name_themselves: bool,
+    /// Whether a record was refused for a time that only a parser found in it.
+    refused_a_parsed_time: bool,
     block: Block,
     identity: Identity,
 }
@@ -319,6 +337,7 @@ impl IdentityBuilder {
             newest: None,
             has_block_with_identity: false,
             all_name_themselves: true,
+            refused_a_parsed_time: false,
             block: Block::default(),
             identity: Identity {
                 request: None,
@@ -338,6 +357,8 @@ impl IdentityBuilder {
                 scattered_pairs: Vec::new(),
                 twins: Vec::new(),
                 accepted: Nanos::MIN..=Nanos::MAX,
+                has_holes: false,
+                dropped_rows: Vec::new(),
             },
         }
     }
@@ -474,6 +495,9 @@ impl IdentityBuilder {
             let hash = self.hasher.combine(Tag::Request, self.block_hashes);
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
         }
+        if self.has_holes() {
+            self.identity.add_places()?;
+        }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
         self.identity.record_hashes.shrink_to_fit();
@@ -482,6 +506,7 @@ impl IdentityBuilder {
     }
 
     fn add(&mut self, mut row: Row, record: Record, verdict: Result<(), Rejection>) {
+        self.refused_a_parsed_time |= row.is_stamped && verdict.is_err();
         let Self {
             block, identity, ..
         } = self;

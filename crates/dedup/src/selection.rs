@@ -43,6 +43,7 @@ impl Known {
     /// The receipt of the request, if earlier tries of it have stored every row of this one.
     pub fn receipt(&self, identity: &Identity) -> Option<Receipt> {
         let (_, receipt) = self.stored[IdKind::Request].get(identity.request?)?;
+        let receipt = receipt.filter(|_| identity.dropped_rows.is_empty());
         receipt.filter(|receipt| identity.rows.iter().all(|row| receipt.covers(row)))
     }
 
@@ -124,9 +125,9 @@ fn distinct_ids(requests: &[&Identity]) -> Option<Ids> {
     let ids = Ids::from_fn(|kind| {
         let parts = requests.iter().flat_map(|request| {
             let parts = request.parts.iter().filter(move |part| part.kind == kind);
-            parts.map(|part| part.item(&request.rows))
+            parts.map(|part| request.item(part))
         });
-        let own = |request: &&Identity| Some((request.request?, Some(Receipt::of(&request.rows))));
+        let own = |request: &&Identity| Some((request.request?, Some(request.receipt())));
         let mut count = 0;
         let set = match kind {
             IdKind::Request => (requests.iter().filter_map(own))
@@ -225,38 +226,40 @@ impl Batch<'_> {
                 ledger.claim_own_copy(at, fate);
             }
         };
-        let widen = |receipt: Receipt, rows: &[Row]| receipt.with(rows, &request.accepted);
 
         let earlier = request.request.and_then(|id| {
-            let item = (id, Some(Receipt::of(rows)));
-            self.meet(IdKind::Request, item, (number, 0), |it| widen(it, rows))?
-                .1
+            let item = (id, Some(request.receipt()));
+            let widen = |it| request.revise(it, 0..rows.len(), true);
+            self.meet(IdKind::Request, item, (number, 0), widen)?.1
         });
         if earlier.is_some() {
             claim(0..rows.len(), earlier);
         }
-        let mut known_pairs = Vec::new();
+        let (mut known_pairs, mut known_places) = (Vec::new(), Vec::new());
         let mut told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
         for part in &request.parts {
-            let widen = |receipt| match part.shape {
-                Shape::Block { .. } | Shape::Sorted => widen(receipt, &rows[part.range()]),
-                Shape::Named | Shape::Pair => receipt,
-            };
-            let known = self.meet(part.kind, part.item(rows), (number, part.group), widen);
+            let widen = |receipt| request.revise(receipt, part.range(), part.is_block());
+            let known = self.meet(part.kind, request.item(part), (number, part.group), widen);
             match (known, part.shape) {
                 (None, _) => {}
                 (Some(_), Shape::Named) => claim(part.range(), None),
                 (Some(_), Shape::Pair) => known_pairs.push(part),
+                (Some(_), Shape::Place { is_certain }) => known_places.push((part, is_certain)),
                 (Some((_, receipt)), Shape::Block { .. } | Shape::Sorted) => {
                     told_before = told_before.max(receipt.map_or(0, |it| it.notes.equal_rows));
                     claim(part.range(), receipt)
                 }
             }
         }
+        for (part, is_certain) in known_places {
+            let fate = if is_certain { Fate::Retry } else { Fate::Equal };
+            ledger.claim_own_copy(part.range().start, fate);
+        }
         claim_pieces(request, &known_pairs, &mut ledger);
         if !request.equal_rows.is_empty() {
             by_rows::claim(request, &known_pairs, &mut ledger);
         }
+        (request.dropped_rows.iter()).for_each(|&row| ledger.revoke(row as usize));
         self.added.show_and_add(request, &mut ledger);
         let fates = ledger.settle(0..rows.len());
 

@@ -13,14 +13,15 @@ use std::{
 use futures::{FutureExt, channel::oneshot, future::Shared};
 use parking_lot::Mutex;
 use stratum_dedup::Id;
-use stratum_model::Rejections;
+use stratum_model::{Rejections, Version};
 
 use crate::{Ack, WriteError, intake::Request};
 
 type Answer = Result<Ack, WriteError>;
 
-/// Two tries of a request have the same rows only if as many were too old, and as many too new.
-type Key = (Id, Rejections);
+/// Two tries of a request have the same rows only if as many were too old, and as many too new, by
+/// the same retention rules.
+type Key = (Id, Rejections, Option<Version>);
 
 #[derive(Default)]
 pub(crate) struct Copies(Mutex<HashMap<Key, (Reply, Weak<Waiters>)>>);
@@ -34,7 +35,10 @@ struct Waiters;
 impl Copies {
     /// Only the first of its id gets a promise, and has to be stored.
     pub fn enter(self: &Arc<Self>, request: &Request) -> (PendingAnswer, Option<Promise>) {
-        let key = request.identity.request.map(|id| (id, request.rejections));
+        let key = request
+            .identity
+            .request
+            .map(|id| (id, request.rejections, request.relies_on_rules));
         let (sender, receiver) = oneshot::channel();
         let (reply, waiters) = (receiver.shared(), Arc::new(Waiters));
         let first = key.and_then(|key| match self.0.lock().entry(key) {

@@ -46,9 +46,10 @@ use crate::{
     Ack, WriteError, adoption,
     copies::Promise,
     cpu_pool::CpuPool,
+    dropped_rows,
     duplicates::Duplicates,
     in_flight::InFlight,
-    intake::Request,
+    intake::{Request, too_many_ids},
     pressure::Pressure,
     retry_check::{Claim, RetryChecker},
     row_finder::RowFinder,
@@ -180,6 +181,7 @@ impl Flusher {
     /// Answers each member, or puts it into a later group.
     async fn round(&self, object: ObjectName, flush: &mut Flush, mut members: Vec<Member>) {
         (members.iter_mut()).for_each(|it| it.request.identity.forget_equal_rows());
+        (members.iter_mut()).for_each(|it| it.request.identity.set_dropped_rows(Vec::new()));
         let all = select(&members, &Ids::default());
         let question = all.ids.clone();
         let history = self.catalog.history();
@@ -190,6 +192,14 @@ impl Flusher {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
         };
+        if heed_holes(&mut members, &known.stored, &all.ids) {
+            return flush.groups.push(members);
+        }
+        let noted = dropped_rows::note(&self.catalog, &object.tenant, &known, &mut members);
+        if noted.await.is_err() {
+            flush.groups.push(members);
+            return sleep(ASK_PAUSE).await;
+        }
         let is_late = |it: &Member| !it.request.identity.rows_to_find(&known).is_empty();
         if known.is_empty() && !members.iter().any(is_late) {
             return self.store(object, flush, members, all).await;
@@ -492,6 +502,27 @@ fn encode_metered(
         ))
     };
     encoded.map_err(too_large)?.map_err(WriteError::unavailable)
+}
+
+/// Gives further ids to the members of which another try, `stored` or in the `batch`, has had holes.
+/// Returns whether the batch has changed.
+fn heed_holes(members: &mut Vec<Member>, stored: &Ids, batch: &Ids) -> bool {
+    let has_holes = members.iter().any(|it| it.request.identity.has_holes());
+    let others = [
+        (!stored.is_empty()).then_some(stored),
+        has_holes.then_some(batch),
+    ];
+    let mut has_changed = false;
+    for ids in others.into_iter().flatten() {
+        let verdicts = members.iter_mut().map(|it| {
+            let gained = it.request.identity.heed_holes(ids);
+            has_changed |= gained != Ok(false);
+            gained.map(drop).map_err(too_many_ids)
+        });
+        let verdicts = verdicts.collect();
+        *members = refuse_unsound(std::mem::take(members), verdicts);
+    }
+    has_changed
 }
 
 /// The members that repeat stored rows, the claim of each, and the other members.

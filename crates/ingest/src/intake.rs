@@ -403,7 +403,7 @@ impl Intake {
     }
 }
 
-fn too_many_ids(error: TooManyIds) -> WriteError {
+pub(crate) fn too_many_ids(error: TooManyIds) -> WriteError {
     WriteError::TooLarge(error.to_string())
 }
 

@@ -19,7 +19,8 @@
 //!
 //! A purge lists *tombstones* for its rows before it removes any. Step 1 names those with the files, and
 //! each counts as a stored row. Otherwise a retry would bring the row back, and double its neighbours.
-//! Rows that a retention rule has dropped are turned away sooner, as too old (`intake`).
+//! Rows that a retention rule has dropped are turned away sooner, as too old (`intake`), or stored
+//! again (`dropped_rows`).
 
 mod reader;
 mod wanted;

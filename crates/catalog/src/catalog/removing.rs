@@ -129,6 +129,18 @@ impl Catalog {
         })
     }
 
+    /// All that those rules may hide by now, even if the clock is in doubt.
+    pub fn hidden_by_rules(&self, tenant: &Tenant, signal: Signal) -> Result<Vec<Expiry>> {
+        let now = Some(self.clock()?.now);
+        Ok(self.link.rules.read(|it| it.hidden(tenant, signal, now)))
+    }
+
+    /// What rules have dropped for good, by the leader's word.
+    pub async fn dropped_by_rules(&self, tenant: &Tenant, signal: Signal) -> Result<Vec<Expiry>> {
+        let rules = self.link.fetch_rules(ATTEMPT_TIMEOUT).await?;
+        Ok(rules.dropped(tenant, signal))
+    }
+
     /// Calls `erase` whenever this node's caches may have purged rows that no query can read into them
     /// again. It returns whether it has succeeded. No purge is erased before that. Runs until it is dropped.
     pub async fn keep_caches_erased<F: Future<Output = bool>>(&self, erase: impl Fn() -> F) {

@@ -44,7 +44,7 @@ impl Parts {
         } in &self.0
         {
             shapes.push(match shape {
-                Shape::Named => 0,
+                Shape::Named | Shape::Place { .. } => 0,
                 Shape::Pair => 1,
                 Shape::Block { refused_before } => 2 + refused_before,
                 Shape::Sorted => {

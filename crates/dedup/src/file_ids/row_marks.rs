@@ -22,10 +22,7 @@ impl FileIds {
                 let Some((_, receipt)) = stored[part.kind].get(part.id) else {
                     continue;
                 };
-                let own = match part.kind {
-                    IdKind::Request => Some(request.receipt),
-                    IdKind::Block | IdKind::Record => part.item(&request.details.0).1,
-                };
+                let own = request.receipt_of(part);
                 if receipt
                     .zip(own)
                     .is_none_or(|(stored, own)| stored.takes_in(&own))

@@ -194,3 +194,52 @@ async fn a_tenant_has_rules_of_its_own_and_mistakes_change_nothing() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_retry_stores_just_what_a_rule_once_refused() {
+    let (bed, time) = (Bed::single().await, now() - 2 * DAY);
+    let logs = (0..9).map(|at| {
+        line(
+            time + 1003 * at,
+            ["INFO", "DEBUG"][at as usize % 2],
+            "x",
+            &[],
+        )
+    });
+    let plain = logs_of("shop", logs);
+    let exports = [plain.clone(), plain.with_key("one")];
+    let rule = json!({ "query": "level:debug", "retention": "1d" });
+    set(&bed, &json!({ "retention": "30d", "rules": [rule] })).await;
+    for export in exports.iter().chain(&exports) {
+        let ack = bed.cluster.fleet("ingest").send(export).await.unwrap();
+        assert_eq!(ack.rejected, 4);
+    }
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    assert_eq!(bed.count("logs").await, 10);
+    for export in exports.iter().chain(&exports) {
+        bed.store(export).await;
+    }
+    assert_eq!(bed.count("logs").await, 18);
+}
+
+#[tokio::test]
+async fn a_log_without_a_time_is_stored_again_once_a_rule_has_dropped_it() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let logs = |key| ["DEBUG", "INFO"].map(|level| line(0, level, level, &[(key, level)]));
+    let exports = [
+        logs_of("ci", logs("log.record.uid")),
+        logs_of("ci", logs("step")).with_key("one"),
+    ];
+    for export in &exports {
+        bed.store(export).await;
+    }
+    let rule = json!({ "query": "level:debug", "retention": "1s" });
+    set(&bed, &json!({ "retention": "30d", "rules": [rule] })).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("they are dropped", status, |it| it["rows"] == 2).await;
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    for export in exports.iter().chain(&exports) {
+        bed.store(export).await;
+    }
+    assert_eq!(bodies(&bed).await, "DEBUG, DEBUG, INFO, INFO");
+}
