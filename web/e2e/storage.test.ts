@@ -63,6 +63,33 @@ test("a rule is previewed, takes effect, and is undone", async () => {
   await expectLogs("service:cart", "60 logs");
 });
 
+test("a lone m is refused, and a change cannot undo someone else's", async () => {
+  const [first, second] = [await open("/storage?tab=retention"), await open("/storage?tab=retention")];
+  await press(second, "Add a rule");
+  await press(first, "Add a rule");
+  await first.getByLabel("Search", { exact: true }).fill("service:ledger");
+  await first.getByLabel("Kept for", { exact: true }).fill("6m");
+  await press(first, "Preview the change");
+  await first.getByRole("alert").getByText("minutes or months").waitFor();
+
+  await press(second, "Preview the change");
+  await second.getByRole("dialog").waitFor();
+  await first.getByLabel("Kept for", { exact: true }).fill("90d");
+  await press(first, "Preview the change");
+  await press(first, "Change it");
+  await first.getByRole("dialog").waitFor({ state: "detached" });
+  await press(second, "Change it");
+  await second.getByRole("alert").getByText("someone else has changed").waitFor();
+
+  await press(second, "Cancel");
+  await press(second, "Preview the change");
+  await press(second, "Load the current rules");
+  await expect.poll(() => second.getByLabel("Kept for", { exact: true }).inputValue()).toBe("90days");
+  await press(second, "Remove the rule");
+  await press(second, "Preview the change");
+  await second.getByRole("dialog").getByText("service:ledger = 90days").waitFor();
+});
+
 test("a purge begins only when its dry run is confirmed, and its search stays out of the address", async () => {
   const page = await open("/storage?tab=purges");
   await page.getByLabel("What to purge").fill(CARD);
@@ -76,4 +103,17 @@ test("a purge begins only when its dry run is confirmed, and its search stays ou
   await page.getByRole("list", { name: "Purges" }).getByText("removed", { exact: true }).waitFor();
   await expectLogs("service:pay", "300 logs");
   expect(page.url()).not.toContain(CARD);
+});
+
+test("a purge removes no more than its dry run showed", async () => {
+  await send("till", 5, 1, "leaked token");
+  const page = await open("/storage?tab=purges");
+  await page.getByLabel("What to purge").fill("leaked");
+  await press(page, "Dry run");
+  await page.getByRole("dialog").waitFor();
+  await send("till", 9, 2, "leaked token");
+  await press(page, "Purge 5 logs");
+  const listed = page.getByRole("list", { name: "Purges" }).getByRole("listitem");
+  await listed.filter({ hasText: "5 records" }).getByText("removed", { exact: true }).waitFor();
+  await expectLogs("service:till", "9 logs");
 });

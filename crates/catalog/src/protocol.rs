@@ -159,6 +159,8 @@ pub enum Reply {
     NotLeader,
     Totals(Totals),
     RetentionRules(RuleHistory),
+    /// The operation was not applied, and never will be: see [`Change::is_readable`].
+    Unreadable,
     Known(Box<Known>),
     Peers(Vec<NodeInfo>),
     Timed {
@@ -189,6 +191,7 @@ oneof!(Reply {
     7 NotLeader,
     8 Totals(totals),
     71 RetentionRules(rules),
+    72 Unreadable,
     9 Known(known),
     10 Peers(nodes),
     11 Timed { 1 read_time, 2 is_in_touch },
@@ -421,6 +424,11 @@ pub enum Change {
     SetRetention(Duration),
     /// The same, and the rules.
     SetRetentionPolicy(RetentionPolicy),
+    /// The same, unless the policy is no longer the `old` one.
+    ReplaceRetentionPolicy {
+        old: RetentionPolicy,
+        new: RetentionPolicy,
+    },
     /// The leader works out what that means for derived objects.
     Rewrite(Arc<Rewrite>),
     /// Starts to replace this derived object. The leader works out what else that takes.
@@ -439,6 +447,7 @@ oneof!(Change {
     5 Withdraw(object),
     71 SetRetentionPolicy(policy),
     72 Rewrite(rewrite),
+    73 ReplaceRetentionPolicy { 1 old, 2 new },
     180 RaiseLevel(level),
 });
 
@@ -465,6 +474,13 @@ impl Change {
             has_ids_in_file: false,
             grants: Vec::new(),
         }
+    }
+
+    /// Whether every node could read it back, from wherever the catalog keeps or sends its parts.
+    pub fn is_readable(&self) -> bool {
+        /// Every release reads 100 messages deep, and a reply or a checkpoint lies a few around a change's parts.
+        const DEPTH_MAX: u16 = 90;
+        stratum_wire::decode_to_depth::<Self>(&stratum_wire::encode(self), DEPTH_MAX).is_ok()
     }
 
     /// Of a commit's file. Anything else counts as the default's.
@@ -502,6 +518,7 @@ impl Change {
             Self::Rederive(_)
             | Self::SetRetention(_)
             | Self::SetRetentionPolicy(_)
+            | Self::ReplaceRetentionPolicy { .. }
             | Self::Withdraw(_)
             | Self::RaiseLevel(_) => {
                 return Vec::new();

@@ -101,6 +101,11 @@ struct Reach {
 }
 
 impl Connection {
+    #[must_use]
+    pub fn with_tenant(self, tenant: Option<String>) -> Self {
+        Self { tenant, ..self }
+    }
+
     pub fn new(url: String, key: Option<String>) -> Self {
         Self {
             url,

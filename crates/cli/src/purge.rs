@@ -10,7 +10,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use console::Alignment::{Left, Right};
 use itertools::Itertools;
 use serde_json::json;
-use stratum_search::purge_answers::{Begun, List, Progress, Purge, Sampled};
+use stratum_model::{Signal, SnapshotNumber};
+use stratum_search::purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated};
 
 use crate::{
     client::{Client, Connection},
@@ -20,6 +21,7 @@ use crate::{
 };
 
 const ROUTE: &str = "/api/v1/purges";
+const SPANS_TOO: &str = "spans match too: give --logs --spans to purge both, or one of the two";
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -35,7 +37,10 @@ pub struct Args {
     /// The end, in the same forms
     #[arg(short, long, value_name = "WHEN", value_parser = moment)]
     until: Option<String>,
-    /// Purges spans, not logs
+    /// Purges logs. That is the default, unless spans match too
+    #[arg(long)]
+    logs: bool,
+    /// Purges spans. With --logs it purges both
     #[arg(long)]
     spans: bool,
     /// Only shows what would be removed
@@ -54,6 +59,13 @@ pub struct Args {
     connection: Connection,
 }
 
+/// Among which records to search.
+#[derive(Clone, Copy)]
+struct Selection {
+    signal: Option<Signal>,
+    snapshot: Option<SnapshotNumber>,
+}
+
 fn progress() -> impl TypedValueParser<Value = Progress> {
     PossibleValuesParser::new(["running", "removed", "erased"])
         .try_map(|name| serde_json::from_value(name.into()))
@@ -63,24 +75,40 @@ pub async fn run(mut args: Args) -> Result<()> {
     let client = args.connection.open()?;
     match args.query.as_deref() {
         None => return list(&client).await,
-        Some("-") => {
-            args.query = Some(
-                std::io::stdin()
-                    .lines()
-                    .next()
-                    .transpose()?
-                    .unwrap_or_default(),
-            )
-        }
+        Some("-") => args.query = Some(read_query()?),
         Some(_) => {}
     }
-    let found = ask(&client, &args, (&args.since, args.until.as_deref()), true).await?;
-    if found.purge.rows == 0 {
+    let signals = match (args.logs, args.spans) {
+        (false, false) => vec![None],
+        (true, false) => vec![Some(Signal::Logs)],
+        (false, true) => vec![Some(Signal::Spans)],
+        (true, true) => Signal::ALL.map(Some).into(),
+    };
+    let (mut all, range) = (Vec::new(), (&*args.since, args.until.as_deref()));
+    for signal in signals {
+        let selection = Selection {
+            signal,
+            snapshot: None,
+        };
+        let found = ask(&client, &args, selection, range, true).await?;
+        if found.must_state.contains(&Unstated::Signal) {
+            if !args.dry_run {
+                return Err(Failure::Mistake(format!(
+                    "nothing was purged, since {SPANS_TOO}"
+                )));
+            }
+            output::warn(SPANS_TOO);
+        }
+        if found.purge.rows > 0 {
+            show(&found, signal.unwrap_or(Signal::Logs), !args.yes)?;
+            all.push((selection, found));
+        }
+    }
+    if all.is_empty() {
         return Err(Failure::NothingFound(
             "no record matches, so nothing was purged".into(),
         ));
     }
-    show(&found, !args.yes)?;
     if args.dry_run {
         return Ok(());
     } else if !args.yes && !std::io::stdin().is_terminal() {
@@ -90,7 +118,24 @@ pub async fn run(mut args: Args) -> Result<()> {
     } else if !args.yes && !output::agrees("This cannot be undone. Purge them? [y/N] ")? {
         return Err(Failure::Other("nothing was purged".into()));
     }
-    for id in begin(&client, &args, found).await? {
+    let mut ids = Vec::new();
+    for (selection, found) in all {
+        // What a person has agreed to is what was shown.
+        let snapshot = found.snapshot.filter(|_| !args.yes);
+        ids.extend(
+            begin(
+                &client,
+                &args,
+                Selection {
+                    snapshot,
+                    ..selection
+                },
+                found,
+            )
+            .await?,
+        );
+    }
+    for id in ids {
         wait(&client, &id, args.wait).await?;
     }
     let mut out = output::stdout();
@@ -107,25 +152,38 @@ pub async fn run(mut args: Args) -> Result<()> {
     Ok(out.flush()?)
 }
 
+/// All of standard input, since any line may narrow the search.
+fn read_query() -> Result<String> {
+    if std::io::stdin().is_terminal() {
+        say!("Type the search, and then Ctrl-D on a line of its own.");
+    }
+    let text = std::io::read_to_string(std::io::stdin())?;
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}
+
 async fn ask(
     client: &Client,
     args: &Args,
+    selection: Selection,
     (from, to): (&str, Option<&str>),
     dry_run: bool,
 ) -> Result<Begun> {
-    let request = json!({
+    let mut request = json!({
         "query": args.query,
-        "signal": if args.spans { "spans" } else { "logs" },
+        "signal": selection.signal.map(Signal::name),
         "from": from,
         "to": to,
         "dry_run": dry_run,
         "timeout_ms": args.timeout.as_millis() as u64,
     });
+    if let Some(snapshot) = selection.snapshot {
+        request["snapshot"] = json!(snapshot);
+    }
     client.post(ROUTE, &request, *args.timeout).await
 }
 
 /// A script's output may itself be logged, so it gets no sample unless it asks for a dry run.
-fn show(found: &Begun, with_sample: bool) -> Result<()> {
+fn show(found: &Begun, signal: Signal, with_sample: bool) -> Result<()> {
     let mut out = output::stdout();
     for Sampled {
         time,
@@ -141,23 +199,30 @@ fn show(found: &Begun, with_sample: bool) -> Result<()> {
     );
     writeln!(
         out,
-        "Found {rows} in {files}. To purge them rewrites {}.",
+        "Found {rows} in {files} of {}. To purge them rewrites {}.",
+        signal.name(),
         output::size(found.bytes)
     )?;
     Ok(out.flush()?)
 }
 
 /// Halves the range until each part has few enough records for one purge. Returns the purges' ids.
-async fn begin(client: &Client, args: &Args, all: Begun) -> Result<Vec<String>> {
+async fn begin(
+    client: &Client,
+    args: &Args,
+    selection: Selection,
+    all: Begun,
+) -> Result<Vec<String>> {
     let (mut ids, mut parts) = (Vec::new(), vec![all]);
     while let Some(part) = parts.pop() {
         let (from, to) = (&*part.from, part.to.as_deref());
         if let Some(middle) = middle(&part).filter(|_| part.purge.rows > part.rows_max / 10 * 9) {
             for half in [(&*middle, to), (from, Some(&*middle))] {
-                parts.push(ask(client, args, half, true).await?);
+                parts.push(ask(client, args, selection, half, true).await?);
             }
         } else if part.purge.rows > 0 {
-            let Purge { id, rows, .. } = ask(client, args, (from, to), false).await?.purge;
+            let Purge { id, rows, .. } =
+                ask(client, args, selection, (from, to), false).await?.purge;
             let id = id.ok_or_else(|| client.not_stratum("its purge has no id"))?;
             say!(
                 "Purge {} has begun, with {}.",

@@ -492,7 +492,9 @@ impl IdentityBuilder {
             || self.has_block_with_identity
             || all_name_themselves;
         if has_id {
-            let hash = self.hasher.combine(Tag::Request, self.block_hashes);
+            let hash = self
+                .hasher
+                .combine(Tag::Request, self.block_hashes.drain(..));
             self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
         }
         if self.has_holes() {

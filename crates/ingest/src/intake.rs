@@ -333,7 +333,11 @@ impl Intake {
             return Ok(());
         }
         self.is_any_expired_by_rule = true;
-        self.rejections.add(Rejection::TooOld);
+        let is_too_old = (self.expired.too_old.iter()).any(|it| it.covers(&service, level, time));
+        self.rejections.add(match is_too_old {
+            true => Rejection::TooOld,
+            false => Rejection::AmongDropped,
+        });
         Err(Rejection::TooOld)
     }
 

@@ -14,6 +14,7 @@ mod rate;
 mod record;
 mod rejection;
 mod retention;
+mod selector;
 mod service;
 mod time;
 pub mod token;
@@ -33,7 +34,8 @@ pub use record::{
     UNKNOWN_SERVICE,
 };
 pub use rejection::{Rejection, Rejections};
-pub use retention::{Class, ClassId, Expiry, RetentionPolicy, RetentionRule, Selector};
+pub use retention::{Class, ClassId, Expiry, RetentionPolicy, RetentionRule};
+pub use selector::Selector;
 pub use service::kubernetes_service;
 pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges, nanos};
 pub use value::{Attributes, Value, attribute};

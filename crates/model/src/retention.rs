@@ -3,11 +3,11 @@
 //! All the rows that are kept equally long form one class. A first merge gives each class objects of
 //! its own, so that expiry stays a matter of dropping whole ones.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use stratum_wire::{message, newtype, oneof};
+use stratum_wire::{message, newtype};
 
-use crate::{DAY, MINUTE, Nanos, Signal, Tenant, TimeRange, nanos};
+use crate::{DAY, MINUTE, Nanos, Selector, Signal, Tenant, TimeRange, nanos};
 
 /// How long records are kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,21 +32,6 @@ pub struct RetentionRule {
     pub retention: Duration,
 }
 message!(RetentionRule { 1 tenant, 2 signal, 3 query, 4 selector, 5 retention });
-
-/// Picks rows by their service and level. Every rollup and summary counts by those two.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Selector {
-    /// Every row, if it is empty.
-    And(Vec<Selector>),
-    /// No row, if it is empty.
-    Or(Vec<Selector>),
-    Not(Box<Selector>),
-    /// The name is these texts in their order, with anything between them.
-    Service(Vec<String>),
-    /// By its name, as it is stored.
-    Level(String),
-}
-oneof!(Selector { 1 And(parts), 2 Or(parts), 3 Not(part), 4 Service(pieces), 5 Level(name) });
 
 /// The rows of one tenant and signal that are kept equally long.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,74 +101,123 @@ impl RetentionPolicy {
         };
         retentions.iter().map(class).collect()
     }
+
+    /// A policy that keeps each row at least as long as either does. Rows that only the rules of both
+    /// match are kept no longer than that.
+    #[must_use]
+    pub fn at_least(&self, other: &Self) -> Self {
+        let longest = self.longest().max(other.longest());
+        let mut rules = Vec::<RetentionRule>::new();
+        let mut add = |rule: &RetentionRule, retention| {
+            if !rules.iter().any(|it| it.picks_as(rule)) {
+                rules.push(RetentionRule {
+                    retention,
+                    query: String::new(),
+                    ..rule.clone()
+                });
+            }
+        };
+        // Each list keeps its order, so a shared rule that matches first here does so in both.
+        let mut rest = &self.rules[..];
+        for rule in &other.rules {
+            let Some(at) = rest.iter().position(|it| it.picks_as(rule)) else {
+                add(rule, longest);
+                continue;
+            };
+            rest[..at].iter().for_each(|it| add(it, longest));
+            add(rule, rule.retention.max(rest[at].retention));
+            rest = &rest[at + 1..];
+        }
+        rest.iter().for_each(|it| add(it, longest));
+        Self {
+            default: self.default.max(other.default),
+            rules,
+        }
+    }
+
+    /// False only if it keeps every row as long as the `earlier` policy does.
+    pub fn may_shorten(&self, earlier: &Self) -> bool {
+        Self::streams([self, earlier])
+            .iter()
+            .any(|(tenant, signal)| {
+                let before = earlier.classes(tenant, *signal);
+                self.classes(tenant, *signal).into_iter().any(|class| {
+                    let longer = before.iter().filter(|it| it.retention > class.retention);
+                    let longer = Selector::Or(longer.map(|it| it.selector.clone()).collect());
+                    class.selector.and(longer).may_match()
+                })
+            })
+    }
+
+    /// A tenant and a signal for each case that these `policies` tell apart.
+    pub fn streams<'a>(policies: impl IntoIterator<Item = &'a Self>) -> Vec<(Tenant, Signal)> {
+        let rules = policies.into_iter().flat_map(|it| &it.rules);
+        let mut tenants = BTreeSet::from_iter(rules.filter_map(|it| it.tenant.clone()));
+        let mut names = (0..=tenants.len()).flat_map(|it| format!("t{it}").parse());
+        tenants.extend(names.find(|it: &Tenant| !tenants.contains(it)));
+        let of_tenant = |tenant: Tenant| Signal::ALL.map(|signal| (tenant.clone(), signal));
+        tenants.into_iter().flat_map(of_tenant).collect()
+    }
+
+    /// With a first rule that keeps the audit trail as long as any record, so that no rules can remove it alone.
+    #[must_use]
+    pub fn with_audit_rule(mut self) -> Self {
+        if !self.rules.is_empty() {
+            let rule = RetentionRule {
+                tenant: Some(Tenant::of_audit_trail()),
+                signal: None,
+                query: String::new(),
+                selector: Selector::ALL,
+                retention: self.longest(),
+            };
+            self.rules.insert(0, rule);
+        }
+        self
+    }
+
+    /// The inverse of [`Self::with_audit_rule`].
+    #[must_use]
+    pub fn without_audit_rule(&self) -> Self {
+        let rest = Self {
+            rules: self.rules.iter().skip(1).cloned().collect(),
+            ..*self
+        };
+        match rest.clone().with_audit_rule() == *self {
+            true => rest,
+            false => self.clone(),
+        }
+    }
 }
 
 fn distinct(retentions: impl Iterator<Item = Duration>) -> Vec<Duration> {
-    Vec::from_iter(std::collections::BTreeSet::from_iter(retentions))
+    Vec::from_iter(BTreeSet::from_iter(retentions))
+}
+
+impl Tenant {
+    /// Whose logs the events of the audit trail are.
+    pub fn of_audit_trail() -> Self {
+        "_audit".parse().expect("it is a valid name")
+    }
 }
 
 impl RetentionRule {
+    /// Release 0.2.0 stored such rules, with a selector in which that term matches every row.
+    pub fn has_a_relation(&self) -> bool {
+        let is_a_term =
+            |text: &&str| self.query.contains(text) && !self.selector.has_in_a_name(text);
+        ["in_trace:", "under:"].iter().any(is_a_term)
+    }
+
+    fn picks_as(&self, other: &Self) -> bool {
+        (&self.tenant, self.signal, &self.selector)
+            == (&other.tenant, other.signal, &other.selector)
+    }
+
     fn concerns(&self, tenant: &Tenant, signal: Signal) -> bool {
         self.tenant.as_ref().is_none_or(|it| it == tenant)
             && self.signal.is_none_or(|it| it == signal)
             && (signal == Signal::Logs || !self.selector.names_a_level())
     }
-}
-
-impl Selector {
-    pub const ALL: Self = Self::And(Vec::new());
-    pub const NONE: Self = Self::Or(Vec::new());
-
-    pub fn matches(&self, service: &str, level: Option<&str>) -> bool {
-        match self {
-            Self::And(parts) => parts.iter().all(|it| it.matches(service, level)),
-            Self::Or(parts) => parts.iter().any(|it| it.matches(service, level)),
-            Self::Not(part) => !part.matches(service, level),
-            Self::Service(pieces) => is_made_of(service, pieces),
-            Self::Level(name) => level == Some(name),
-        }
-    }
-
-    pub fn names_a_level(&self) -> bool {
-        match self {
-            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::names_a_level),
-            Self::Not(part) => part.names_a_level(),
-            Self::Service(_) => false,
-            Self::Level(_) => true,
-        }
-    }
-
-    pub fn id(&self) -> ClassId {
-        ClassId(xxhash_rust::xxh3::xxh3_64(&stratum_wire::encode(self)))
-    }
-
-    fn and(self, other: Self) -> Self {
-        match other {
-            Self::And(parts) => Self::And([vec![self], parts].concat()),
-            _ if other == Self::NONE => other,
-            _ => Self::And(vec![self, other]),
-        }
-    }
-
-    fn or(self, other: Self) -> Self {
-        match other {
-            Self::Or(parts) => Self::Or([vec![self], parts].concat()),
-            _ if other == Self::ALL => other,
-            _ => Self::Or(vec![self, other]),
-        }
-    }
-}
-
-fn is_made_of(name: &str, pieces: &[String]) -> bool {
-    let [first, middle @ .., last] = pieces else {
-        return pieces.first().is_some_and(|only| only == name);
-    };
-    let between = (name.strip_prefix(first)).and_then(|it| it.strip_suffix(last));
-    let find_all = |text: &str| {
-        let mut pieces = middle.iter();
-        (pieces.try_fold(text, |rest, piece| Some(rest.split_once(piece)?.1))).is_some()
-    };
-    between.is_some_and(find_all)
 }
 
 impl Expiry {

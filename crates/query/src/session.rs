@@ -174,6 +174,9 @@ impl Session {
             scan.trusts_counts = trusts_counts;
             Ok((times, read(&scan)))
         };
+        if request.times.min < query.snapshot.all_shown_from() && !request.times.is_empty() {
+            query.note_hidden(request.signal, request.times);
+        }
         let pieces = visible::pieces(&query.snapshot, &query.tenant, self.narrowed(request));
         match pieces.into_iter().map(start).collect() {
             Ok(scans) => visible::joined(scans, first_by_time),

@@ -162,11 +162,16 @@ impl Execution {
     pub(crate) fn unexpired(&self, signal: Signal, times: TimeRange) -> TimeRange {
         let first = self.snapshot.expired_before();
         if times.min < first && !times.is_empty() {
-            let mut hidden = self.hidden.lock();
-            let hull = hidden.entry(signal).or_insert(times);
-            *hull = hull.hull(times);
+            self.note_hidden(signal, times);
         }
         times.intersection(TimeRange::since(first))
+    }
+
+    /// Notes that some rows of these `times` were asked for, and are hidden.
+    pub fn note_hidden(&self, signal: Signal, times: TimeRange) {
+        let mut hidden = self.hidden.lock();
+        let hull = hidden.entry(signal).or_insert(times);
+        *hull = hull.hull(times);
     }
 
     /// Whether a scan has asked for any of these hidden `times` at which a file has rows.

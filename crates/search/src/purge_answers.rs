@@ -2,7 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_model::{Entry, PurgeState};
+use stratum_model::{Entry, PurgeState, SnapshotNumber};
 
 use crate::format_time;
 
@@ -61,6 +61,21 @@ pub struct Begun {
     pub sample: Vec<Sampled>,
     /// The most that one purge may match on this node.
     pub rows_max: u64,
+    /// In which the records were found. Send it with the purge that follows a dry run.
+    #[schemars(with = "Option<u64>")]
+    pub snapshot: Option<SnapshotNumber>,
+    /// Of a dry run: the fields without which the purge is refused, since their defaults would leave matches behind.
+    #[serde(default)]
+    pub must_state: Vec<Unstated>,
+}
+
+/// A field that a request for a purge has left out.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[schemars(rename = "PurgeField")]
+pub enum Unstated {
+    From,
+    Signal,
 }
 
 #[derive(Serialize, Deserialize, JsonSchema)]

@@ -151,7 +151,7 @@ pub struct Flags {
     )]
     pub trace_key: Option<String>,
     /// For a new store: older records are refused and expire. Later, use `stratum retention` [default: 30d]
-    #[arg(long, env = "STRATUM_RETENTION", value_parser = some_time)]
+    #[arg(long, env = "STRATUM_RETENTION", value_parser = stratum_search::parse_retention)]
     pub retention: Option<Duration>,
     /// For a new store: how long expired data can still be brought back [default: 24h]
     #[arg(long, env = "STRATUM_GRACE", value_parser = parse_duration)]

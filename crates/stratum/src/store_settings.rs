@@ -56,7 +56,7 @@ pub async fn check(flags: &Flags, catalog: &Catalog) -> anyhow::Result<()> {
             "this store's retention is {}: --retention applies only to a new store. Run `stratum \
              retention {}` to change it, or drop the flag or STRATUM_RETENTION",
             format_duration(current),
-            crate::commands::retention::spelled(given),
+            stratum_search::format_retention(given).replace(' ', ""),
         );
     }
     if flags

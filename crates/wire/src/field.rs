@@ -37,7 +37,7 @@ impl<T: Value> Field for T {
 
     #[inline]
     fn absent() -> Result<Self> {
-        T::take(&mut Input::new(&[0; 8]))
+        T::take(&mut Input::new(&[0; 8], crate::input::DEPTH_MAX))
     }
 }
 

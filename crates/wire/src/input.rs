@@ -4,19 +4,21 @@ use prost::encoding::{self, DecodeContext, WireType};
 
 use crate::{Error, Result};
 
-/// Keeps a type that contains itself from overflowing the stack. `prost` has the same limit.
-const DEPTH_MAX: u8 = 100;
+/// Keeps a type that contains itself from overflowing the stack. A search may nest 24 brackets, at five
+/// messages each, and a query under 64 retention rules has two more for each of those.
+pub(crate) const DEPTH_MAX: u16 = 400;
 const CUT: Error = Error::Malformed("a field is cut short");
 
 /// What is left of one message.
 pub struct Input<'a> {
     bytes: &'a [u8],
-    depth: u8,
+    /// How many more messages may lie within each other.
+    depth_left: u16,
 }
 
 impl<'a> Input<'a> {
-    pub(crate) fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, depth: 0 }
+    pub(crate) fn new(bytes: &'a [u8], depth_left: u16) -> Self {
+        Self { bytes, depth_left }
     }
 
     /// The bytes that are left.
@@ -43,14 +45,14 @@ impl<'a> Input<'a> {
     /// A length, and that many bytes.
     #[inline]
     pub fn delimited(&mut self) -> Result<Self> {
-        if self.depth == DEPTH_MAX {
+        if self.depth_left == 0 {
             return Err(Error::Malformed("messages are nested too deeply"));
         }
         let length = usize::try_from(self.varint()?).or(Err(CUT))?;
         let bytes = self.bytes.split_off(..length).ok_or(CUT)?;
         Ok(Self {
             bytes,
-            depth: self.depth + 1,
+            depth_left: self.depth_left - 1,
         })
     }
 

@@ -69,7 +69,12 @@ pub fn encode(message: &impl Message) -> Vec<u8> {
 
 /// The inverse of [`encode`]. Any bytes are safe to pass.
 pub fn decode<T: Message>(bytes: &[u8]) -> Result<T> {
-    T::take_fields(Input::new(bytes))
+    decode_to_depth(bytes, input::DEPTH_MAX)
+}
+
+/// As [`decode`], but it fails if over `depth_max` messages lie within each other.
+pub fn decode_to_depth<T: Message>(bytes: &[u8], depth_max: u16) -> Result<T> {
+    T::take_fields(Input::new(bytes, depth_max))
 }
 
 #[doc(hidden)]

@@ -160,7 +160,7 @@ fn an_added_variant_is_too_new_and_not_malformed() {
 #[test]
 fn nesting_is_bounded() {
     let mut deep: Ours = decode(&[]).unwrap();
-    for _ in 0..101 {
+    for _ in 0..=crate::input::DEPTH_MAX {
         deep = Ours {
             children: vec![deep],
             ..decode(&[]).unwrap()

@@ -29,11 +29,17 @@ export interface Retention {
   rules: Rule[];
 }
 
+export interface Change extends Retention {
+  /** What was read. The change is refused if that is no longer so. */
+  replaces: Retention;
+}
+
 export interface Preview {
   records: number;
   bytes: number;
   services: { tenant: string; service: string; records: number }[];
   grace: string;
+  removed_rules?: Rule[];
 }
 
 export interface PurgeRequest {
@@ -41,6 +47,7 @@ export interface PurgeRequest {
   signal: Signal;
   from: string;
   to?: string | null;
+  snapshot?: DryRun["snapshot"];
 }
 
 export interface Purge {
@@ -53,6 +60,7 @@ export interface Purge {
 export interface DryRun {
   rows: number;
   rows_max: number;
+  snapshot?: number;
   from: string;
   to: string | null;
   files: number;
@@ -73,9 +81,9 @@ export async function retention(signal: AbortSignal): Promise<Retention> {
   return { retention, rules };
 }
 
-export const preview = (change: Retention) => requestJson<Preview>(`${RETENTION}/preview`, NEVER, change);
+export const preview = (change: Change) => requestJson<Preview>(`${RETENTION}/preview`, NEVER, change);
 
-export const setRetention = (change: Retention) =>
+export const setRetention = (change: Change) =>
   request(RETENTION, NEVER, change, undefined, { method: "PUT", headers: {} });
 
 export const purges = async (signal: AbortSignal) => (await requestJson<{ purges: Purge[] }>(PURGES, signal)).purges;

@@ -1,7 +1,8 @@
 // Purges, which begin only from a dry run. The search often quotes a secret, so it is kept out of the address.
 
 import { useMutation, useQuery } from "@tanstack/react-query";
-import { useState } from "react";
+import { useRef, useState } from "react";
+import { ApiError } from "../api/request";
 import type { Signal } from "../api/search";
 import * as api from "../api/storage";
 import { RangePicker } from "../overview/RangePicker";
@@ -54,17 +55,34 @@ export function Purges() {
   );
 }
 
+/** What a dry run has found, and the purge of just those records. */
+interface Trial {
+  found: api.DryRun;
+  purge: api.PurgeRequest;
+}
+
+/** Those that find anything. */
+async function dryRuns(requests: api.PurgeRequest[]): Promise<Trial[]> {
+  const trials = requests.map(async (asked) => {
+    const found = await api.dryRun(asked);
+    return { found, purge: { ...asked, from: found.from, to: found.to, snapshot: found.snapshot } };
+  });
+  return (await Promise.all(trials)).filter(({ found }) => found.rows > 0);
+}
+
 function Form() {
   const [query, setQuery] = useState("");
-  const [signal, setSignal] = useState<Signal>("logs");
+  const [signal, setSignal] = useState<Signal>();
   const [range, setRange] = useState<Range>();
-  const trial = useMutation({ mutationFn: api.dryRun, networkMode: "always" });
+  const trial = useMutation({ mutationFn: dryRuns, networkMode: "always" });
   const begun = () => {
     trial.reset();
     setQuery("");
     refresh();
   };
-  const tryOut = () => query.trim() && trial.mutate({ query, signal, ...(range ?? ANY_TIME) });
+  const signals: Signal[] = signal ? [signal] : ["logs", "spans"];
+  const tryOut = () =>
+    query.trim() && trial.mutate(signals.map((signal) => ({ query, signal, ...(range ?? ANY_TIME) })));
   return (
     <>
       <div className="rule-row">
@@ -78,10 +96,11 @@ function Form() {
           onChange={({ target }) => setQuery(target.value)}
           onKeyDown={({ key }) => key === "Enter" && tryOut()}
         />
-        <Choice<Signal>
+        <Choice<Signal | undefined>
           label="Signal"
           value={signal}
           options={[
+            [undefined, "Both"],
             ["logs", "Logs"],
             ["spans", "Spans"],
           ]}
@@ -101,52 +120,72 @@ function Form() {
         </button>
       </div>
       <Refused error={trial.error} />
-      {trial.data && <Confirmation asked={trial.variables} found={trial.data} onClose={trial.reset} onBegun={begun} />}
+      {trial.data && <Confirmation trials={trial.data} onClose={trial.reset} onBegun={begun} />}
     </>
   );
 }
 
 interface Props {
-  asked: api.PurgeRequest;
-  found: api.DryRun;
+  trials: Trial[];
   onClose(): void;
   onBegun(): void;
 }
 
-function Confirmation({ asked, found, onClose, onBegun }: Props) {
+function Confirmation({ trials, onClose, onBegun }: Props) {
   const zone = timeZone.use();
-  const purging = useMutation({ mutationFn: api.purge, onSuccess: onBegun, networkMode: "always" });
-  const records = plural(found.rows, asked.signal === "logs" ? "log" : "span");
-  if (found.rows === 0) {
+  const begun = useRef(new Set<Trial>());
+  const begin = async () => {
+    for (const trial of trials.filter((it) => !begun.current.has(it))) {
+      await api.purge(trial.purge).catch((error: unknown) => {
+        const hasExpired = error instanceof ApiError && error.status === 410;
+        throw hasExpired ? new Error("This dry run is too old. Cancel, and make another.") : error;
+      });
+      begun.current.add(trial);
+    }
+  };
+  // Within a scope, a second click waits for the first.
+  const purging = useMutation({ mutationFn: begin, onSuccess: onBegun, networkMode: "always", scope: { id: "purge" } });
+  const records = trials
+    .map(({ found, purge }) => plural(found.rows, purge.signal === "logs" ? "log" : "span"))
+    .join(" and ");
+  if (!trials[0]) {
     return (
       <Dialog title="Nothing matches" onClose={onClose}>
-        <p>There is nothing to purge. Logs and spans need separate purges.</p>
+        <p>There is nothing to purge.</p>
       </Dialog>
     );
   }
-  const isTooLarge = found.rows > found.rows_max;
+  const tooLarge = trials.find(({ found }) => found.rows > found.rows_max)?.found;
+  const total = (of: "files" | "bytes") => trials.reduce((sum, { found }) => sum + found[of], 0);
+  const { query, from, to } = trials[0].purge;
   return (
     <Dialog title={`Purge ${records}?`} onClose={onClose}>
       <div className="confirming">
+        <p>
+          <span className="mono">{query}</span> from {fullTime(Date.parse(from), zone)}{" "}
+          {to ? `to ${fullTime(Date.parse(to), zone)}` : "on"}. Records that arrive after this dry run are left.
+        </p>
         <ul className="saved-list" aria-label="Sample">
-          {found.sample.map(({ time, service, text }, index) => (
-            <li key={index} className="mono">
-              <span className="muted">{fullTime(Date.parse(time), zone)}</span>
-              {service}
-              <span className="grow clip" title={text}>
-                {text}
-              </span>
-            </li>
-          ))}
+          {trials
+            .flatMap(({ found }) => found.sample)
+            .map(({ time, service, text }, index) => (
+              <li key={index} className="mono">
+                <span className="muted">{fullTime(Date.parse(time), zone)}</span>
+                {service}
+                <span className="grow clip" title={text}>
+                  {text}
+                </span>
+              </li>
+            ))}
         </ul>
         <p>
-          <b>This cannot be undone.</b> It rewrites {plural(found.files, "file")} of {bytes(found.bytes)}. It does not
-          reach backups, or the old versions that a bucket may keep.
+          <b>This cannot be undone.</b> It rewrites {plural(total("files"), "file")} of {bytes(total("bytes"))}. It does
+          not reach backups, or the old versions that a bucket may keep.
         </p>
-        {isTooLarge && (
+        {tooLarge && (
           <p className="bad" role="alert">
-            One purge takes at most {whole(found.rows_max)} records. Choose a shorter range, or use stratum purge, which
-            divides the range by itself.
+            One purge takes at most {whole(tooLarge.rows_max)} records. Choose a shorter range, or use stratum purge,
+            which divides the range by itself.
           </p>
         )}
         <Refused error={purging.error} />
@@ -154,8 +193,8 @@ function Confirmation({ asked, found, onClose, onBegun }: Props) {
           <button onClick={onClose}>Cancel</button>
           <button
             className="destroys"
-            disabled={purging.isPending || isTooLarge}
-            onClick={() => purging.mutate({ ...asked, from: found.from, to: found.to })}
+            disabled={purging.isPending || Boolean(tooLarge)}
+            onClick={() => purging.mutate()}
           >
             Purge {records}
           </button>

@@ -2,6 +2,7 @@
 
 import { useMutation, useQuery } from "@tanstack/react-query";
 import { useState } from "react";
+import { ApiError } from "../api/request";
 import * as api from "../api/storage";
 import { Choice } from "../ui/Choice";
 import { Dialog } from "../ui/Dialog";
@@ -23,7 +24,20 @@ export function RetentionPage() {
 function Editor({ current }: { current: api.Retention }) {
   const [retention, setRetention] = useState(current.retention);
   const [rules, setRules] = useState(current.rules);
+  // What the form was filled from. `current` may since have been fetched again.
+  const [replaces, setReplaces] = useState(current);
   const preview = useMutation({ mutationFn: api.preview, networkMode: "always" });
+  const reload = useMutation({
+    mutationFn: () => api.retention(new AbortController().signal),
+    networkMode: "always",
+    onSuccess(stored) {
+      setRetention(stored.retention);
+      setRules(stored.rules);
+      setReplaces(stored);
+      refresh();
+    },
+    onSettled: () => preview.reset(),
+  });
   const edit = (index: number, change: Partial<api.Rule>) =>
     setRules(rules.with(index, { ...rules[index]!, ...change }));
   const raise = (index: number) => setRules(rules.toSpliced(index - 1, 2, rules[index]!, rules[index - 1]!));
@@ -36,7 +50,7 @@ function Editor({ current }: { current: api.Retention }) {
       <form
         onSubmit={(event) => {
           event.preventDefault();
-          preview.mutate({ retention, rules });
+          preview.mutate({ retention, rules, replaces });
         }}
       >
         <ul className="saved-list retention-rules" aria-label="Rules">
@@ -101,15 +115,34 @@ function Editor({ current }: { current: api.Retention }) {
             Preview the change
           </button>
         </div>
-        <Refused error={preview.error} />
+        <Refused error={preview.error ?? reload.error} />
+        {preview.error instanceof ApiError && preview.error.status === 409 && (
+          <button type="button" onClick={() => reload.mutate()}>
+            Load the current rules
+          </button>
+        )}
       </form>
-      {preview.data && <Confirmation change={preview.variables} losses={preview.data} onClose={preview.reset} />}
+      {preview.data && (
+        <Confirmation
+          change={preview.variables}
+          losses={preview.data}
+          onClose={preview.reset}
+          onChanged={() => reload.mutate()}
+        />
+      )}
     </>
   );
 }
 
-function Confirmation({ change, losses, onClose }: { change: api.Retention; losses: api.Preview; onClose(): void }) {
-  const saving = useMutation({ mutationFn: api.setRetention, onSuccess: refresh, networkMode: "always" });
+interface Props {
+  change: api.Change;
+  losses: api.Preview;
+  onClose(): void;
+  onChanged(): void;
+}
+
+function Confirmation({ change, losses, onClose, onChanged }: Props) {
+  const saving = useMutation({ mutationFn: api.setRetention, onSuccess: onChanged, networkMode: "always" });
   return (
     <Dialog title="Change the retention?" onClose={onClose}>
       <div className="confirming">
@@ -133,6 +166,14 @@ function Confirmation({ change, losses, onClose }: { change: api.Retention; loss
             </ul>
           </>
         )}
+        {losses.removed_rules?.map(({ tenant, signal, query, retention }, index) => (
+          <p key={index}>
+            This rule would no longer apply:{" "}
+            <span className="mono">
+              {[tenant, signal, query].filter(Boolean).join("/")} = {retention}
+            </span>
+          </p>
+        ))}
         <Refused error={saving.error} />
         <div className="rule-row">
           <button onClick={onClose}>Cancel</button>

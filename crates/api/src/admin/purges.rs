@@ -10,12 +10,12 @@ use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::json;
-use stratum_model::{HOUR, Nanos, Signal, TimeRange};
-use stratum_plan::Output;
-use stratum_query::{Matches, QueryError};
+use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, TimeRange};
+use stratum_plan::{Output, ScanRequest};
+use stratum_query::{Matches, QueryError, QueryOptions};
 use stratum_search::{
     Search, format_time, parse_time,
-    purge_answers::{Begun, List, Progress, Purge, Sampled},
+    purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated},
 };
 
 use crate::{
@@ -63,41 +63,52 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
 struct Request {
     /// In the search language. It is not stored or logged.
     query: String,
-    /// `logs`, the default, or `spans`.
+    /// `logs` or `spans`. Without it logs are purged, but only if no span matches.
     signal: Option<String>,
-    /// As in a search, so the default is an hour before the end.
+    /// As in a search. Without it the last hour is purged, but only if no older record matches.
     from: Option<String>,
     /// Not included. The default is no end.
     to: Option<String>,
     /// Only tells what would be removed.
     #[serde(default)]
     dry_run: bool,
+    /// That of a dry run, so that only what it found is removed. The default is the newest.
+    #[schemars(with = "Option<u64>")]
+    snapshot: Option<SnapshotNumber>,
     /// For the search. The default is the longest that the store allows.
     timeout_ms: Option<u64>,
 }
 
 impl Request {
-    /// Refuses whatever a search could show otherwise than a purge would take it.
     fn search(&self) -> Result<Search, Failure> {
-        if self.query.trim().is_empty() {
-            return Err(Failure::invalid(
-                "an empty query would purge every record: if that is meant, write service:*",
+        let signal = self.signal.as_deref();
+        let signal = signal.map_or(Ok(Signal::Logs), super::retention::signal_named)?;
+        Ok(Search::for_removal(signal, &self.query)?)
+    }
+
+    /// For each field that it leaves out, the records that the default spares. `times` are its own.
+    fn spared(&self, search: &Search, times: TimeRange) -> Vec<(Unstated, ScanRequest)> {
+        let rows = |search: &Search, times| search.request(times, Output::Rows(Vec::new()));
+        let (mut spared, mut meant) = (Vec::new(), times);
+        if self.from.is_none() && times.min > 0 {
+            spared.push((
+                Unstated::From,
+                rows(
+                    search,
+                    TimeRange {
+                        min: 0,
+                        max: times.min - 1,
+                    },
+                ),
             ));
+            meant.min = 0;
         }
-        let signal = self
-            .signal
-            .as_deref()
-            .map_or(Ok(Signal::Logs), super::retention::signal_named)?;
-        let search = Search::compile(signal, &self.query)?;
-        if search.stats().is_some() || search.limit().is_some() || search.has_relations() {
-            return Err(Failure::invalid(
-                "a purge takes no stats, limit, in_trace: or under:",
-            ));
+        if self.signal.is_none()
+            && let Ok(spans) = Search::for_removal(Signal::Spans, &self.query)
+        {
+            spared.push((Unstated::Signal, rows(&spans, meant)));
         }
-        match search.possible_lists()[0].first() {
-            Some(list) => Err(list.mistake.clone().into()),
-            None => Ok(search),
-        }
+        spared
     }
 
     fn times(&self, search: &Search, now: Now) -> Result<TimeRange, Failure> {
@@ -127,11 +138,38 @@ async fn begin(
         let times = request.times(&search, now)?;
         let scan = search.request(times, Output::Rows(Vec::new()));
         let add = (!request.dry_run).then_some(stratum_ingest::add_tombstones as _);
-        let matches = engine
-            .find_to_purge(tenant, scan, timeout, add)
-            .await?
-            .value;
-        let mut begun = dry_run(&matches, times, now.time);
+        let options = |snapshot| QueryOptions {
+            timeout,
+            snapshot,
+            ..Default::default()
+        };
+        let found = engine
+            .find_to_purge(tenant, scan, options(request.snapshot), add)
+            .await?;
+        let (matches, snapshot) = (found.value, Some(found.snapshot));
+        let mut begun = Begun {
+            snapshot,
+            ..dry_run(&matches, times, now.time)
+        };
+        for (field, spared) in request.spared(&search, times) {
+            if engine
+                .has_any_to_purge(tenant, spared, options(snapshot))
+                .await?
+                .value
+            {
+                begun.must_state.push(field);
+            }
+        }
+        if !request.dry_run && !begun.must_state.is_empty() {
+            let reasons = begun.must_state.iter().map(|field| match field {
+        Unstated::From => "older records match too: give `from`, which is 1970-01-01T00:00:00Z for all time",
+        Unstated::Signal => "spans match too: give `signal`, and purge \"logs\" and \"spans\" in turn",
+    });
+            return Err(Failure::invalid(format!(
+                "nothing was purged, since {}",
+                reasons.format("; and ")
+            )));
+        }
         begun.sample.retain(|_| request.dry_run && may_read);
         if !request.dry_run {
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
@@ -161,6 +199,8 @@ fn dry_run(matches: &Matches, times: TimeRange, now: Nanos) -> Begun {
         bytes: matches.bytes,
         sample: sample.collect(),
         rows_max: matches.rows_max,
+        snapshot: None,
+        must_state: Vec::new(),
     }
 }
 

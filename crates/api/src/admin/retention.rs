@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use axum::{Json, body::Body, extract::State};
-use http::{Method, Uri};
+use http::{Method, StatusCode, Uri};
 use itertools::{Itertools, iproduct};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratum_model::{Expiry, RetentionPolicy, RetentionRule, Signal, TimeRange};
+use stratum_model::{Expiry, RetentionPolicy, RetentionRule, Selector, Signal, Tenant, TimeRange};
 use stratum_plan::Predicate;
-use stratum_search::Search;
+use stratum_search::{Search, format_retention, parse_retention};
 
 use super::usage::Meter;
 use crate::{
@@ -40,7 +40,7 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
     );
     router
         .route(Method::GET, PATH, look, get, |it| {
-            it.summary("How long records are kept").gives::<Retention>();
+            it.summary("How long records are kept").gives::<InForce>();
         })
         .route(Method::PUT, PATH, change, put, |it| {
             it.summary("Changes how long records are kept, for all tenants. What expired within the grace period comes back")
@@ -63,9 +63,64 @@ struct Retention {
     /// The first that matches decides. A change without this leaves them as they are: send `[]` to remove them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rules: Option<Vec<Rule>>,
+    /// What a GET or a preview gave. If the retention or the rules are no longer so, the change gets a 409.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replaces: Option<InForce>,
 }
 
-#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+/// The retention and the rules as they are stored.
+#[derive(Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "RetentionInForce")]
+struct InForce {
+    /// For the records that no rule matches.
+    retention: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rules: Vec<Rule>,
+}
+
+impl From<RetentionPolicy> for InForce {
+    fn from(policy: RetentionPolicy) -> Self {
+        Self {
+            retention: format_retention(policy.default),
+            rules: policy.rules.into_iter().map_into().collect(),
+        }
+    }
+}
+
+impl Retention {
+    /// What it makes of the `current` policy.
+    fn applied_to(&self, current: &RetentionPolicy) -> Result<RetentionPolicy, Failure> {
+        let rules = self.rules.as_deref().map(compile).transpose()?;
+        let policy = RetentionPolicy {
+            default: duration(&self.retention)?,
+            rules: rules.unwrap_or_else(|| current.rules.clone()),
+        };
+        let shortens_audit_trail = |it: &RetentionRule| {
+            it.tenant == Some(Tenant::of_audit_trail()) && it.retention < policy.longest()
+        };
+        if self.rules.is_some() && policy.rules.iter().any(shortens_audit_trail) {
+            return Err(Failure::invalid(
+                "the audit trail is kept as long as any record, so a rule for _audit must have the longest retention",
+            ));
+        }
+        let is_outdated = |it: &InForce| *it != current.clone().into();
+        // A change whose reply was lost may be sent again.
+        match self.replaces.as_ref().is_some_and(is_outdated) && policy != *current {
+            true => Err(conflict()),
+            false => Ok(policy),
+        }
+    }
+}
+
+fn conflict() -> Failure {
+    Failure::new(
+        StatusCode::CONFLICT,
+        "someone else has changed the retention or its rules, so nothing was changed: read them again first",
+    )
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "RetentionRule")]
 struct Rule {
@@ -87,18 +142,17 @@ pub fn signal_named(name: &str) -> Result<Signal, Failure> {
 }
 
 fn duration(text: &str) -> Result<Duration, Failure> {
-    let duration = humantime::parse_duration(text).map_err(Failure::invalid)?;
-    let kept = Some(duration).filter(|it| !it.is_zero());
-    kept.ok_or_else(|| Failure::invalid("a retention of zero would keep nothing"))
+    parse_retention(text).map_err(Failure::invalid)
 }
 
 impl Rule {
     fn compile(&self) -> Result<RetentionRule, Failure> {
-        let search = Search::compile(Signal::Logs, &self.query)?;
-        let selector = search
-            .predicate()
-            .as_selector()
-            .filter(|_| search.stats().is_none() && search.limit().is_none());
+        let selector = match self.query.trim() {
+            "" => Some(Selector::ALL),
+            _ => Search::for_removal(Signal::Logs, &self.query)?
+                .predicate()
+                .as_selector(),
+        };
         let selector = selector.ok_or_else(|| {
             Failure::invalid(
                 "a rule names only services and levels, as in `service:audit-* level<=info`",
@@ -134,7 +188,7 @@ impl From<RetentionRule> for Rule {
             query: rule.query,
             signal: rule.signal.map(|it| it.name().to_owned()),
             tenant: rule.tenant.map(Into::into),
-            retention: humantime::format_duration(rule.retention).to_string(),
+            retention: format_retention(rule.retention),
         }
     }
 }
@@ -160,20 +214,14 @@ fn compile(rules: &[Rule]) -> Result<Vec<RetentionRule>, Failure> {
     }
 }
 
-async fn get(
-    State(node): State<AppState>,
-    principal: Principal,
-) -> Result<Json<Retention>, Failure> {
+async fn get(State(node): State<AppState>, principal: Principal) -> Result<Json<InForce>, Failure> {
     node.check_ready()?;
     let RetentionPolicy { default, mut rules } =
         node.catalog()?.confirmed_retention_policy().await?;
     // They name tenants and services.
     let is_own = |it: &RetentionRule| it.tenant.as_ref().is_none_or(|it| *it == principal.tenant);
     rules.retain(|it| principal.may(Admin) || is_own(it) && !principal.services.is_limited());
-    Ok(Json(Retention {
-        retention: humantime::format_duration(default).to_string(),
-        rules: (!rules.is_empty()).then(|| rules.into_iter().map_into().collect()),
-    }))
+    Ok(Json(RetentionPolicy { default, rules }.into()))
 }
 
 async fn put(
@@ -183,19 +231,16 @@ async fn put(
     body: Body,
 ) -> Result<Json<Retention>, Failure> {
     refuse_parameters(&uri)?;
-    let request: Retention = read_json(body).await?;
-    let (default, rules) = (
-        duration(&request.retention)?,
-        request.rules.as_deref().map(compile).transpose()?,
-    );
+    let mut request: Retention = read_json(body).await?;
+    let catalog = node.catalog()?;
+    let current = catalog.confirmed_retention_policy().await?;
+    let policy = request.applied_to(&current)?;
     tracing::warn!(retention = request.retention, tenant = %principal.tenant, "asked to change the retention");
-    match rules {
-        Some(rules) => {
-            node.catalog()?
-                .set_retention_policy(RetentionPolicy { default, rules })
-                .await?
-        }
-        None => node.catalog()?.set_retention(default).await?,
+    let old = request.replaces.take().map(|_| current);
+    if old.is_none() && request.rules.is_none() {
+        catalog.set_retention(policy.default).await?;
+    } else if !catalog.replace_retention_policy(old, policy).await? {
+        return Err(conflict());
     }
     Ok(Json(request))
 }
@@ -211,6 +256,10 @@ struct Preview {
     services: Vec<Loss>,
     /// For how long the change could be undone.
     grace: String,
+    /// What it was compared with. Send it with the change.
+    replaces: InForce,
+    /// The rules in force that the change lacks.
+    removed_rules: Vec<Rule>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -229,18 +278,14 @@ async fn preview(
 ) -> Result<Json<Preview>, Failure> {
     refuse_parameters(&uri)?;
     let (request, catalog): (Retention, _) = (read_json(body).await?, node.catalog()?.clone());
-    let policy = RetentionPolicy {
-        default: duration(&request.retention)?,
-        rules: match &request.rules {
-            Some(rules) => compile(rules)?,
-            None => catalog.confirmed_retention_policy().await?.rules,
-        },
-    };
+    let current = catalog.confirmed_retention_policy().await?;
+    let policy = request.applied_to(&current)?;
     node.query(&principal, async move |queries| {
         let (meter, mut losses, mut bytes) =
             (Meter::new(&catalog, queries).await?, Vec::new(), 0.0);
+        let stored = policy.clone().with_audit_rule();
         for (tenant, signal) in iproduct!(meter.tenants(), Signal::ALL).collect_vec() {
-            for class in policy.classes(&tenant, signal) {
+            for class in stored.classes(&tenant, signal) {
                 let expired = TimeRange {
                     min: 0,
                     max: Expiry::cutoff(meter.now.time, class.retention) - 1,
@@ -270,6 +315,11 @@ async fn preview(
                 })
                 .collect(),
             grace: humantime::format_duration(catalog.settings().grace).to_string(),
+            removed_rules: (current.rules.iter().filter(|it| !policy.rules.contains(it)))
+                .cloned()
+                .map_into()
+                .collect(),
+            replaces: current.clone().into(),
         }))
     })
     .await

@@ -60,7 +60,7 @@ const CHANGE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Whose logs the events are.
 pub fn tenant() -> Tenant {
-    "_audit".parse().expect("it is a valid name")
+    Tenant::of_audit_trail()
 }
 
 /// A node's events that have yet to be stored.

@@ -102,10 +102,10 @@ impl Clock {
         }
     }
 
-    /// The times of the records that `snapshot` hides, though by one of the clocks they have not expired.
+    /// The times of the records that `snapshot` may hide, though by one of the clocks they have not expired.
     pub fn hidden_in_doubt(&self, snapshot: &Snapshot) -> Option<TimeRange> {
         let min = self.oldest_disputed?.max(snapshot.dropped_before());
-        let max = snapshot.expired_before().saturating_sub(1);
+        let max = snapshot.all_shown_from().saturating_sub(1);
         (min <= max).then_some(TimeRange { min, max })
     }
 

@@ -23,6 +23,8 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct ExpiredOnArrival {
     pub rows: Vec<Expiry>,
+    /// Those of them that the rules in force hide. Earlier rules have dropped the others.
+    pub too_old: Vec<Expiry>,
     /// They are right only while [`Clock::rules_since`] is this.
     pub rules_since: Version,
 }
@@ -77,23 +79,32 @@ impl Catalog {
 
     /// As [`Self::set_retention`], with rules in place of any others.
     pub async fn set_retention_policy(&self, policy: RetentionPolicy) -> Result<()> {
+        self.replace_retention_policy(None, policy).await.map(drop)
+    }
+
+    /// The same. Returns false, and does nothing, if the policy has changed since it was confirmed to be `old`.
+    pub async fn replace_retention_policy(
+        &self,
+        old: Option<RetentionPolicy>,
+        policy: RetentionPolicy,
+    ) -> Result<bool> {
         if policy.retentions()[0].is_zero() {
             return Err(CatalogError::Invalid(
                 "a retention of zero would keep nothing".into(),
             ));
         }
         self.confirmed_retention().await?;
-        match self.check_removals_are_allowed() {
-            Ok(()) => {
-                self.change_setting(Change::SetRetentionPolicy(policy))
-                    .await?
-            }
-            Err(_) if policy.rules.is_empty() => return self.set_retention(policy.default).await,
-            Err(error) => return Err(error),
-        }
+        let old = old.filter(|_| self.level() >= Level::CONDITIONAL_RULES);
+        let change = match (self.check_removals_are_allowed(), old) {
+            (Ok(()), Some(old)) => Change::ReplaceRetentionPolicy { old, new: policy },
+            (Ok(()), None) => Change::SetRetentionPolicy(policy),
+            (Err(_), _) if policy.rules.is_empty() => Change::SetRetention(policy.default),
+            (Err(error), _) => return Err(error),
+        };
+        let is_changed = self.change_setting(change).await?;
         // So that this node takes older records at once. The others follow within a heartbeat.
         self.link.fetch_rules(ATTEMPT_TIMEOUT).await.ok();
-        Ok(())
+        Ok(is_changed)
     }
 
     /// The last that this node heard of.
@@ -125,6 +136,7 @@ impl Catalog {
     ) -> ExpiredOnArrival {
         self.link.rules.read(|rules| ExpiredOnArrival {
             rows: rules.hidden(tenant, signal, clock.time_of_rules),
+            too_old: rules.too_old(tenant, signal, clock.time_of_rules),
             rules_since: rules.since(),
         })
     }

@@ -228,21 +228,25 @@ impl Catalog {
             !retention.is_zero(),
             "a retention of zero would keep nothing",
         )?;
-        self.change_setting(Change::SetRetention(retention)).await
+        self.change_setting(Change::SetRetention(retention))
+            .await
+            .map(drop)
     }
 
-    pub(super) async fn change_setting(&self, change: Change) -> Result<()> {
+    /// Returns false if what it was to replace is gone.
+    pub(super) async fn change_setting(&self, change: Change) -> Result<bool> {
         match self.apply(self.new_id()?, change).await? {
             Outcome::Applied(_) => Ok(()),
-            Outcome::Backlogged => {
-                Err("the retention rules have changed too often within the last minutes")
-            }
+            Outcome::InputsGone => return Ok(false),
+            Outcome::Backlogged => Err(
+                "the retention rules have changed too often: for now they can only be lengthened",
+            ),
             _ => Err("this node has been out of touch with the leader"),
         }
         .map_err(CatalogError::unavailable)?;
         // So that this node's settings show it at once; the others follow within a heartbeat.
         self.link.heartbeat(ATTEMPT_TIMEOUT).await.ok();
-        Ok(())
+        Ok(true)
     }
 
     fn new_id(&self) -> Result<OperationId> {
@@ -324,6 +328,9 @@ impl Catalog {
                     return Err(CatalogError::unavailable(
                         "the outcome of an earlier attempt is no longer known",
                     ));
+                }
+                Ok(Reply::Unreadable) => {
+                    return Err(CatalogError::Invalid("this change could not be read back, so it was not made. If it has a rule, nest fewer brackets in that".into()));
                 }
                 Ok(Reply::Outcome(outcome, epoch)) => {
                     if let (&Outcome::Applied(version), Ok(term)) = (&outcome, term) {

@@ -150,6 +150,10 @@ impl Intake {
                 }
             }
         }
+        // After the claim, which leaves most ids to their file.
+        if !prepared.operation.change.is_readable() {
+            return Ok(Reply::Unreadable);
+        }
         // If the sequencer has stopped, the sender is dropped unused, which says so.
         self.queue.send(prepared).await.ok();
         Ok(match decided.await {

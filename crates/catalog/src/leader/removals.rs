@@ -1,9 +1,11 @@
 //! What each tick does for retention rules and purges. Pure functions of a snapshot.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use itertools::{Itertools, iproduct};
-use stratum_model::{Entry, Kind, Nanos, ObjectName, PurgeState, Signal, Tenant, Version};
+use stratum_model::{
+    Entry, Kind, Nanos, ObjectName, PurgeState, RetentionPolicy, Signal, Tenant, TimeRange, Version,
+};
 
 use super::rederive::Marks;
 use crate::state::Snapshot;
@@ -32,6 +34,29 @@ pub fn expired_by_rules(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
         }
     }
     gone
+}
+
+/// Whether any data file may have rows of these `times` that the `policy` keeps for this `retention`.
+pub fn may_have_class(
+    snapshot: &Snapshot,
+    times: TimeRange,
+    policy: &RetentionPolicy,
+    retention: Duration,
+) -> bool {
+    iproduct!(snapshot.tenants(), Signal::ALL).any(|(tenant, signal)| {
+        let (own, others): (Vec<_>, Vec<_>) = policy
+            .classes(tenant, signal)
+            .into_iter()
+            .partition(|it| it.retention == retention);
+        own.iter().any(|class| {
+            snapshot
+                .entries(tenant, signal, Kind::Data, times)
+                .any(|file| {
+                    others.iter().all(|it| it.id != file.class)
+                        && class.selector.may_match_among(&file.services)
+                })
+        })
+    })
 }
 
 /// Takes each purge a step further, if it can be in this `version`. Those that are `erased` have left

@@ -121,6 +121,9 @@ impl Sequencer {
             outcomes.push(Some(outcome));
         }
         transaction.include(ids.seal());
+        if self.state.head().epoch != epoch {
+            transaction.migrate_rules();
+        }
 
         let tick = Tick {
             bucket_time: self.clocks.time_for_expiry(),

@@ -115,6 +115,12 @@ impl Transaction {
                 ..self.head.rules.policy(default)
             }),
             Change::SetRetentionPolicy(policy) => self.set_retention(policy.clone()),
+            Change::ReplaceRetentionPolicy { old, new } => {
+                match [old, new].contains(&&self.head.rules.policy(self.head.retention)) {
+                    true => self.set_retention(new.clone()),
+                    false => Err(Outcome::InputsGone),
+                }
+            }
             Change::Rewrite(rewrite) => self.rewrite(rewrite),
             Change::RaiseLevel(level) => {
                 self.head.level = self.head.level.max(*level);
@@ -137,6 +143,7 @@ impl Transaction {
             Change::Rederive(_)
             | Change::SetRetention(_)
             | Change::SetRetentionPolicy(_)
+            | Change::ReplaceRetentionPolicy { .. }
             | Change::RaiseLevel(_) => {}
         }
         let outcome = applied.err().unwrap_or(Outcome::Applied(self.head.version));
@@ -203,6 +210,14 @@ impl Transaction {
         }
         self.head.last_removal = self.head.version;
         Ok(())
+    }
+
+    /// For a leader's first version.
+    pub fn migrate_rules(&mut self) {
+        let Head { rules, version, .. } = &mut self.head;
+        if let Some(policy) = rules.migrated() {
+            rules.change(policy, *version);
+        }
     }
 
     fn set_retention(&mut self, policy: RetentionPolicy) -> Result<(), Outcome> {
@@ -280,10 +295,21 @@ impl Transaction {
             self.ticked = true;
             if !rules.is_empty() {
                 let are_rows = |times| with_rows_in(&self.state, times).next().is_some();
-                rules.raise_floors((undisputed, uptime), settings.grace, are_rows);
+                let files = self.state.snapshot();
+                let may_be_of_class = |times, policy: &_, retention| {
+                    removals::may_have_class(&files, times, policy, retention)
+                };
+                rules.raise_floors(
+                    (undisputed, uptime),
+                    settings.grace,
+                    are_rows,
+                    may_be_of_class,
+                );
                 let settled = rules.settled_time().unwrap_or(Nanos::MIN);
                 timeline.set_time_of_rules(outvoting.unwrap_or(now).max(settled));
                 rules.forget(timeline.read_floor, timeline.dropped_before());
+                let read_floors = [self.state.head().timeline.read_floor, timeline.read_floor];
+                rules.forget_covered(read_floors, timeline.dropped_before());
                 self.expire_classes();
             }
             self.apply(removals::advance_purges(

@@ -42,6 +42,8 @@ impl Level {
     pub const IDS_IN_FILES: Self = Self(1);
     /// The state of an alert rule is stored under the rule's name, with what its receivers have confirmed.
     pub const ALERTS_BY_NAME: Self = Self(2);
+    /// The leader can be asked to replace the retention rules only if they are still those that were read.
+    pub const CONDITIONAL_RULES: Self = Self(2);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::ALERTS_BY_NAME;
 

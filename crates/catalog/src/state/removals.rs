@@ -98,13 +98,20 @@ impl Snapshot {
 
     /// Those into which a first merge is to sort rows.
     pub fn classes(&self, tenant: &Tenant, signal: Signal) -> Vec<Class> {
-        self.retention_policy().classes(tenant, signal)
+        (self.removals.rules).classes(self.removals.retention, tenant, signal)
     }
 
     /// The rows that count as gone, beside those before [`Self::expired_before`]. Files and derived
     /// objects may each have any of them, or not.
     pub fn hidden_by_rules(&self, tenant: &Tenant, signal: Signal) -> Vec<Expiry> {
         (self.removals.rules).hidden(tenant, signal, Some(self.removals.time))
+    }
+
+    /// No row from this time on is hidden for its age, by the store's retention or by any rule.
+    pub fn all_shown_from(&self) -> Nanos {
+        let Removals { rules, time, .. } = &self.removals;
+        let by_rules = rules.shortest().map(|it| Expiry::cutoff(*time, it));
+        self.expired_before().max(by_rules.unwrap_or(Nanos::MIN))
     }
 
     /// Those that no later snapshot brings back.

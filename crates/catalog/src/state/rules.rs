@@ -4,22 +4,37 @@
 //! rule. What is here hides and drops some classes sooner, in the same two steps:
 //!
 //! 1. A row is *hidden* as soon as it is older than its rule allows. Queries leave it out.
-//! 2. Once the same rules have hidden it for the grace period, its class's *floor* passes it. Only
+//! 2. Once every policy of the last grace period has hidden it, its class's *floor* passes it. Only
 //!    then is it removed.
+//!
+//! For the second step, a change *carries over* the clock of each earlier policy, in a generation that
+//! keeps rows as long as that policy and the new one both do. So the grace begins again only for the
+//! rows that a changed rule matches.
 //!
 //! Invariant: a floor hides its rows for good, whatever the rules become. So a rollup that still counts
 //! them is never believed, and a retry cannot bring them back.
 
 use std::{sync::Arc, time::Duration};
 
-use stratum_model::{Class, Expiry, Nanos, RetentionPolicy, Signal, Tenant, TimeRange, Version};
+use stratum_model::{
+    Class, Expiry, Nanos, RetentionPolicy, Selector, Signal, Tenant, TimeRange, Version,
+};
 use stratum_wire::message;
 
 use super::delayed::Delayed;
 
-/// Of those that have floors, and of those that have none. All are written with every version. Further
-/// rules hide rows, but drop none until an earlier floor has passed the store's retention.
-const GENERATIONS_MAX: usize = 64;
+/// All generations are written with every version. With so many that have no floors, or so many that have,
+/// a change is taken only if it shortens no retention.
+const RECENT_MAX: usize = 64 + CARRIED_MAX;
+const WITH_FLOORS_MAX: usize = 256;
+/// With so many, none is.
+const GENERATIONS_MAX: usize = 512;
+/// With more changes in a grace period, the rows of the latest wait for up to another.
+const CARRIED_MAX: usize = 16;
+/// A policy that is carried over has the rules of several. Its selectors nest as deep as it has rules.
+const CARRIED_RULES_MAX: usize = 128;
+/// A floor is compared with those of the latest generations alone, since the leader does that between commits.
+const COVERING_MAX: usize = 8;
 
 /// Empty in a store that has never had a rule.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,7 +44,8 @@ pub struct RuleHistory {
 }
 message!(RuleHistory { 1 generations });
 
-/// One policy, from when it was set until the next was.
+/// One policy, from when it was set until the next was. Of those with the same `since`, the last is the
+/// one that was set, and the others were carried over, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Generation {
     since: Version,
@@ -42,6 +58,46 @@ struct Generation {
 message!(Generation { 1 since, 2 policy, 3 clock, 4 floors });
 
 impl Generation {
+    fn new(policy: RetentionPolicy, since: Version) -> Self {
+        let (clock, floors) = Default::default();
+        Self {
+            since,
+            policy,
+            clock,
+            floors,
+        }
+    }
+
+    /// `None` if it could drop nothing beside the `next`.
+    fn carried_over(&self, next: &Self) -> Option<Self> {
+        let policy = self.policy.at_least(&next.policy);
+        // Without rules, its retention may have changed since it was set.
+        let is_of_use = !self.policy.rules.is_empty()
+            && policy.retentions()[0] < next.policy.longest()
+            && policy.rules.len() <= CARRIED_RULES_MAX;
+        is_of_use.then(|| Self {
+            clock: self.clock.clone(),
+            ..Self::new(policy, next.since)
+        })
+    }
+
+    /// Whether each row that it has dropped is below a floor of the `others` too, or below the store's.
+    fn is_covered_by(&self, others: &[Arc<Self>], dropped_before: Nanos) -> bool {
+        let policies = others.iter().map(|it| &it.policy).chain([&self.policy]);
+        RetentionPolicy::streams(policies)
+            .iter()
+            .all(|(tenant, signal)| {
+                let floors =
+                    Vec::from_iter(others.iter().flat_map(|it| it.dropped(tenant, *signal)));
+                self.dropped(tenant, *signal).into_iter().all(|own| {
+                    let higher = floors.iter().filter(|it| it.before >= own.before);
+                    let covered = Selector::Or(higher.map(|it| it.selector.clone()).collect());
+                    let rest = Selector::And(vec![own.selector, Selector::Not(covered.into())]);
+                    own.before <= dropped_before || !rest.may_match()
+                })
+            })
+    }
+
     fn floor(&self, retention: Duration) -> Option<Nanos> {
         Some(self.floors.iter().find(|it| it.0 == retention)?.1)
     }
@@ -80,11 +136,23 @@ impl RuleHistory {
             .last()
             .filter(|it| !it.policy.rules.is_empty())
         {
-            Some(last) => last.policy.clone(),
+            Some(last) => last.policy.without_audit_rule(),
             None => RetentionPolicy {
                 default: retention,
                 rules: Vec::new(),
             },
+        }
+    }
+
+    /// Those of the policy in force.
+    pub fn classes(&self, retention: Duration, tenant: &Tenant, signal: Signal) -> Vec<Class> {
+        match self
+            .generations
+            .last()
+            .filter(|it| !it.policy.rules.is_empty())
+        {
+            Some(last) => last.policy.classes(tenant, signal),
+            None => self.policy(retention).classes(tenant, signal),
         }
     }
 
@@ -95,68 +163,139 @@ impl RuleHistory {
         Some(of_rules.min(policy.default))
     }
 
-    /// Returns false, and does nothing, if too many changes can still be read.
+    /// Returns false, and does nothing, if there is no room for it.
     pub fn change(&mut self, policy: RetentionPolicy, since: Version) -> bool {
-        let recent = self.generations.iter().filter(|it| it.floors.is_empty());
-        let has_room = recent.count() < GENERATIONS_MAX;
-        let (clock, floors) = Default::default();
-        let next = Generation {
-            since,
-            policy,
-            clock,
-            floors,
-        };
-        self.generations.extend(has_room.then(|| next.into()));
-        has_room
+        let next = Generation::new(policy.with_audit_rule(), since);
+        if !self.has_room_for(&next.policy) {
+            return false;
+        }
+        let mut running = self.generations.split_off(self.first_running());
+        let superseded = running.iter().rposition(|it| it.clock.settled().is_some());
+        let carried = running[superseded.unwrap_or(0)..].iter();
+        let mut carried = Vec::from_iter(carried.filter_map(|it| it.carried_over(&next)));
+        carried.dedup_by(|a, b| a.policy == b.policy);
+        carried.truncate(CARRIED_MAX);
+        // No snapshot has a policy that is replaced within its own version.
+        let replaced = running.pop().filter(|it| it.since < since);
+        running.retain(|it| !it.floors.is_empty());
+        self.generations.extend(running.into_iter().chain(replaced));
+        self.generations
+            .extend(carried.into_iter().chain([next]).map(Arc::new));
+        true
+    }
+
+    fn has_room_for(&self, policy: &RetentionPolicy) -> bool {
+        let all = &self.generations;
+        let recent = all.iter().filter(|it| it.floors.is_empty()).count();
+        recent < RECENT_MAX && all.len() - recent < WITH_FLOORS_MAX
+            || all.len() < GENERATIONS_MAX
+                && all.last().is_some_and(|it| !policy.may_shorten(&it.policy))
+    }
+
+    /// What must take the place of a policy that release 0.2.0 stored: one that spares the audit trail, and
+    /// has no rule that expires records early by a relation.
+    pub fn migrated(&self) -> Option<RetentionPolicy> {
+        let stored = &self.generations.last()?.policy;
+        let mut policy = stored.without_audit_rule();
+        policy
+            .rules
+            .retain(|it| !it.has_a_relation() || it.retention >= stored.default);
+        (policy.clone().with_audit_rule() != *stored).then_some(policy)
     }
 
     /// For a tick at an undisputed time `now`. A floor rises only if there `are_rows` below its new
-    /// place, so that a longer retention still lets old records in where none were dropped.
+    /// place, and is first set only if they `may_be_of_class`, which is given by its policy and retention.
+    /// So a longer retention still lets old records in where none were dropped.
     pub fn raise_floors(
         &mut self,
         (now, uptime): (Nanos, Duration),
         grace: Duration,
         are_rows: impl Fn(TimeRange) -> bool,
+        may_be_of_class: impl Fn(TimeRange, &RetentionPolicy, Duration) -> bool,
     ) {
-        let Some((last, earlier)) = self.generations.split_last_mut() else {
-            return;
-        };
-        if earlier.iter().filter(|it| !it.floors.is_empty()).count() >= GENERATIONS_MAX {
-            return;
-        }
-        let last = Arc::make_mut(last);
-        last.clock.propose(now, uptime, grace);
-        let Some(settled) = last.clock.settled() else {
-            return;
-        };
-        let mut shorter = last.policy.retentions();
-        shorter.pop();
-        let raised = |retention| {
-            let (floor, cutoff) = (last.floor(retention), Expiry::cutoff(settled, retention));
-            let passed = TimeRange {
-                min: floor.unwrap_or(Nanos::MIN),
-                max: cutoff - 1,
+        let mut running = self.generations.split_off(self.first_running());
+        let longest = running.last().map(|it| it.policy.longest());
+        // The youngest that has outlasted the grace drops all that older ones would.
+        let mut superseded = 0;
+        for (at, generation) in running.iter_mut().enumerate().rev() {
+            let generation = Arc::make_mut(generation);
+            generation.clock.propose(now, uptime, grace);
+            let Some(settled) = generation.clock.settled().filter(|it| *it <= now) else {
+                continue;
             };
-            Some((retention, are_rows(passed).then_some(cutoff).max(floor)?))
-        };
-        last.floors = shorter.into_iter().filter_map(raised).collect();
+            let raised = |retention| {
+                let (floor, cutoff) = (
+                    generation.floor(retention),
+                    Expiry::cutoff(settled, retention),
+                );
+                let passed = TimeRange {
+                    min: floor.unwrap_or(Nanos::MIN),
+                    max: cutoff - 1,
+                };
+                let rises = are_rows(passed)
+                    && (floor.is_some() || may_be_of_class(passed, &generation.policy, retention));
+                Some((retention, rises.then_some(cutoff).max(floor)?))
+            };
+            let retentions = generation.policy.retentions().into_iter();
+            generation.floors = retentions
+                .filter(|it| Some(*it) < longest)
+                .filter_map(raised)
+                .collect();
+            superseded = at;
+            break;
+        }
+        let last = running.pop();
+        // A clock that is ahead was wrong, and must not hide the rows of the next policy.
+        let carried = running.into_iter().enumerate().filter(|(at, it)| {
+            !it.floors.is_empty() || *at >= superseded && it.clock.settled() <= Some(now)
+        });
+        self.generations.extend(carried.map(|it| it.1).chain(last));
     }
 
     /// The time by which the rules in force have dropped rows. They must never hide by an earlier one.
     pub fn settled_time(&self) -> Option<Nanos> {
-        self.generations.last()?.clock.settled()
+        let running = &self.generations[self.first_running()..];
+        running.iter().filter_map(|it| it.clock.settled()).max()
     }
 
     /// Forgets what no readable snapshot needs, and the floors below which the store has no rows at all.
     pub fn forget(&mut self, read_floor: Version, dropped_before: Nanos) {
-        let in_force = self.generations.iter().rfind(|it| it.since <= read_floor);
-        let first_read = in_force.map_or(Version(0), |it| it.since);
+        let first_read = self.since_at(read_floor);
         self.generations.retain(|it| {
             it.since >= first_read || it.floors.iter().any(|floor| floor.1 > dropped_before)
         });
         if self.generations.iter().all(|it| it.policy.rules.is_empty()) {
             self.generations.clear();
         }
+    }
+
+    /// Forgets the floors that later ones cover. There are more of those only when the read floor has
+    /// passed a change, on its way `from` one version `to` another.
+    pub fn forget_covered(&mut self, [from, to]: [Version; 2], dropped_before: Nanos) {
+        let first_read = self.since_at(to);
+        if first_read == self.since_at(from) {
+            return;
+        }
+        // Every readable snapshot heeds their floors.
+        let mut past = self.generations.partition_point(|it| it.since < first_read);
+        for at in (0..past).rev() {
+            let later = &self.generations[(at + 1).max(past.saturating_sub(COVERING_MAX))..past];
+            if self.generations[at].is_covered_by(later, dropped_before) {
+                self.generations.remove(at);
+                past -= 1;
+            }
+        }
+    }
+
+    fn since_at(&self, version: Version) -> Version {
+        let in_force = self.generations.iter().rfind(|it| it.since <= version);
+        in_force.map_or(Version(0), |it| it.since)
+    }
+
+    /// From here on the generations' clocks run.
+    fn first_running(&self) -> usize {
+        self.generations
+            .partition_point(|it| it.since < self.since())
     }
 
     /// As it was at `version`, but for the floors of the rules that were then in force.
@@ -171,20 +310,24 @@ impl RuleHistory {
     /// What is hidden at the time `now`, beside what the store's retention hides. Without a time, only
     /// what earlier rules have dropped.
     pub fn hidden(&self, tenant: &Tenant, signal: Signal, now: Option<Nanos>) -> Vec<Expiry> {
-        let Some((last, earlier)) = self.generations.split_last() else {
+        let earlier = self.generations[..self.first_running()].iter();
+        let mut hidden = self.too_old(tenant, signal, now);
+        hidden.extend(earlier.flat_map(|it| it.dropped(tenant, signal)));
+        hidden
+    }
+
+    /// The part of that which the rules in force hide.
+    pub fn too_old(&self, tenant: &Tenant, signal: Signal, now: Option<Nanos>) -> Vec<Expiry> {
+        let Some((last, now)) = self.generations.last().zip(now) else {
             return Vec::new();
         };
         let mut classes = last.policy.classes(tenant, signal);
         classes.retain(|it| it.retention < last.policy.longest());
-        let by_age = classes.into_iter().filter_map(|class| {
-            let before = Expiry::cutoff(now?, class.retention);
-            Some(Expiry {
-                selector: class.selector,
-                before,
-            })
-        });
-        let dropped = earlier.iter().flat_map(|it| it.dropped(tenant, signal));
-        by_age.chain(dropped).collect()
+        let expiry = |class: Class| Expiry {
+            selector: class.selector,
+            before: Expiry::cutoff(now, class.retention),
+        };
+        classes.into_iter().map(expiry).collect()
     }
 
     /// What is below a floor, and so may be removed.
@@ -207,8 +350,12 @@ impl RuleHistory {
         generations.sort_by_key(|it| (it.since, std::cmp::Reverse(it.clock.settled())));
         generations.dedup_by(|a, b| (a.since, &a.policy) == (b.since, &b.policy));
         let mut history = Self { generations };
-        history.change(policy, version);
+        let next = Generation::new(policy.with_audit_rule(), version);
+        history.generations.push(next.into());
         history.forget(version, Nanos::MIN);
         history
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -136,7 +136,7 @@ mod tests {
                 } else {
                     1003
                 };
-            let uid = ("log.record.uid".into(), at.to_string().into());
+            let uid = ("log.record.uid".into(), ["a", "b", "c", "d"][at].into());
             let log = Log {
                 time: if way.contains("parsed") { 0 } else { time },
                 attributes: Vec::from_iter((way == "uids").then_some(uid)),

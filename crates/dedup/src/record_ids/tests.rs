@@ -157,7 +157,7 @@ fn a_request_has_an_id_for_a_key_or_for_any_one_block() {
     };
     let keyed = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
     check(identity_in(keyed, "a@0"), 0);
-    check(identity("a@1000 | !a@1001"), 1);
+    check(identity("a@2000 | !a@1001"), 1);
 }
 
 #[test]

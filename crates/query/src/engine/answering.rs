@@ -189,7 +189,11 @@ impl Admitted<'_> {
         };
         Ok(match options.arrived_after {
             _ if self.terms.sees_hidden_rows => {
-                (catalog.fresh_snapshot().await.map_err(cut_off)?).with_hidden_rows()
+                let snapshot = match options.snapshot {
+                    None => catalog.fresh_snapshot().await.map_err(cut_off)?,
+                    named => catalog.snapshot(named).await?,
+                };
+                snapshot.with_hidden_rows()
             }
             _ if self.terms.never_stale => catalog.fresh_snapshot().await.map_err(cut_off)?,
             None => catalog.snapshot(options.snapshot).await?,

@@ -3,7 +3,7 @@
 //! The search runs once, on one snapshot, and is never stored, logged or traced: it may quote the very
 //! secret that is to go. All that is kept are the tombstones of the rows that it found.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc};
 
 use futures::TryStreamExt;
 use stratum_catalog::Catalog;
@@ -52,23 +52,42 @@ impl Engine {
         &'a self,
         tenant: &'a Tenant,
         request: ScanRequest,
-        timeout: Duration,
+        options: QueryOptions,
         add: Option<AddTombstones>,
     ) -> Answering<'a, Matches> {
-        let terms = Terms {
-            options: QueryOptions {
-                timeout,
-                ..Default::default()
+        self.answer_once(
+            tenant,
+            terms(options),
+            move |session: Arc<Session>| async move {
+                let account = session.query.account.clone();
+                account
+                    .run(async move { find(&session, request, add).await })
+                    .await
             },
-            sees_hidden_rows: true,
-            ..Terms::of("purge", String::new())
-        };
-        self.answer_once(tenant, terms, move |session: Arc<Session>| async move {
-            let account = session.query.account.clone();
-            account
-                .run(async move { find(&session, request, add).await })
-                .await
-        })
+        )
+    }
+
+    /// Whether that would find any row.
+    pub fn has_any_to_purge<'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        request: ScanRequest,
+        options: QueryOptions,
+    ) -> Answering<'a, bool> {
+        self.answer_once(
+            tenant,
+            terms(options),
+            move |session: Arc<Session>| async move {
+                let account = session.query.account.clone();
+                let find = async move {
+                    let found = session.run(request, Arc::default(), |scan| scan.whole_rows());
+                    found
+                        .try_any(|(_, rows)| std::future::ready(!rows.is_empty()))
+                        .await
+                };
+                account.run(find).await
+            },
+        )
     }
 
     /// Stores the tombstones, and returns their entry. From then on the purge will be carried through.
@@ -82,6 +101,14 @@ impl Engine {
         catalog.check_name(&object).await?;
         store.put(&object, bytes).await?;
         Ok(catalog.begin_purge(&entry).await?)
+    }
+}
+
+fn terms(options: QueryOptions) -> Terms {
+    Terms {
+        options,
+        sees_hidden_rows: true,
+        ..Terms::of("purge", String::new())
     }
 }
 

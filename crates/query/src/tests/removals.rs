@@ -126,7 +126,10 @@ async fn begin_purge(fixture: &Fixture, signal: Signal, predicate: Predicate) {
     let found = fixture.engine.find_to_purge(
         tenant,
         request,
-        Duration::MAX,
+        crate::QueryOptions {
+            timeout: Duration::MAX,
+            ..Default::default()
+        },
         Some(|writer, _, rows| {
             rows.iter()
                 .for_each(|row| writer.add(row, Default::default()))

@@ -12,6 +12,7 @@ use chrono::{DateTime, Utc};
 use serde_json::{Value, json};
 use stratum_cli::{Client, Connection, Failure, URL_DEFAULT, agrees, counted, inert, size};
 use stratum_model::Tenant;
+use stratum_search::{format_retention, is_ambiguous_retention, parse_retention};
 use stratum_store::Store;
 use tokio::time::{error::Elapsed, timeout};
 
@@ -40,6 +41,9 @@ pub struct Args {
     /// For --url, if the node has keys: one with the scope admin
     #[arg(long, env = "STRATUM_KEY", hide_env_values = true)]
     key: Option<String>,
+    /// For --url, for someone whose groups have several. The change is for all tenants all the same
+    #[arg(long, env = "STRATUM_TENANT")]
+    tenant: Option<String>,
     /// Keeps some records for another time, as in --rule 'level:debug=3d'. The first that matches
     /// decides. These replace all earlier rules, and need a running node
     #[arg(long = "rule", value_name = "[TENANT/][logs/|spans/]QUERY=DURATION", value_parser = parse_rule)]
@@ -58,19 +62,14 @@ pub struct Args {
 #[derive(Clone, Copy)]
 struct Wanted {
     retention: Duration,
-    /// It has an `m`, with no hours or seconds beside it. Read as minutes, months would expire nearly
-    /// every record, so only someone who is asked may write that.
+    /// Only someone who is asked may write such a retention.
     may_mean_months: bool,
 }
 
 fn parse_wanted(text: &str) -> Result<Wanted, humantime::DurationError> {
-    let has_unit = |unit| {
-        text.split(|it: char| !it.is_alphabetic())
-            .any(|it| it == unit)
-    };
     Ok(Wanted {
         retention: humantime::parse_duration(text)?,
-        may_mean_months: has_unit("m") && !has_unit("h") && !has_unit("s"),
+        may_mean_months: is_ambiguous_retention(text),
     })
 }
 
@@ -79,10 +78,7 @@ fn parse_rule(text: &str) -> anyhow::Result<Value> {
     let (mut query, retention) = text
         .rsplit_once('=')
         .context("write it as level:debug=3d")?;
-    ensure!(
-        !parse_wanted(retention)?.may_mean_months,
-        "`m` could be minutes or months: write `min` or `months`"
-    );
+    let retention = format_retention(parse_retention(retention).map_err(anyhow::Error::msg)?);
     let mut rule = json!({ "retention": retention });
     while let Some((name, rest)) = query
         .split_once('/')
@@ -100,14 +96,18 @@ fn parse_rule(text: &str) -> anyhow::Result<Value> {
     Ok(rule)
 }
 
-/// As this command takes it.
-pub fn spelled(duration: Duration) -> String {
-    let text = humantime::format_duration(duration).to_string();
-    let in_full = |part: &str| match part.ends_with('m') {
-        true => format!("{part}in"),
-        false => part.to_owned(),
-    };
-    text.split(' ').map(in_full).collect()
+/// Each of a list that the API has, as `--rule` takes it.
+fn rules_of(list: &Value) -> impl Iterator<Item = String> {
+    list.as_array().into_iter().flatten().map(|rule| {
+        let parts = [
+            ("tenant", "/"),
+            ("signal", "/"),
+            ("query", "="),
+            ("retention", ""),
+        ];
+        let parts = parts.map(|(key, end)| rule[key].as_str().map(|it| format!("{it}{end}")));
+        inert(&String::from_iter(parts.into_iter().flatten()))
+    })
 }
 
 enum Way {
@@ -143,7 +143,9 @@ async fn change(args: Args) -> anyhow::Result<()> {
     let url = url.or_else(|| needs_local_node.then(|| URL_DEFAULT.to_owned()));
     let way = match url {
         Some(url) => Way::Node {
-            client: Connection::new(url.clone(), args.key).open()?,
+            client: Connection::new(url.clone(), args.key)
+                .with_tenant(args.tenant)
+                .open()?,
             url,
         },
         None => Way::Store {
@@ -154,16 +156,16 @@ async fn change(args: Args) -> anyhow::Result<()> {
         retention,
         may_mean_months,
     } = args.duration;
-    let mut body = json!({ "retention": humantime::format_duration(retention).to_string() });
+    let mut body = json!({ "retention": format_retention(retention) });
     if has_rules {
         body["rules"] = args.rules.into();
     }
     let is_asked = !args.yes && io::stdin().is_terminal();
     if args.dry_run {
-        println!("{}", way.preview(&body).await?);
+        println!("{}", way.preview(&mut body).await?);
         return Ok(());
     } else if is_asked && has_rules {
-        let preview = way.preview(&body).await?;
+        let preview = way.preview(&mut body).await?;
         let question = format!(
             "Records that no rule matches would be kept for {}.\n{preview}\nGo on? [y/N] ",
             in_words(retention)
@@ -176,10 +178,19 @@ async fn change(args: Args) -> anyhow::Result<()> {
             "`m` could be minutes or months: write `min` or `months`".into()
         ));
     }
+    let before = if has_rules {
+        way.rules().await?
+    } else {
+        Vec::new()
+    };
     way.set(retention, &body).await?;
     tokio::time::sleep(SPREAD_TIME).await;
     if let Some(rules) = body["rules"].as_array() {
         println!("Rules now in force: {}.", rules.len());
+        let kept = Vec::from_iter(rules_of(&body["rules"]));
+        for rule in before.iter().filter(|it| !kept.contains(it)) {
+            println!("Removed the rule {rule}");
+        }
     }
     println!(
         "The retention is now {}. Records that expired more than a grace period ago do not come back.",
@@ -273,14 +284,29 @@ impl Way {
         }
     }
 
-    /// What the change in this `body` would remove, in words.
-    async fn preview(&self, body: &Value) -> anyhow::Result<String> {
+    async fn rules(&self) -> anyhow::Result<Vec<String>> {
+        let Self::Node { client, .. } = self else {
+            bail!(needs_a_node())
+        };
+        let answer = timeout(direct::TIMEOUT, client.get::<Value>(ROUTE)).await;
+        let answer = answer.context("no answer; the retention is unchanged")??;
+        Ok(rules_of(&answer["rules"]).collect())
+    }
+
+    /// What the change in this `body` would remove, in words. From then on it replaces only the rules
+    /// that this was told of.
+    async fn preview(&self, body: &mut Value) -> anyhow::Result<String> {
         let Self::Node { client, .. } = self else {
             bail!(needs_a_node())
         };
         let preview: Value = client
             .post(&format!("{ROUTE}/preview"), body, direct::TIMEOUT)
             .await?;
+        if let Some(current) = preview.get("replaces") {
+            body["replaces"] = current.clone();
+        }
+        let removed = rules_of(&preview["removed_rules"])
+            .map(|it| format!("\nIt would remove the rule {it}"));
         let records = |of: &Value| counted(of["records"].as_u64().unwrap_or_default(), "record");
         let text = |value: &Value| inert(value.as_str().unwrap_or_default());
         let services = preview["services"]
@@ -301,7 +327,7 @@ impl Way {
             records(&preview),
             size(preview["bytes"].as_u64().unwrap_or_default()),
             text(&preview["grace"]),
-            String::from_iter(lines),
+            String::from_iter(lines.chain(removed)),
         ))
     }
 
@@ -336,20 +362,6 @@ mod tests {
             wanted,
             "2027-03-10T12:00:00Z".parse().unwrap(),
         )
-    }
-
-    #[test]
-    fn a_lone_m_may_be_meant_as_months() {
-        for text in ["1m", "6 m", "1y6m", "1y 6m 3d"] {
-            assert!(parse_wanted(text).unwrap().may_mean_months, "{text}");
-        }
-        for (text, seconds) in [("1min", 60), ("1h30m", 5400), ("1M", 2_630_016)] {
-            for text in [text, &spelled(Duration::from_secs(seconds))] {
-                let wanted = parse_wanted(text).unwrap();
-                let read = (wanted.retention.as_secs(), wanted.may_mean_months);
-                assert_eq!(read, (seconds, false), "{text}");
-            }
-        }
     }
 
     #[test]

@@ -31,7 +31,7 @@ use crate::{
 
 /// Of S3's standard class, in dollars for a gigabyte and a month.
 const PRICE_DEFAULT: f64 = 0.023;
-/// Of tenants, of patterns, and of a tenant's services in the metrics.
+/// Of patterns, and of a tenant's services in the metrics.
 const LISTED_MAX: usize = 100;
 
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
@@ -170,11 +170,7 @@ async fn usage(
             services,
             tenants: Vec::new(),
         };
-        for tenant in meter
-            .tenants()
-            .into_iter()
-            .take(if is_admin { LISTED_MAX } else { 0 })
-        {
+        for tenant in meter.tenants().into_iter().filter(|_| is_admin) {
             let amount = match tenant == own {
                 true => usage.total,
                 false => total(&by_service(&meter, &tenant, (times, only), price).await?),
@@ -279,7 +275,7 @@ async fn metrics(
         let mut gauges = names
             .each_ref()
             .map(|name| format!("# TYPE {name} gauge\n"));
-        for tenant in meter.tenants().into_iter().take(LISTED_MAX) {
+        for tenant in meter.tenants() {
             let services = by_service(&meter, &tenant, (times, None), PRICE_DEFAULT).await?;
             let (largest, rest) = services.split_at(services.len().min(LISTED_MAX));
             let largest = largest.iter().map(|it| (&*it.service, it.amount));

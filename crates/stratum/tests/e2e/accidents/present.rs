@@ -181,3 +181,23 @@ async fn an_answer_is_stale_if_it_rests_on_a_now_that_no_two_clocks_bear_out() {
     assert_eq!(cells(&answer, "/body"), ["true"]);
     assert_eq!(answer["stale"], false);
 }
+
+#[tokio::test]
+async fn an_answer_is_stale_if_a_rule_hides_its_records_by_only_one_of_two_clocks() {
+    let mut bed = Bed::start([node_with_grace("all", "1h")]).await;
+    bed.store(&logs_of("app", [log(now() - 20 * DAY, "old")]))
+        .await;
+    let policy =
+        json!({ "retention": "10d", "rules": [{ "query": "service:audit", "retention": "400d" }] });
+    crate::removal::call(bed.client(0).put("/api/v1/retention").json(&policy)).await;
+    let all = "SELECT count(*) FROM logs";
+    assert!(!is_stale(&bed, all).await);
+
+    stop(&mut bed).await;
+    bed.bucket.shift_clock(-15 * 86_400).await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let answer = async || bed.client(0).sql(all).await.unwrap();
+    let answer = eventually("it is stale", answer, |it| it.stale).await;
+    assert_eq!(json!(answer.rows), json!([[0]]));
+    assert!(!is_stale(&bed, "SELECT count(*) FROM spans").await);
+}

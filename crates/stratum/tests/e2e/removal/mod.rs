@@ -1,6 +1,7 @@
 //! Purges, retention rules and usage, through the API and the commands.
 
 mod erasure;
+mod model;
 mod purges;
 mod rules;
 mod usage;
@@ -64,10 +65,18 @@ pub async fn until_purge_is(bed: &Bed, purge: &Value, state: &str) {
 
 /// Its exit code, and all that it printed.
 fn run(bed: &Bed, arguments: &[&str]) -> (i32, String) {
+    run_with_input(bed, arguments, "")
+}
+
+fn run_with_input(bed: &Bed, arguments: &[&str], input: &str) -> (i32, String) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut writer, input.as_bytes()).unwrap();
+    drop(writer);
     let mut command = std::process::Command::new(crate::bed::BINARY);
     let output = command
         .args(arguments)
         .args(["--url", bed.client(0).url()])
+        .stdin(reader)
         .output()
         .unwrap();
     (

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{SECRETS, call, leaky, purge_the_secret, run, until_purge_is};
+use super::{SECRETS, call, leaky, purge_the_secret, run, run_with_input, until_purge_is};
 use crate::access::KeyFile;
 use crate::bed::{Bed, eventually, forgetful_node, metric, node, status_of};
 use crate::records::{HOUR, now, span, spans_of, trace_id};
@@ -99,6 +99,8 @@ async fn it_needs_its_scope_keeps_to_its_tenant_and_refuses_what_is_unclear() {
     for unclear in [
         json!({}),
         json!({ "query": " " }),
+        json!({ "query": "\"\"" }),
+        json!({ "query": "| fields body" }),
         json!({ "query": "charged", "dryrun": true }),
         json!({ "query": "charged", "signal": "traces" }),
         json!({ "query": "charged | limit 1" }),
@@ -158,4 +160,33 @@ async fn the_command_shows_what_it_would_do_and_does_nothing_unasked() {
     assert_eq!(bed.count("logs").await, 90);
     assert_eq!(run(&bed, &["purge"]).1.matches("10  removed").count(), 1);
     assert_eq!(run(&bed, &["purge", SECRETS[0], "--yes"]).0, 1);
+}
+
+#[tokio::test]
+async fn every_line_of_standard_input_is_part_of_the_search() {
+    let bed = Bed::single().await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    let search = format!("\u{feff}service:pay\r\n{}\r\n", SECRETS[0]);
+    assert_eq!(run_with_input(&bed, &["purge", "-", "--yes"], &search).0, 0);
+    assert_eq!(bed.count("logs").await, 90);
+}
+
+#[tokio::test]
+async fn no_default_leaves_a_match_behind() {
+    let bed = Bed::single().await;
+    bed.store(&leaky("pay", now() - 2 * HOUR, 100)).await;
+    bed.store(&spans_of("pay", [span(1, 1, SECRETS[0], now())]))
+        .await;
+    for (stated, value, missing) in [("signal", "logs", "`from`"), ("from", "now-1d", "`signal`")] {
+        let request = json!({ "query": SECRETS[0], stated: value });
+        let (status, answer) = call(bed.client(0).post("/api/v1/purges").json(&request)).await;
+        assert!(
+            status == 400 && answer.to_string().contains(missing),
+            "{answer}"
+        );
+    }
+    let both = ["purge", SECRETS[0], "--yes", "--logs", "--spans"];
+    assert_eq!((run(&bed, &both[..3]).0, bed.count("logs").await), (2, 100));
+    assert_eq!(run(&bed, &both).0, 0);
+    assert_eq!((bed.count("logs").await, bed.count("spans").await), (90, 0));
 }

@@ -1,11 +1,13 @@
 //! Retention rules keep some records for a shorter or a longer time than the others.
 
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use serde_json::{Value, json};
+use stratum_lab::client::Export;
 
 use super::{call, run};
 use crate::access::KeyFile;
 use crate::bed::{Bed, eventually, forgetful_node};
-use crate::records::{DAY, logs_of, now, span, spans_of};
+use crate::records::{DAY, logs_of, now, resource_logs, span, spans_of};
 use crate::search::line;
 
 const PATH: &str = "/api/v1/retention";
@@ -145,7 +147,11 @@ async fn after_the_grace_they_are_gone_for_good() {
 
     set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
     let ack = bed.cluster.fleet("ingest").send(&export).await.unwrap();
-    assert!(ack.reason.contains("1 older than the retention"), "{ack:?}");
+    assert!(
+        ack.reason
+            .contains("1 older than records that a shorter retention dropped"),
+        "{ack:?}"
+    );
     assert!(send(&bed, "shop", "INFO", 6).await && send(&bed, "shop", "DEBUG", 2).await);
     assert_eq!(bodies(&bed).await, "DEBUG 2, INFO 6, news");
 }
@@ -176,6 +182,12 @@ async fn a_tenant_has_rules_of_its_own_and_mistakes_change_nothing() {
         json!({ "query": "service:shop", "retention": "1d", "tenants": ["a"] }),
         json!({ "query": "level:debug", "signal": "spans", "retention": "1d" }),
         json!({ "retention": "1d" }),
+        json!({ "query": "-in_trace:(status:error)", "retention": "1d" }),
+        json!({ "query": "under:(service:load-test)", "retention": "1d" }),
+        json!({ "query": "-service:web-?", "retention": "1d" }),
+        json!({ "query": "*", "retention": "1d" }),
+        json!({ "query": "service:shop", "retention": "6m" }),
+        json!({ "tenant": "_audit", "retention": "1d" }),
     ] {
         assert_eq!(
             call(a.put(PATH).json(&with(mistake.clone()))).await.0,
@@ -242,4 +254,113 @@ async fn a_log_without_a_time_is_stored_again_once_a_rule_has_dropped_it() {
         bed.store(export).await;
     }
     assert_eq!(bodies(&bed).await, "DEBUG, DEBUG, INFO, INFO");
+}
+
+#[tokio::test]
+async fn no_rule_is_stored_that_a_node_could_not_read() {
+    let mut bed = Bed::single().await;
+    for (depth, status) in [(18, 200), (22, 400)] {
+        let nest = |inner, n| format!("(service:team{n}-* OR level:info {inner})");
+        let query = (0..depth).fold("-service:(web OR pay*) level>=warn".to_owned(), nest);
+        let change =
+            json!({ "retention": "30d", "rules": [{ "query": query, "retention": "1d" }] });
+        let answer = call(bed.client(0).put(PATH).json(&change)).await;
+        assert_eq!(answer.0, status, "{answer:?}");
+    }
+    bed.cluster.kill_all();
+    bed.cluster.start_stopped().await.unwrap();
+    assert!(!send(&bed, "team17-a", "INFO", 2).await);
+}
+
+#[tokio::test]
+async fn a_change_does_not_undo_another_in_silence() {
+    let bed = Bed::single().await;
+    let put = async |body: &Value| call(bed.client(0).put(PATH).json(body)).await.0;
+    let read = call(bed.client(0).get(PATH)).await.1;
+    let [first, second] = ["service:ledger", "service:shop"].map(|query| {
+        json!({ "retention": "30d", "rules": [{ "query": query, "retention": "6min" }], "replaces": read })
+    });
+    assert_eq!(
+        [put(&first).await, put(&second).await, put(&first).await],
+        [200, 409, 200]
+    );
+    assert_eq!(put(&call(bed.client(0).get(PATH)).await.1).await, 200);
+    let said = run(
+        &bed,
+        &[
+            "retention",
+            "30d",
+            "--rule",
+            "level:debug=3d",
+            "--tenant",
+            "default",
+        ],
+    )
+    .1;
+    assert!(
+        said.contains("Removed the rule service:ledger=6min"),
+        "{said}"
+    );
+}
+
+#[tokio::test]
+async fn no_rules_remove_the_audit_trail_alone() {
+    let keys = KeyFile::new();
+    let key = keys.add("a", "read,admin");
+    let bed = Bed::start([keys.node("all").env("STRATUM_AUDIT", "true")]).await;
+    let admin = bed.client(0).clone().with_key(key);
+    let changes = [
+        json!({ "retention": "30d", "rules": [{ "query": "service:*", "retention": "1ms" }] }),
+        json!({ "retention": "1ms", "rules": [{ "tenant": "a", "retention": "30d" }] }),
+    ];
+    for (change, count) in changes.iter().zip(1..) {
+        assert_eq!(call(admin.put(PATH).json(change)).await.0, 200);
+        let sql =
+            json!({ "sql": "SELECT count(*) FROM logs WHERE attributes['route'] LIKE 'PUT %'" });
+        let events = async || {
+            call(
+                admin
+                    .post("/api/v1/sql")
+                    .header("Stratum-Tenant", "_audit")
+                    .json(&sql),
+            )
+            .await
+            .1
+        };
+        eventually("the trail has every change", events, |it| {
+            it["rows"][0][0].as_u64() >= Some(count)
+        })
+        .await;
+    }
+}
+
+/// A rule for `billing`, which has no records, outlasts the grace beside one file of `shop` and an `other`.
+async fn check_billing_is_taken_after_its_rule(other: &str) {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let block = |(service, level)| {
+        resource_logs(
+            &[("service.name", service)],
+            vec![line(now() - 5 * DAY, level, "old", &[])],
+        )
+    };
+    let resource_logs = [("shop", "INFO"), (other, "DEBUG")].map(block).into();
+    bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs }))
+        .await;
+    let rules = json!([{ "query": "service:billing", "retention": "1d" }, { "query": "level:debug", "retention": "2d" }]);
+    set(&bed, &json!({ "retention": "30d", "rules": rules })).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("the grace is over", status, |it| it["rows"] == 1).await;
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    assert!(send(&bed, "billing", "INFO", 4).await, "it is turned away");
+}
+
+#[tokio::test]
+async fn a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone() {
+    check_billing_is_taken_after_its_rule("cart").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is turned away")]
+async fn known_issue_a_rule_is_taken_to_have_dropped_a_service_between_those_of_a_file() {
+    check_billing_is_taken_after_its_rule("auth").await;
 }

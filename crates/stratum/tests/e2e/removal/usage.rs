@@ -88,3 +88,24 @@ async fn a_few_large_records_outweigh_many_small_ones() {
             && run(&bed, &["usage", "chatty"]).1.contains("ping")
     );
 }
+
+#[tokio::test]
+async fn no_tenant_is_left_out() {
+    let file = crate::access::KeyFile::new();
+    let keys = Vec::from_iter((0..101).map(|it| file.add(&format!("t{it}"), "write,admin")));
+    let (bed, export) = (
+        Bed::start([file.node("all")]).await,
+        &logs_of("shop", [log(now() | 1, "paid")]),
+    );
+    let clients = Vec::from_iter(keys.iter().map(|it| bed.client(0).clone().with_key(it)));
+    let writes = clients.iter().map(|it| {
+        eventually(
+            "it is stored",
+            async move || it.send(export).await,
+            Result::is_ok,
+        )
+    });
+    futures::future::try_join_all(writes).await.unwrap();
+    let usage = call(clients[0].get("/api/v1/usage")).await.1;
+    assert_eq!(usage["tenants"].as_array().unwrap().len(), 101);
+}
