@@ -1,7 +1,8 @@
 //! Which stored rows equal those of a request, for the times at which its ids may be gone.
 //!
 //! 1. [`Identity::rows_to_find`] tells which of its rows lie within the [`IdHorizon`]. It adds the logs that
-//!    a block has more often than its stored ids account for, whatever their age. Those are only counted.
+//!    a block has more often than its stored ids account for, whatever their age, and the records that may be
+//!    stored under another service. Those are only counted.
 //! 2. The caller reads the stored rows of their services and times. It turns those, and the request's
 //!    own, back into records as they were sent, and takes the [`Fingerprint`] of each.
 //! 3. [`EqualRows`] counts the stored ones, and notes in the identity which of its rows have equals.
@@ -282,10 +283,35 @@ impl Identity {
 
     /// The rows for which the `known` ids do not suffice, in order.
     pub fn rows_to_find(&self, known: &Known) -> Vec<u32> {
-        let late = self.late_rows(known.horizon).into_iter();
-        late.merge(self.rows_to_count(&known.stored))
-            .dedup()
-            .collect()
+        let mut rows = self.rows_to_locate(&known.stored);
+        if known.receipt(self).is_none() {
+            rows.extend(self.late_rows(known.horizon));
+            rows.extend(self.rows_to_count(&known.stored));
+        }
+        rows.sort_unstable();
+        rows.dedup();
+        rows
+    }
+
+    /// How many stored rows have been found to equal this one.
+    pub(crate) fn stored_copies(&self, row: usize) -> u32 {
+        let place = self
+            .counted_rows
+            .binary_search_by_key(&row, |it| it.0 as usize);
+        place.map_or(0, |at| self.counted_rows[at].1)
+    }
+
+    /// The records that are `stored`, but perhaps under another service.
+    fn rows_to_locate(&self, stored: &Ids) -> Vec<u32> {
+        if stored.is_empty() {
+            return Vec::new();
+        }
+        let named = self.parts.iter().filter(|part| {
+            let row = &self.rows[part.range().start];
+            part.shape == Shape::Named && row.may_change_service && !row.is_stamped
+        });
+        let named = named.filter(|part| stored[part.kind].contains(part.id));
+        named.map(|part| part.rows.start).collect()
     }
 
     /// The first row of each log that lies under a `stored` pair, and that its block has more often than ids show.
@@ -340,10 +366,11 @@ impl Identity {
     /// The rows to find need only be sought in files that have rows of this version or an earlier one. So a
     /// backlog is not compared with itself.
     ///
-    /// But of a log that occurs twice in its block, only a count of all its rows tells how many are stored.
-    pub fn newest_version_to_read(&self, horizon: IdHorizon) -> Version {
-        match self.twins.is_empty() {
-            true => horizon.expired.join(horizon.lost).version,
+    /// But of a log that occurs twice in its block, only a count of all its rows tells how many are stored. And a
+    /// record that is known by its id may be of any age.
+    pub fn newest_version_to_read(&self, known: &Known) -> Version {
+        match self.twins.is_empty() && self.rows_to_locate(&known.stored).is_empty() {
+            true => known.horizon.expired.join(known.horizon.lost).version,
             false => Version(u64::MAX),
         }
     }

@@ -57,6 +57,8 @@ pub(crate) struct Row {
     /// Every try of it has this time and service, and a row that gives back what was sent.
     pub is_findable: bool,
     pub names_itself: bool,
+    /// Its id does not cover the service of its row, so another try may have been stored under another.
+    pub may_change_service: bool,
     pub names_instance: bool,
     pub equals_previous: bool,
     /// See [`shows_ticks`].

@@ -2,6 +2,9 @@
 //!
 //! An id does not name a file, since merges move its rows. But they keep their times. A retry mostly
 //! states those again, and otherwise the id's receipt has them.
+//!
+//! Most ids also cover the service of their row. A record whose id does not is first sought under its own service
+//! (`equal_rows`). If it is not there, it may be under any.
 
 use std::ops::Range;
 
@@ -42,7 +45,7 @@ impl Known {
             let (row, id) = (part.rows.start as usize, part.id);
             // A line of a file is known whatever time and service an earlier load gave it.
             let elsewhere = match receipt {
-                _ if part.shape != Shape::Named => None,
+                _ if part.shape != Shape::Named || identity.stored_copies(row) > 0 => None,
                 Some(receipt) => Some(receipt.times()),
                 None => Some(id.coarse_times()).filter(|it| !it.contains(identity.rows[row].time)),
             };
@@ -50,7 +53,7 @@ impl Known {
                 Some(times) => visit(Match {
                     row,
                     times,
-                    may_differ_in_service: true,
+                    may_differ_in_service: identity.rows[row].may_change_service,
                 }),
                 None => visit_rows(identity, part.range(), receipt, &mut visit),
             }
@@ -75,7 +78,8 @@ fn visit_rows(
             visit(Match {
                 row,
                 times,
-                may_differ_in_service: false,
+                may_differ_in_service: identity.rows[row].may_change_service
+                    && identity.stored_copies(row) == 0,
             });
         }
     }

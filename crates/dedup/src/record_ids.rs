@@ -439,6 +439,7 @@ impl IdentityBuilder {
             clock: span.start.max(0),
             is_findable: block.states_service,
             names_itself: true,
+            may_change_service: !block.states_service,
             ..Row::default()
         };
         let record = Record {

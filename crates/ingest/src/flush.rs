@@ -48,7 +48,7 @@ use crate::{
     cpu_pool::CpuPool,
     dropped_rows,
     duplicates::Duplicates,
-    in_flight::InFlight,
+    in_flight::{InFlight, Load},
     intake::{Request, too_many_ids},
     pressure::Pressure,
     retry_check::{Claim, RetryChecker},
@@ -72,6 +72,8 @@ const LOGGING_RATES: Range<f64> = 2.0..20.0;
 /// They take some milliseconds to encode.
 const EXPRESS_RECORDS_MAX: usize = 2048;
 const BACKLOGGED: WriteError = WriteError::Overloaded("compaction has fallen behind");
+const MANY_RETRIES: WriteError =
+    WriteError::Overloaded("earlier retries are waiting for their stored records to be read");
 const RECOVERED: &str = "the catalog was recovered while this request was stored";
 /// What encoding may take: this for the open row group, and the next for the file and its copy.
 const ENCODER_BYTES: u64 = 96 << 20;
@@ -222,10 +224,10 @@ impl Flusher {
             .extend(Some(waiting).filter(|waiting| !waiting.is_empty()));
         let tenant = &object.tenant.clone();
         let answer_retries = async {
-            let (with_claims, claims, mut passed) = split_by_claim(retries, &known);
-            let verdicts = self.retry_checker.check(tenant, history, claims).await;
-            passed.extend(refuse_unsound(with_claims, verdicts));
-            for member in passed {
+            let verdicts = self
+                .check_stored_rows(tenant, (&known, history), &mut retries)
+                .await;
+            for member in refuse_unsound(retries, verdicts) {
                 let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
                 Duplicates::all_of(&member.request.identity).count();
                 member.answer(Ok(ack));
@@ -245,8 +247,40 @@ impl Flusher {
         futures::join!(answer_retries, store_new);
     }
 
-    /// Finds the stored rows of late members. Refuses the members whose stored rows may be lost, and
-    /// returns the others. If that takes long, those that need neither go on alone.
+    /// Finds the stored rows that ids do not account for, and verifies all those that the members repeat.
+    async fn check_stored_rows(
+        &self,
+        tenant: &Tenant,
+        (known, history): (&Known, Option<Revision>),
+        members: &mut [Member],
+    ) -> Vec<Result<(), WriteError>> {
+        let load = Load {
+            rows: members
+                .iter()
+                .map(|it| it.request.identity.row_count())
+                .sum(),
+            bytes: members.iter().map(|it| it.request.memory.bytes()).sum(),
+        };
+        let check = async {
+            let mut requests = Vec::from_iter(members.iter_mut().map(|it| &mut it.request));
+            let found = (self.row_finder).find(tenant, history, known, &mut requests);
+            let mut verdicts = found.await;
+            let claims = std::iter::zip(&mut verdicts, &*members).filter(|it| it.0.is_ok());
+            let claims = claims.filter_map(|it| Some((it.0, Claim::of(&it.1.request, known)?)));
+            let (places, claims): (Vec<_>, _) = claims.unzip();
+            let checked = self.retry_checker.check(tenant, history, claims).await;
+            std::iter::zip(places, checked).for_each(|(place, verdict)| *place = verdict);
+            verdicts
+        };
+        let verdicts = self
+            .in_flight
+            .wait_for_read(tenant, load, Box::pin(check))
+            .await;
+        verdicts.unwrap_or_else(|| vec![Err(MANY_RETRIES); members.len()])
+    }
+
+    /// Refuses the members whose stored rows may be lost, and returns the others. If that takes long, those
+    /// that repeat nothing go on alone.
     async fn retry_check(
         &self,
         tenant: &Tenant,
@@ -256,17 +290,7 @@ impl Flusher {
     ) -> Vec<Member> {
         let needs_files = |it: &Member| known.may_repeat_rows(&it.request.identity);
         let are_others_waiting = !members.iter().all(needs_files);
-        let check = async {
-            let mut requests = Vec::from_iter(members.iter_mut().map(|it| &mut it.request));
-            let found = (self.row_finder).find(tenant, history, known, &mut requests);
-            let mut verdicts = found.await;
-            let claims = std::iter::zip(&mut verdicts, &members).filter(|it| it.0.is_ok());
-            let claims = claims.filter_map(|it| Some((it.0, Claim::of(&it.1.request, known)?)));
-            let (places, claims): (Vec<_>, _) = claims.unzip();
-            let checked = self.retry_checker.check(tenant, history, claims).await;
-            std::iter::zip(places, checked).for_each(|(place, verdict)| *place = verdict);
-            verdicts
-        };
+        let check = self.check_stored_rows(tenant, (known, history), &mut members);
         let verdicts = match are_others_waiting {
             true => timeout(RETRY_CHECK_WAIT_MAX, check).await,
             false => Ok(check.await),
@@ -523,21 +547,6 @@ fn heed_holes(members: &mut Vec<Member>, stored: &Ids, batch: &Ids) -> bool {
         *members = refuse_unsound(std::mem::take(members), verdicts);
     }
     has_changed
-}
-
-/// The members that repeat stored rows, the claim of each, and the other members.
-fn split_by_claim(members: Vec<Member>, known: &Known) -> (Vec<Member>, Vec<Claim>, Vec<Member>) {
-    let (mut with_claims, mut claims, mut others) = (Vec::new(), Vec::new(), Vec::new());
-    for member in members {
-        match Claim::of(&member.request, known) {
-            Some(claim) => {
-                with_claims.push(member);
-                claims.push(claim);
-            }
-            None => others.push(member),
-        }
-    }
-    (with_claims, claims, others)
 }
 
 /// Returns the others.

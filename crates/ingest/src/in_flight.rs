@@ -4,12 +4,15 @@
 //! minute of them, so senders give up and send again what is then stored after all, and that only adds to the load.
 //! So once a tenant's flushes are slow, it may have only as many rows in flight as were finished in the
 //! last few seconds. By Little's law those are then the wait for an ack.
+//!
+//! Retries may wait far longer, for their stored rows to be read. They do not count against that limit, and
+//! have a share of the memory instead. So a flood of them drains as fast as the bucket is read, beside new writes.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, pin::pin, time::Duration};
 
 use parking_lot::Mutex;
 use stratum_model::Tenant;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// A flush that takes this long is slow. An SDK gives up after 10 s.
 const WAIT_TARGET: Duration = Duration::from_secs(4);
@@ -17,9 +20,35 @@ const WAIT_TARGET: Duration = Duration::from_secs(4);
 const SLOW_SPELL: Duration = Duration::from_secs(20);
 /// So many may always be in flight, and show when flushes are quick again.
 const ROWS_MIN: usize = 200_000;
+/// Any request may wait so long for stored rows to be read. A write holds its memory about as long.
+const QUICK_READ: Duration = Duration::from_secs(1);
+/// Those that wait longer may hold this fraction of the memory for writes, and a batch more for each tenant.
+const READERS_DIVISOR: usize = 8;
 
-#[derive(Default)]
-pub(crate) struct InFlight(Mutex<HashMap<Tenant, Flushes>>);
+pub(crate) struct InFlight {
+    by_tenant: Mutex<HashMap<Tenant, Flushes>>,
+    reading_bytes_max: usize,
+}
+
+/// The size of some requests.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
+/// Counts among a tenant's [`Flushes::reading`] until it is dropped.
+struct SlowRead<'a>(&'a InFlight, &'a Tenant, Load);
+
+impl Drop for SlowRead<'_> {
+    fn drop(&mut self) {
+        let Self(in_flight, tenant, load) = self;
+        in_flight.with(tenant, |it| {
+            it.reading.rows -= load.rows;
+            it.reading.bytes -= load.bytes;
+        });
+    }
+}
 
 struct Flushes {
     /// When each began and its rows, oldest first.
@@ -27,9 +56,43 @@ struct Flushes {
     /// A sum that decays over [`WAIT_TARGET`], and when it was last added to.
     finished_rows: (f64, Instant),
     last_slow: Option<Instant>,
+    /// The part of `running` that has waited over [`QUICK_READ`] for stored rows.
+    reading: Load,
 }
 
 impl InFlight {
+    /// `memory_bytes` are those for writes.
+    pub fn new(memory_bytes: usize) -> Self {
+        Self {
+            by_tenant: Mutex::default(),
+            reading_bytes_max: memory_bytes / READERS_DIVISOR,
+        }
+    }
+
+    /// Awaits a `read` of stored rows for requests of this `load`. `None` if it is slow, and too many others are.
+    pub async fn wait_for_read<T>(
+        &self,
+        tenant: &Tenant,
+        load: Load,
+        read: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut read = pin!(read);
+        if let Ok(outcome) = timeout(QUICK_READ, &mut read).await {
+            return Some(outcome);
+        }
+        let of_all: usize = (self.by_tenant.lock().values())
+            .map(|it| it.reading.bytes)
+            .sum();
+        let _counted = self.with(tenant, |it| {
+            (it.reading.bytes == 0 || of_all < self.reading_bytes_max).then(|| {
+                it.reading.rows += load.rows;
+                it.reading.bytes += load.bytes;
+                SlowRead(self, tenant, load)
+            })
+        })?;
+        Some(read.await)
+    }
+
     /// Counts a `flush` of so many `rows`, which must be run to its end.
     pub async fn track(&self, tenant: &Tenant, rows: usize, flush: impl Future<Output = ()>) {
         let own = (Instant::now(), rows);
@@ -53,19 +116,20 @@ impl InFlight {
                 .is_some_and(|it| it.0.elapsed() >= WAIT_TARGET)
                 || it.last_slow.is_some_and(|it| it.elapsed() < SLOW_SPELL);
             let rows = || it.running.iter().map(|it| it.1).sum::<usize>();
-            is_slow && rows() > ROWS_MIN.max(it.finished_rows() as usize)
+            is_slow && rows() > ROWS_MIN.max(it.finished_rows() as usize) + it.reading.rows
         })
     }
 
     fn with<T>(&self, tenant: &Tenant, visit: impl FnOnce(&mut Flushes) -> T) -> T {
         visit(
-            self.0
+            self.by_tenant
                 .lock()
                 .entry(tenant.clone())
                 .or_insert_with(|| Flushes {
                     running: Vec::new(),
                     finished_rows: (0.0, Instant::now()),
                     last_slow: None,
+                    reading: Load::default(),
                 }),
         )
     }
@@ -90,7 +154,7 @@ mod tests {
     /// of the second minute's were admitted, and their longest wait in seconds.
     async fn play(commit_millis: u64) -> (usize, u64) {
         let (shared, mut flushes) = (
-            Arc::new((InFlight::default(), tokio::sync::Mutex::new(()))),
+            Arc::new((InFlight::new(0), tokio::sync::Mutex::new(()))),
             JoinSet::new(),
         );
         for batch in 0..1200 {
@@ -119,5 +183,19 @@ mod tests {
             (190..=210).contains(&admitted) && longest <= 8,
             "{admitted}, {longest} s"
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retries_that_wait_for_stored_rows_keep_no_new_write_out() {
+        let (in_flight, tenant, rows) = (InFlight::new(0), Tenant::default(), 2 * ROWS_MIN);
+        let wait = || in_flight.wait_for_read(&tenant, Load { rows, bytes: 1 }, sleep(SLOW_SPELL));
+        let retries = in_flight.track(&tenant, rows, async { wait().await.unwrap() });
+        let others = async {
+            sleep(2 * WAIT_TARGET).await;
+            assert!(!in_flight.is_full(&tenant));
+            assert_eq!(wait().await, None);
+        };
+        tokio::join!(retries, others);
+        assert_eq!(wait().await, Some(()));
     }
 }

@@ -19,6 +19,7 @@ use crate::{
     cpu_pool::CpuPool,
     duplicates::Duplicates,
     flush::{Flusher, Member},
+    in_flight::InFlight,
     intake::Request,
     linger::Linger,
     memory::Budget,
@@ -77,14 +78,14 @@ impl Ingester {
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         let batcher = Batcher {
             flusher: Flusher {
-                retry_checker: RetryChecker::new(catalog.clone(), store.clone()),
+                retry_checker: RetryChecker::new(catalog.clone(), store.clone(), &config),
                 row_finder: RowFinder::new(catalog.clone(), store.clone(), &config),
                 catalog,
                 store,
                 encoding: CpuPool::new(config.cores),
                 express_encoding: CpuPool::new(config.cores),
                 pressure: Pressure::new(Instant::now()),
-                in_flight: Default::default(),
+                in_flight: InFlight::new(config.memory_bytes),
             },
             budget: Budget::new(config.memory_bytes, config.peak_memory_bytes),
             linger: Linger::new(config.flush_interval),

@@ -84,7 +84,7 @@ pub(crate) struct Request {
     /// When the retention rules were set by which a record was found too old.
     pub relies_on_rules: Option<Version>,
     pub urgency: Urgency,
-    _memory: Reservation,
+    pub memory: Reservation,
 }
 
 impl Intake {
@@ -290,7 +290,7 @@ impl Intake {
             relies_on: is_relied_on.then_some(clock),
             relies_on_rules,
             newest_too_old,
-            _memory: memory,
+            memory,
         })
     }
 

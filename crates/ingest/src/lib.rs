@@ -26,7 +26,6 @@ mod intake;
 mod linger;
 mod memory;
 mod pressure;
-mod read_allowance;
 mod retry_check;
 mod row_finder;
 mod shedding;

@@ -242,6 +242,10 @@ impl Reservation {
         tokio::time::timeout(WAIT_MAX, room).await.map_err(|_| FULL)
     }
 
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// The most that one request can ever be given.
     pub(crate) fn bytes_max(&self) -> usize {
         self.budget.peak_bytes_max.saturating_sub(REQUEST_BYTES_MIN)

@@ -5,11 +5,7 @@
 //!
 //! 1. The leader names the live files that overlap the matched rows in time and service.
 //! 2. Each must be in the bucket, at its full length.
-//! 3. Its footer, and the row groups that overlap those rows, must match their checksums. A row group
-//!    is not read again for a minute, unless its file has been written since. A small file is read whole.
-//!
-//! For live records the third step has an allowance (`read_allowance`). Beyond that it is left out: their
-//! files were uploaded minutes ago, when the bucket verified every byte. Older records always get all three.
+//! 3. Its footer, and the row groups that overlap those rows, must match their checksums (`verifier`).
 //!
 //! If that takes too long, the request's next try goes on where this one got to (`slow_retry_checks`). It looks
 //! again at the files that were found sound, to see that they have not been written or deleted since.
@@ -18,29 +14,31 @@
 //! those of a file that is put back. A recovery forgets the ids that may rest on a lost file. It also lists that
 //! file no longer, so the leader that names the files must be of the history in which the ids were found.
 
+mod verifier;
+
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, Hash, RandomState},
     sync::Arc,
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, LIVE_AGE_MAX, Revision, RowRange};
+use stratum_catalog::{Catalog, Revision, RowRange};
 use stratum_dedup::Known;
 use stratum_format::{Footer, FormatError, Rows, Severities};
-use stratum_model::{Entry, Extent, ObjectName, SECOND, Signal, Tenant, TimeRange, TimeRanges};
-use stratum_store::{Reads, Stat, Store, StoreError};
+use stratum_model::{Entry, ObjectName, SECOND, Signal, Tenant, TimeRange, TimeRanges};
+use stratum_store::{Store, StoreError};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout},
 };
 
+use self::verifier::{VERDICT_LIFETIME, Verifier};
 use crate::{
-    WriteError,
+    Config, WriteError,
     intake::Request,
-    read_allowance::ReadAllowance,
     slow_retry_checks::{Check, Checks, SlowRetryChecks, UNFINISHED_LIFETIME},
     times::Times,
 };
@@ -54,25 +52,15 @@ const SECOND_LOOK_TIME: Duration = Duration::from_secs(2);
 const FILES_AT_ONCE_MAX: usize = 32;
 /// Of one retry check. Other retry checks wait behind no more than these.
 const GROUPS_AT_ONCE_MAX: usize = 32;
-/// Of all retry checks together. A larger row group is read alone.
-const BYTES_AT_ONCE_MAX: u32 = 8 << 20;
-/// Up to this size, one GET of a whole file costs less than the three for its parts.
-const SMALL_FILE_BYTES: u32 = 256 << 10;
-/// A disk can spoil a file without a write.
-const VERDICT_LIFETIME: Duration = Duration::from_mins(1);
-/// For how long a file that was seen is taken to be there, once the allowance is spent.
-const SIGHTING_LIFETIME: Duration = Duration::from_secs(10);
-/// Decoding a footer and searching it costs as much as reading so many times its bytes.
-const FOOTER_COST: u64 = 32;
-/// About two megabytes. Beyond this all are forgotten.
-const VERDICTS_MAX: usize = 8192;
+/// Verdicts may take this fraction of the memory for writes, on top of that.
+const CACHE_DIVISOR: usize = 32;
 
 /// Where the rows must be for which those of one request may be left out.
 #[derive(Hash)]
 pub(crate) struct Claim {
     signal: Signal,
     times_by_service: BTreeMap<String, Times>,
-    /// Those at which they may be under another service. Only the presence of such files is checked.
+    /// Those at which they may be under another service.
     times_of_any_service: Times,
     /// Of all services together, which rules most files out.
     times: Times,
@@ -103,12 +91,9 @@ impl Claim {
     }
 
     fn may_rest_on(&self, file: &Entry) -> bool {
-        self.times_of_any_service.meet(&file.times) || self.has_service_in(file)
-    }
-
-    fn has_service_in(&self, file: &Entry) -> bool {
-        self.times.meet(&file.times)
-            && (file.services.among(&self.times_by_service)).any(|it| it.1.meet(&file.times))
+        self.times_of_any_service.meet(&file.times)
+            || self.times.meet(&file.times)
+                && (file.services.among(&self.times_by_service)).any(|it| it.1.meet(&file.times))
     }
 
     fn groups_in<'a>(
@@ -116,6 +101,14 @@ impl Claim {
         file: &'a Entry,
         footer: &'a Footer,
     ) -> impl Iterator<Item = usize> + 'a {
+        let any = &self.times_of_any_service;
+        let all = any
+            .meet(&file.times)
+            .then(|| footer.segments(Severities(u16::MAX)));
+        let of_any_service = all
+            .into_iter()
+            .flatten()
+            .filter(|it| any.overlaps(it.1.times));
         let services = file.services.among(&self.times_by_service);
         services
             .filter(|it| it.1.meet(&file.times))
@@ -124,6 +117,7 @@ impl Claim {
                 let segments = segments.filter(|(_, segment)| times.overlaps(segment.times));
                 segments.map(|(group, _)| group)
             })
+            .chain(of_any_service.map(|(group, _)| group))
     }
 }
 
@@ -153,7 +147,7 @@ fn row_range(tenant: &Tenant, claims: &[Arc<Claim>]) -> RowRange {
 
 pub(crate) struct RetryChecker {
     catalog: Catalog,
-    reader: Arc<Reader>,
+    verifier: Arc<Verifier>,
     hasher: RandomState,
     slow: Mutex<SlowRetryChecks>,
 }
@@ -162,25 +156,16 @@ pub(crate) struct RetryChecker {
 struct RetryCheck {
     claims: Vec<Arc<Claim>>,
     history: Option<Revision>,
-    is_resumed: bool,
-    /// A claim with rows of these times is live.
-    live_times: TimeRange,
     groups_at_once: Semaphore,
 }
 
 type Faults = Vec<(Arc<Entry>, StoreError)>;
 
 impl RetryChecker {
-    pub fn new(catalog: Catalog, store: Store) -> Self {
+    pub fn new(catalog: Catalog, store: Store, config: &Config) -> Self {
         Self {
             catalog,
-            reader: Arc::new(Reader {
-                store,
-                memory: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
-                verdicts: Mutex::default(),
-                allowance: ReadAllowance::new(),
-                sightings: Mutex::default(),
-            }),
+            verifier: Arc::new(Verifier::new(store, config.memory_bytes / CACHE_DIVISOR)),
             hasher: RandomState::new(),
             slow: Mutex::default(),
         }
@@ -223,19 +208,11 @@ impl RetryChecker {
         let retry_check = Arc::new(RetryCheck {
             claims,
             history,
-            is_resumed: earlier.is_some(),
-            live_times: self
-                .catalog
-                .clock()
-                .map_or(TimeRange::EMPTY, |it| TimeRange {
-                    min: it.now - LIVE_AGE_MAX,
-                    max: it.now + LIVE_AGE_MAX,
-                }),
             groups_at_once: Semaphore::new(GROUPS_AT_ONCE_MAX),
         });
+        let is_resumed = earlier.is_some();
         let mut checks = earlier.unwrap_or_default();
-        // Only by its tag can a file be told to be as it was.
-        checks.retain(|_, it| matches!(it.clone().now_or_never(), None | Some(Ok(Some(_)))));
+        checks.retain(|_, it| !matches!(it.clone().now_or_never(), Some(Err(_))));
         let count_done = |checks: &Checks| checks.values().filter(|it| it.peek().is_some()).count();
         let (began, done_before, checks) =
             (Instant::now(), count_done(&checks), Mutex::new(checks));
@@ -245,7 +222,7 @@ impl RetryChecker {
         let faults = faults.unwrap_or_else(|_| Err(WriteError::unavailable(late)));
         let checks = checks.into_inner();
         let is_idle = count_done(&checks) == checks.len() && checks.len() == done_before;
-        let is_kept = !is_idle && (retry_check.is_resumed || began.elapsed() > SLOW);
+        let is_kept = !is_idle && (is_resumed || began.elapsed() > SLOW);
         let verdict = |claim: &Arc<Claim>| {
             let fault = (faults.as_ref().map_err(Clone::clone))
                 .map(|all| all.iter().find(|(file, _)| claim.may_rest_on(file)));
@@ -258,7 +235,7 @@ impl RetryChecker {
                 _ => {}
             }
             fault?.map_or(Ok(()), |(_, error)| {
-                Err(refusal(&self.reader.store, "were", error))
+                Err(refusal(&self.verifier.store, "were", error))
             })
         };
         retry_check.claims.iter().map(verdict).collect()
@@ -304,7 +281,7 @@ impl RetryChecker {
         for file in files {
             let done = (checks.lock().get(&file.object)).and_then(|it| it.peek().cloned());
             match done {
-                Some(Ok(Some(tag))) => sound.push((file, tag)),
+                Some(Ok(tag)) => sound.push((file, tag)),
                 _ => unchecked.push(file),
             }
         }
@@ -330,7 +307,7 @@ impl RetryChecker {
                 if Instant::now() > until {
                     return None;
                 }
-                let error = match self.reader.head(&file).await {
+                let error = match self.verifier.head(&file).await {
                     Ok(found) if found.tag == tag => None,
                     Ok(_) => check(&file).await.err(),
                     Err(error) => Some(error),
@@ -345,8 +322,9 @@ impl RetryChecker {
     }
 
     fn spawn_check(&self, file: &Arc<Entry>, retry_check: &Arc<RetryCheck>) -> Check {
-        let (reader, file, retry_check) = (self.reader.clone(), file.clone(), retry_check.clone());
-        let check = async move { reader.check_file(&file, &retry_check).await };
+        let (verifier, file, retry_check) =
+            (self.verifier.clone(), file.clone(), retry_check.clone());
+        let check = async move { verifier.check_file(&file, &retry_check).await };
         let (task, handle) = check.boxed().remote_handle();
         tokio::spawn(task);
         handle.shared()
@@ -369,147 +347,5 @@ pub(crate) fn unreadable(file: &ObjectName, error: FormatError) -> StoreError {
     match error {
         FormatError::Damaged { .. } => StoreError::Damaged(file.clone()),
         error => StoreError::Config(error.to_string()),
-    }
-}
-
-struct Reader {
-    store: Store,
-    memory: Semaphore,
-    /// When each row group was found sound, by its file, that file's tag and its number.
-    verdicts: Mutex<HashMap<(ObjectName, String, usize), Instant>>,
-    allowance: ReadAllowance,
-    /// When each file that was not read was seen at its full length.
-    sightings: Mutex<HashMap<ObjectName, Instant>>,
-}
-
-impl Reader {
-    async fn head(&self, file: &Entry) -> Result<Stat, StoreError> {
-        let found = self.store.head(&file.object).await?;
-        (found.bytes >= file.bytes)
-            .then_some(found)
-            .ok_or_else(|| StoreError::Damaged(file.object.clone()))
-    }
-
-    /// Returns the file's tag, unless that would take another request and the retry check is not yet slow.
-    async fn check_file(
-        &self,
-        file: &Entry,
-        retry_check: &RetryCheck,
-    ) -> Result<Option<String>, StoreError> {
-        let (object, claims) = (&file.object, &retry_check.claims);
-        let mut resting = claims.iter().filter(|it| it.may_rest_on(file));
-        let is_live = resting.all(|it| it.times.overlaps(retry_check.live_times));
-        let may_read = |bytes| !is_live || self.allowance.try_spend(bytes);
-        if !may_read(file.bytes.min(FOOTER_COST * u64::from(file.footer.length))) {
-            return self.check_presence(file).await.map(|()| None);
-        }
-        if !claims.iter().any(|it| it.has_service_in(file)) {
-            return Ok(Some(self.head(file).await?.tag));
-        }
-        if file.bytes <= u64::from(SMALL_FILE_BYTES) {
-            let mut tag = None;
-            if retry_check.is_resumed {
-                tag = Some(self.head(file).await?.tag);
-            }
-            if self.is_sound_as_a_whole(file).await? {
-                return Ok(tag);
-            }
-        }
-        let reads = &Reads::default();
-        let groups = async {
-            let footer = [file.footer];
-            let _held = self.reserve(file.footer.length).await;
-            let read = self.store.read_uncached(object, &footer, reads).await?;
-            let footer =
-                Footer::decode(file, &read[0]).map_err(|error| unreadable(object, error))?;
-            let groups =
-                BTreeSet::from_iter(claims.iter().flat_map(|it| it.groups_in(file, &footer)));
-            let extents = |group: usize| Vec::from_iter(footer.groups()[group].extents());
-            Ok(Vec::from_iter(
-                groups.into_iter().map(|it| (it, extents(it))),
-            ))
-        };
-        let (found, mut groups) = futures::try_join!(self.head(file), groups)?;
-        let key = |group| (object.clone(), found.tag.clone(), group);
-        groups.retain(|(group, _)| !self.was_found_sound(&key(*group)));
-        if !may_read(
-            groups
-                .iter()
-                .flat_map(|it| &it.1)
-                .map(|it| u64::from(it.length))
-                .sum(),
-        ) {
-            metrics::counter!("stratum_ingest_unread_files_total").increment(1);
-            return Ok(None);
-        }
-        let checks = Vec::from_iter(groups.into_iter().map(|(group, extents)| {
-            let key = key(group);
-            async move {
-                let _turn = retry_check.groups_at_once.acquire().await;
-                self.check_group(key, extents, reads).await
-            }
-            .boxed()
-        }));
-        let checks = stream::iter(checks).buffer_unordered(GROUPS_AT_ONCE_MAX);
-        checks.try_collect::<()>().await?;
-        Ok(Some(found.tag))
-    }
-
-    /// It takes one round trip. If it is false, the bytes may have been spoilt on their way.
-    async fn is_sound_as_a_whole(&self, file: &Entry) -> Result<bool, StoreError> {
-        let _held = self.reserve(file.bytes as u32).await;
-        let whole = self.store.get(&file.object, file.bytes).await?;
-        Ok(stratum_format::verify_checksums(file, &whole).is_ok())
-    }
-
-    async fn check_group(
-        &self,
-        key: (ObjectName, String, usize),
-        extents: Vec<Extent>,
-        reads: &Reads,
-    ) -> Result<(), StoreError> {
-        let bytes = extents
-            .iter()
-            .fold(0, |sum, it| it.length.saturating_add(sum));
-        let _held = self.reserve(bytes).await;
-        if self.was_found_sound(&key) {
-            return Ok(());
-        }
-        self.store.read_uncached(&key.0, &extents, reads).await?;
-        note_now(&self.verdicts, key);
-        Ok(())
-    }
-
-    fn was_found_sound(&self, key: &(ObjectName, String, usize)) -> bool {
-        (self.verdicts.lock().get(key)).is_some_and(|at| at.elapsed() < VERDICT_LIFETIME)
-    }
-
-    async fn check_presence(&self, file: &Entry) -> Result<(), StoreError> {
-        let seen = self.sightings.lock().get(&file.object).copied();
-        if seen.is_none_or(|at| at.elapsed() >= SIGHTING_LIFETIME) {
-            self.head(file).await?;
-            metrics::counter!("stratum_ingest_unread_files_total").increment(1);
-            note_now(&self.sightings, file.object.clone());
-        }
-        Ok(())
-    }
-
-    async fn reserve(&self, bytes: u32) -> impl Send {
-        self.memory.acquire_many(bytes.min(BYTES_AT_ONCE_MAX)).await
-    }
-}
-
-fn note_now<K: Eq + Hash>(times: &Mutex<HashMap<K, Instant>>, key: K) {
-    let mut times = times.lock();
-    if times.len() >= VERDICTS_MAX {
-        times.clear();
-    }
-    times.insert(key, Instant::now());
-}
-
-#[cfg(test)]
-impl RetryChecker {
-    pub fn overspend(&self) {
-        assert!(self.reader.allowance.try_spend(u64::MAX));
     }
 }

@@ -104,7 +104,7 @@ impl RowFinder {
         let horizon = known.horizon;
         let late = Arc::from_iter(requests.iter().map(|it| LateRows::of(it, known)));
         let versions = std::iter::zip(&*requests, &*late).filter(|it| !it.1.is_empty());
-        let versions = versions.map(|it| it.0.identity.newest_version_to_read(horizon));
+        let versions = versions.map(|it| it.0.identity.newest_version_to_read(known));
         let Some(stored_by) = versions.max() else {
             return vec![Ok(()); requests.len()];
         };

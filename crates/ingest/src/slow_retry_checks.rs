@@ -17,8 +17,8 @@ pub(crate) const UNFINISHED_LIFETIME: Duration = Duration::from_mins(10);
 const CHECKS_MAX: usize = 16_384;
 const RETRY_CHECKS_MAX: usize = 256;
 
-/// Gives the tag of a file that is sound, if it has asked for that.
-pub(crate) type Check = Shared<RemoteHandle<Result<Option<String>, StoreError>>>;
+/// Gives the tag of a file that is sound.
+pub(crate) type Check = Shared<RemoteHandle<Result<String, StoreError>>>;
 pub(crate) type Checks = HashMap<ObjectName, Check>;
 
 /// By a hash of what they claim.

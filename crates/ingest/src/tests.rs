@@ -24,6 +24,7 @@ use crate::{
     copies::{Copies, PendingAnswer},
     cpu_pool::CpuPool,
     flush::{Flusher, Member},
+    in_flight::InFlight,
     linger::Linger,
     memory::Budget,
     pressure::{self, Pressure},
@@ -37,6 +38,7 @@ mod adoption;
 mod equal_rows;
 mod flushes;
 mod late_retries;
+mod retry_checks;
 mod slow_retries;
 mod times;
 
@@ -92,13 +94,13 @@ impl Cluster {
         let store = Store::from_object_store(self.bucket.clone());
         Flusher {
             row_finder: RowFinder::new(self.catalog.clone(), store.clone(), &config(NEVER)),
-            retry_checker: RetryChecker::new(self.catalog.clone(), store.clone()),
+            retry_checker: RetryChecker::new(self.catalog.clone(), store.clone(), &config(NEVER)),
             catalog: self.catalog.clone(),
             store,
             encoding: CpuPool::new(1),
             express_encoding: CpuPool::new(1),
             pressure: Pressure::new(Instant::now()),
-            in_flight: Default::default(),
+            in_flight: InFlight::new(config(NEVER).memory_bytes),
         }
     }
 

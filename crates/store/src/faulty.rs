@@ -24,6 +24,8 @@ pub enum Fault {
     SlowDown,
     Hang,
     Delay(Duration),
+    /// The same, but it spares a PUT.
+    DelayRead(Duration),
     /// A PUT is applied and then reported as failed. A GET fails halfway through its body.
     Reset,
     /// A GET stops halfway through its body.
@@ -196,6 +198,9 @@ impl ObjectStore for FaultyStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let fault = self.next_fault(path).await?;
+        if let Some(Fault::DelayRead(delay)) = fault {
+            tokio::time::sleep(delay).await;
+        }
         let mut reply = self.objects.get_opts(path, options.clone()).await?;
         reply.meta.last_modified -= self.clock_behind;
         let body = self.objects.get_opts(path, options).await?.bytes().await?;

@@ -173,7 +173,7 @@ impl Worker {
             signal,
             times: TimeRanges::of_times(times.clone()),
             services: Vec::new(),
-            stored_by: Some(identity.newest_version_to_read(horizon)),
+            stored_by: Some(identity.newest_version_to_read(known)),
         };
         let mut equal = EqualRows::of(late.iter().map(|it| it.1));
         let files = self.catalog.files_overlapping(range, history).await?;

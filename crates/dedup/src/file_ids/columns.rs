@@ -126,6 +126,7 @@ impl Rows {
                 | u8::from(row.equals_previous) << 3
                 | u8::from(row.is_on_a_tick) << 4
                 | u8::from(row.is_findable) << 5
+                | u8::from(row.may_change_service) << 6
         };
         let rows = self.0.iter();
         (
@@ -145,6 +146,7 @@ impl Rows {
             equals_previous: flags & 1 << 3 != 0,
             is_on_a_tick: flags & 1 << 4 != 0,
             is_findable: flags & 1 << 5 != 0,
+            may_change_service: flags & 1 << 6 != 0,
         };
         Ok(Self(izip!(sums(&steps), offsets, flags).map(row).collect()))
     }

@@ -100,6 +100,7 @@ impl IdentityBuilder {
             // By its program's uid, under which it may have come without a loader.
             is_findable: line.own_uid.is_some() && log.time != 0 && block.states_service,
             names_itself: true,
+            may_change_service: true,
             ..Row::default()
         };
         let record = Record {

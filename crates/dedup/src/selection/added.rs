@@ -25,13 +25,12 @@ impl AddedCopies {
         if self.0.is_empty() {
             return;
         }
-        let (hashes, counted) = (&request.record_hashes, &request.counted_rows);
+        let hashes = &request.record_hashes;
         let mut kept = Vec::new();
         let blocks = request.blocks().map(Part::range);
         for block in blocks.take_while(|it| it.end <= hashes.len()) {
             for &(first, _) in request.twins_in_block_of(block.start) {
-                let stored = counted.binary_search_by_key(&first, |it| it.0);
-                let stored = stored.map_or(0, |at| counted[at].1);
+                let stored = request.stored_copies(first as usize);
                 let added = self.0[&hashes[first as usize]];
                 ledger.show(first as usize, stored.saturating_add(added));
             }

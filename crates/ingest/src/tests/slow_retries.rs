@@ -53,21 +53,3 @@ async fn a_file_that_is_lost_after_a_slow_retry_check_has_passed_it_is_noticed()
         assert!(refusal.to_string().contains(&file.to_string()), "{refusal}");
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn in_a_flood_of_retries_live_files_are_only_sought_and_older_ones_still_read() {
-    for (age, is_read) in [(0, false), (stratum_model::HOUR, true)] {
-        let cluster = Cluster::new().await;
-        let (ingester, store) = (cluster.ingester(Duration::ZERO), cluster.flusher().store);
-        let send = async || write(&ingester, "a", &[cluster.now - age]).await;
-        send().await.unwrap();
-        ingester.batcher.flusher.retry_checker.overspend();
-        let file = store.list(Kind::Data).next().await.unwrap().unwrap();
-        let zeros = vec![0; store.head(&file).await.unwrap().bytes as usize];
-        store.put(&file, zeros.into()).await.unwrap();
-        assert_eq!(send().await.is_err(), is_read);
-        store.delete(&[file]).await.unwrap();
-        tokio::time::sleep(Duration::from_secs(10)).await;
-        assert!(send().await.is_err());
-    }
-}

@@ -58,7 +58,7 @@ impl Model {
         let late = identity.rows_to_find(&known).into_iter();
         let late = late.map(|at| (at, rows[at as usize])).collect_vec();
         let mut equal = EqualRows::of(late.iter().map(|it| it.1));
-        let newest = identity.newest_version_to_read(self.horizon);
+        let newest = identity.newest_version_to_read(&known);
         (self.rows.iter().filter(|it| it.0 <= newest)).for_each(|it| equal.add(it.1));
         equal.note_in(&mut identity, &late, self.horizon);
         let mut blocks = BlockTimes::of(identity.gaps_to_check().iter());
