@@ -241,6 +241,11 @@ impl Intake {
         self.push(origin, time, verdict, |builder| builder.push_span(span))
     }
 
+    /// Whether any record so far is not rejected.
+    pub fn has_rows(&self) -> bool {
+        !(self.parts.is_empty() && self.builder.is_empty())
+    }
+
     /// Counts a record that could not be stored at any time.
     pub fn reject(&mut self, rejection: Rejection) {
         self.rejections.add(rejection);

@@ -377,15 +377,16 @@ async fn loki_is_told_of_an_entry_that_is_not_stored() {
     let values = json!([["soon", "a"], ["5", "b"], [now(&node), "c"]]);
     let push = json!({ "streams": [{ "stream": { "job": "cron" }, "values": values }] });
     let reply = send(&node, LOKI, &[JSON], push.to_string()).await;
-    let said = reply.json()["error"].to_string();
+    let said = reply.headers["stratum-rejected"].to_str().unwrap();
     assert!(
-        reply.status == 400 && said.contains("1 older") && said.contains("1 with a value"),
+        reply.status == 204 && said.contains("1 older") && said.contains("1 with a value"),
         "{said}"
     );
     assert_eq!(logs(&node, "service, body").await, json!([["cron", "c"]]));
     for other in [
         json!({}),
         json!({ "streams": [{ "labels": "{}", "entries": [] }] }),
+        json!({ "streams": [{ "values": [["5", "expired"]] }] }),
     ] {
         assert_eq!(
             send(&node, LOKI, &[JSON], other.to_string()).await.status,
@@ -403,7 +404,7 @@ async fn an_entry_with_endless_metadata_fails_alone() {
     });
     let push = json!({ "streams": [{ "values": entries }] }).to_string();
     let reply = send(&node, LOKI, &[JSON], push).await;
-    assert_eq!(reply.status, 400);
+    assert_eq!(reply.status, 204);
     assert_eq!(logs(&node, "body").await, json!([["1024"]]));
 }
 

@@ -22,6 +22,9 @@ use super::{
 };
 use crate::{AppState, access::Principal, failure::Failure, openapi::Operation};
 
+/// In a 204: how many entries can never be stored, and why.
+const REJECTED: &str = "stratum-rejected";
+
 pub fn about(it: &mut Operation) {
     it.summary("Stores lines, and reads their levels and fields: Loki's push API")
         .header("Content-Encoding", "`gzip` or `zstd`.")
@@ -42,20 +45,26 @@ pub async fn handle(
     let is_json = export::media_type(&head.headers) == "application/json";
     let decoder = move |body: Bytes, intake: &mut Intake| {
         if is_json {
-            return json::decode(&body, intake);
+            json::decode(&body, intake)?;
+        } else {
+            let message = unsnap(&body, |bytes| intake.hold_buffers(body.len() + bytes))?;
+            protobuf::decode(&message, &mut Streams::new(intake))?;
         }
-        let message = unsnap(&body, |bytes| intake.hold_buffers(body.len() + bytes))?;
-        protobuf::decode(&message, &mut Streams::new(intake))
+        Ok(intake.has_rows())
     };
     let input = packing(&head.headers).map(|it| (it, decoder));
     match export::export(&node, principal, Signal::Logs, input, &head, body).await {
-        Ok((ack, ())) if ack.rejections().total() == 0 => {
+        Ok((ack, _)) if ack.rejections().total() == 0 => {
             (StatusCode::NO_CONTENT, ACK).into_response()
         }
-        // As Loki does. Its clients log that, and do not send the request again.
-        Ok((ack, ())) => {
-            let failure = Failure::invalid(format!("{}. The others are stored", ack.rejections()));
-            (failure.status, ACK, axum::Json(failure.body())).into_response()
+        // Some clients send a request again after any failure, which would store its other entries again.
+        Ok((ack, true)) => {
+            let rejected = [(REJECTED, ack.rejections().to_string())];
+            (StatusCode::NO_CONTENT, ACK, rejected).into_response()
+        }
+        Ok((ack, false)) => {
+            let failure = Failure::invalid(ack.rejections().to_string());
+            (failure.status, axum::Json(failure.body())).into_response()
         }
         Err(failure) => refuse(failure, &head.headers),
     }
