@@ -66,6 +66,8 @@ shipper:
   keySecret: stratum-write-key
   # On each machine, for what has been shipped from it.
   stateDir: /var/lib/stratum-shipper
+  # Where links in /var/log/pods lead, as they do if Docker runs the pods.
+  linkedDirs: [/var/lib/docker/containers]
   resources:
     requests: { cpu: 100m, memory: 128Mi }
     limits: { memory: 1Gi }

@@ -12,3 +12,5 @@ Found by independent testing. Ten lines beside one of 40 days ago were 30 rows a
 **Turned down.** A 400 that stores nothing, since most clients then drop the good entries. And a 200 with a body, since a client may take only 204 for success.
 
 **Cost.** A shipper no longer logs such a rejection. The node does, and counts it.
+
+The outside script failed on 040acfe7, and holds now. The test was not run without the fix.

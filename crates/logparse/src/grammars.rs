@@ -10,12 +10,16 @@ use stratum_model::Level;
 
 use crate::level;
 
-/// The Common Log Format, perhaps with a referrer and a user agent.
+/// The Common Log Format, perhaps after a virtual host, and with a referrer and a user agent.
 static ACCESS: LazyLock<Regex> = LazyLock::new(|| {
-    let request = r#""([A-Z]+) ([^ ?"]+)(?:\?([^ "]*))? [^ "]+""#;
+    let host = r"(?:[0-9._-]*[A-Za-z_][0-9A-Za-z._-]* |\S+:\d+ )??";
+    // The first of a list from `X-Forwarded-For`.
+    let client = r"([^\s,]+)(?:, ?[^\s,]+)*";
+    // A client that times out has sent no request, and a scanner may send anything.
+    let request = r#""(?:([A-Z]+) ([^ ?"]+)(?:\?([^ "]*))?(?: [^ "]+)?|(?:[^"\\]|\\.)*)""#;
     let quoted = r#""((?:[^"\\]|\\.)*)""#;
     let pattern = format!(
-        r"^(\S+) \S+ (\S+) \[\d\d/[^\]]+\] {request} (\d{{3}}) (\d+|-)(?: {quoted} {quoted})?"
+        r"^{host}{client} \S+ (\S+) \[\d\d/[^\]]+\] {request} (\d{{3}}) (\d+|-)(?: {quoted} {quoted})?"
     );
     Regex::new(&pattern).expect("the pattern is valid")
 });

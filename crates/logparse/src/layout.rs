@@ -37,7 +37,7 @@ const APPENDED_LINES: u32 = 3;
 /// A layout with no log of its own is a stray among so many times as many other logs.
 const STRAY_RATIO: u32 = 8;
 /// Threads leave a log's lines out of order by no more.
-const DISORDER_MAX: Nanos = 60 * SECOND;
+pub const DISORDER_MAX: Nanos = 60 * SECOND;
 /// Zones differ by multiples of this.
 const ZONE_STEP: Nanos = 900 * SECOND;
 /// A program in another zone is so near to its neighbours, once that is allowed for.
@@ -196,6 +196,8 @@ pub struct Layouts {
     /// What gave that, unless the node would have refused it even then.
     lender: Option<TimeOffer>,
     has_paused: bool,
+    /// The clock went back before the first time that is yet to come.
+    pub begins_in_second_pass: bool,
     /// So many lines were counted, and are not yet settled.
     pub waiting_lines: usize,
     /// Lines that seem to state a time which was not used.
@@ -216,6 +218,7 @@ impl Layouts {
             last_time: None,
             lender: None,
             has_paused: false,
+            begins_in_second_pass: false,
             waiting_lines: 0,
             unread_times: 0,
             last_local_time: None,
@@ -258,13 +261,16 @@ impl Layouts {
             let is_alone = self.last_time.or(next_time).is_none();
             let is_of_its_day =
                 |it: &TimeOffer| it.time.abs_diff(self.written.unwrap_or(now)) < DAY as u64;
-            let time = (offer.time.map(|it| it.in_order_after(self.last_time)))
+            let last_time = self
+                .last_time
+                .or(self.begins_in_second_pass.then_some(Nanos::MAX));
+            let time = (offer.time.map(|it| it.in_order_after(last_time)))
                 .filter(|it| !is_alone || !self.is_stray(it) || is_of_its_day(it))
                 .and_then(|it| self.time(it, next_time, &accepted, sequel));
             let seems_timed = offer.seems_timed || (offer.time.is_some() && !offer.is_indented);
             self.unread_times += u64::from(time.is_none() && seems_timed);
             if let Some(time) = time {
-                self.last_time = Some(time);
+                (self.last_time, self.begins_in_second_pass) = (Some(time), false);
                 if offer.time.is_some_and(|it| it.local.is_some()) {
                     self.last_local_time = Some(time);
                 }
@@ -296,6 +302,10 @@ impl Layouts {
         if time < accepted.start || (is_rare && is_doubtful) {
             (self.last_time, self.lender) = (None, None);
         }
+    }
+
+    pub fn forget_refused_time(&mut self) {
+        self.last_time = self.lender.and(self.last_time);
     }
 
     fn count(&mut self, offer: &Offer) {

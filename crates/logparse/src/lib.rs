@@ -29,6 +29,7 @@ mod pairs;
 mod parser;
 mod record;
 mod repair;
+mod repeated_hour;
 mod splitter;
 mod stamp;
 #[cfg(test)]

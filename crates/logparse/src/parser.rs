@@ -16,6 +16,7 @@ use crate::{
     line::LineReader,
     order::Order,
     record::Record,
+    repeated_hour,
     stamp::Calendar,
     text,
 };
@@ -42,6 +43,8 @@ pub struct Parser<T> {
     order: Order,
     /// The last piece did not end its line.
     is_within_line: bool,
+    /// The start of a line that a hole has pushed to the end of its piece. It waits for the next.
+    after_hole: Option<(Vec<u8>, T)>,
     /// The last of the `records` wait for their times and levels, one for each of these.
     offers: Vec<Offer>,
     records: Vec<Record<T>>,
@@ -62,6 +65,7 @@ impl<T> Parser<T> {
             layouts: Layouts::new(age_max, calendar.written),
             order: Order::default(),
             is_within_line: false,
+            after_hole: None,
             offers: Vec::new(),
             records: Vec::new(),
             waiting_bytes: 0,
@@ -79,15 +83,27 @@ impl<T> Parser<T> {
         self.settled_bytes + self.waiting_bytes
     }
 
-    /// Whether a line that a container's runtime cut waits for its last part. Only [`Sequel::End`]
+    /// Whether a line that a container's runtime or a hole cut waits for its last part. Only [`Sequel::End`]
     /// makes a record of it before that.
     pub fn holds_cut_line(&self) -> bool {
-        self.joiner.is_holding()
+        self.joiner.is_holding() || self.after_hole.is_some()
     }
 
     /// For a caller who will read the parts again, once the last has been written.
     pub fn forget_cut_line(&mut self) {
-        self.joiner = Joiner::default();
+        (self.joiner, self.after_hole) = (Joiner::default(), None);
+    }
+
+    /// For a source that can be read twice, before its first line is pushed. It was last `written` then.
+    pub fn look_ahead(&mut self, lines: impl Iterator<Item = impl AsRef<[u8]>>, written: Nanos) {
+        self.layouts.begins_in_second_pass =
+            repeated_hour::begins_in_second_pass(lines, self.calendar, written);
+    }
+
+    /// The next lines were written later than those that were taken. So they do not borrow a time for
+    /// which the node would refuse them.
+    pub fn forget_refused_time(&mut self) {
+        self.layouts.forget_refused_time();
     }
 
     /// How many of the lines that were taken seem to state a time that they were not given.
@@ -104,10 +120,26 @@ impl<T> Parser<T> {
     /// A blank line makes no record. The parts of a cut line make one, with the last one's tag.
     pub fn push(&mut self, piece: &[u8], tag: T) {
         // The hole that `copytruncate` or a crash leaves is no part of a line.
-        let piece = &piece[piece.iter().take_while(|it| **it == 0).count()..];
-        if piece.is_empty() {
+        let text = &piece[piece.iter().take_while(|it| **it == 0).count()..];
+        if text.is_empty() {
             return;
         }
+        match self.after_hole.take() {
+            Some((start, _)) if start.len() + text.len() <= LINE_BYTES_MAX => {
+                self.push_text(&[&start, text].concat(), tag);
+            }
+            Some((start, its_tag)) => {
+                self.push_text(&start, its_tag);
+                self.push_text(text, tag);
+            }
+            None if text.len() < piece.len() && !text.ends_with(b"\n") => {
+                self.after_hole = Some((text.to_vec(), tag));
+            }
+            None => self.push_text(text, tag),
+        }
+    }
+
+    fn push_text(&mut self, piece: &[u8], tag: T) {
         let line = piece.strip_suffix(b"\n").unwrap_or(piece);
         let goes_on = mem::replace(&mut self.is_within_line, line.len() == piece.len());
         let line = line.strip_suffix(b"\r").unwrap_or(line);
@@ -122,6 +154,9 @@ impl<T> Parser<T> {
     /// The records so far, in their order. If lines follow, the last may wait for a later call.
     pub fn take(&mut self, sequel: Sequel) -> Vec<Record<T>> {
         if sequel == Sequel::End {
+            if let Some((start, tag)) = self.after_hole.take() {
+                self.push_text(&start, tag);
+            }
             for (line, tag) in self.joiner.give_up().into_iter().flatten() {
                 self.read(&line, tag, false);
             }

@@ -12,7 +12,7 @@
 
 use std::mem;
 
-use crate::{arrays::ArrayScanner, limits::LINE_BYTES_MAX};
+use crate::{arrays::ArrayScanner, limits::LINE_BYTES_MAX, line::certain_time};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -99,7 +99,12 @@ impl<T> Splitter<T> {
         mut tag_of: impl FnMut(Option<usize>) -> T,
         mut sink: impl FnMut(&[u8], T),
     ) {
-        if let Some(cuts) = self.cuts_of(piece) {
+        if let Some(cuts) = self.cuts_of(piece)
+            && !(matches!(
+                (self.framing, cuts.framing),
+                (Framing::Unknown, Framing::Returns)
+            ) && may_be_redrawn(piece))
+        {
             self.pass_parts(piece, &cuts, &mut tag_of, &mut sink);
         }
     }
@@ -198,6 +203,13 @@ impl Cuts {
             framing: Framing::Returns,
         }
     }
+}
+
+/// Whether a text's unfinished first piece may be a progress bar, which a line feed will yet end.
+fn may_be_redrawn(piece: &[u8]) -> bool {
+    let first = without_mark(piece).split(|it| *it == b'\r').next();
+    let first = String::from_utf8_lossy(first.unwrap_or_default());
+    !(first.starts_with('{') && first.ends_with('}')) && certain_time(&first).is_none()
 }
 
 /// A line without its line feed, or the return before that.

@@ -9,24 +9,22 @@ pub fn is_control(byte: &u8) -> bool {
     matches!(byte, 0..=6 | 14..=26 | 28..=31)
 }
 
-/// A byte that is no UTF-8 becomes `\xNN` in a line that quotes binary data, and U+FFFD in any other.
+/// A byte that is no UTF-8 becomes `\xNN`. Only where that would make a record too large is it U+FFFD.
 pub fn of_bytes(line: &[u8]) -> String {
     if let Ok(text) = str::from_utf8(line) {
         return text.to_owned();
     }
-    if line.iter().any(is_control) {
-        let mut text = String::new();
-        for chunk in line.utf8_chunks() {
-            text += chunk.valid();
-            for byte in chunk.invalid() {
-                write!(text, "\\x{byte:02x}").expect("a string takes any text");
-            }
-        }
-        if text.len() < RECORD_BYTES_MAX {
-            return text;
+    let mut text = String::new();
+    for chunk in line.utf8_chunks() {
+        text += chunk.valid();
+        for byte in chunk.invalid() {
+            write!(text, "\\x{byte:02x}").expect("a string takes any text");
         }
     }
-    String::from_utf8_lossy(line).into_owned()
+    match text.len() < RECORD_BYTES_MAX {
+        true => text,
+        false => String::from_utf8_lossy(line).into_owned(),
+    }
 }
 
 /// Those with which `text` begins.

@@ -4,6 +4,7 @@ use std::str::FromStr;
 
 use chrono::{DateTime, FixedOffset, Local, NaiveDateTime, TimeDelta, Utc};
 use chrono_tz::Tz;
+use stratum_model::Nanos;
 
 /// Where a clock is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,6 +33,15 @@ impl TimeZone {
             Self::Place(place) => *instant.with_timezone(&place).fixed_offset().offset(),
             Self::Machine => *instant.with_timezone(&Local).offset(),
         }
+    }
+
+    /// Whether a clock reads twice as it does at this time, since it is set back from summer time.
+    pub fn repeats(self, time: Nanos) -> bool {
+        let instant = DateTime::from_timestamp_nanos(time);
+        let reading = instant
+            .with_timezone(&self.offset_at(instant))
+            .naive_local();
+        self.instants(reading).is_some_and(|it| it.again.is_some())
     }
 
     /// A reading that summer time skipped is from a clock that has not been set forward yet.

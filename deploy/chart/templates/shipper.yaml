@@ -21,6 +21,9 @@ spec:
       tolerations: {{ toJson .Values.shipper.tolerations }}
       volumes:
         - { name: logs, hostPath: { path: /var/log/pods } }
+        {{- range $number, $path := .Values.shipper.linkedDirs }}
+        - { name: linked-{{ $number }}, hostPath: { path: {{ quote $path }}, type: DirectoryOrCreate } }
+        {{- end }}
         - name: state
           hostPath:
             path: {{ printf "%s/%s/%s" .Values.shipper.stateDir .Release.Namespace .Release.Name | quote }}
@@ -44,6 +47,9 @@ spec:
           securityContext: {{ include "stratum.containerSecurity" . }}
           volumeMounts:
             - { name: logs, mountPath: /var/log/pods, readOnly: true }
+            {{- range $number, $path := .Values.shipper.linkedDirs }}
+            - { name: linked-{{ $number }}, mountPath: {{ quote $path }}, readOnly: true }
+            {{- end }}
             - { name: state, mountPath: /state }
             {{- if .Values.caSecret }}
             - { name: ca, mountPath: /etc/stratum, readOnly: true }

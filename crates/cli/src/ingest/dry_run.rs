@@ -11,7 +11,10 @@ use indicatif::ProgressBar;
 use serde_json::{Map, json};
 use stratum_logparse::{Parser, Record, Sequel, Splitter};
 
-use super::{parsing, source::Lines};
+use super::{
+    parsing,
+    source::{Lines, Source},
+};
 use crate::{
     failure::{Failure, Result},
     output::{self, counted, inert_json},
@@ -27,8 +30,12 @@ pub fn run(paths: &[PathBuf], options: parsing::Options) -> Result<()> {
 
 fn show(path: &Path, options: parsing::Options) -> Result<()> {
     let metadata = path.metadata().ok().filter(|it| it.is_file());
+    let is_file = metadata.is_some() && path != "-";
     let calendar = options.calendar(metadata.and_then(|it| it.modified().ok()));
     let (mut parser, mut out) = (Parser::new(calendar, AGE_MAX), output::stdout());
+    if is_file && let Ok(source) = Source::open(path) {
+        parsing::look_ahead(&mut parser, &source);
+    }
     let (mut logs, mut with_level) = (0, 0);
     let mut print = |records: Vec<Record<u64>>| {
         records.into_iter().try_for_each(|record| {

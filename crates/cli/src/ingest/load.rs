@@ -20,6 +20,7 @@ use tokio::{
 use super::{
     batches,
     file_identity::{self, Context, Identified, Verdict},
+    kubelet::Container,
     request::{Encoder, Request},
     setup::{Setup, raise_open_files_limit, state_failure},
     source::{Lines, Source},
@@ -181,7 +182,11 @@ impl Load {
         file.tell_if_repeated(path);
         // A year that a line leaves out is guessed from this, which stands still once the file is whole.
         let written = file.source.metadata.modified().ok();
-        let encoder = self.setup.encoder_of(&file.known, written, self.age_max);
+        let container = Container::of_log(path);
+        let mut encoder = self
+            .setup
+            .encoder_of(&file.known, container, written, self.age_max);
+        encoder.look_ahead_in(&file.source);
         let progress = progress_of(path);
         let lines = file.source.lines(path.to_owned(), progress.clone());
         self.upload(path, lines, encoder, false, progress).await

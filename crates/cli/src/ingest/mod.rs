@@ -17,6 +17,7 @@ mod dry_run;
 mod file_identity;
 mod follow;
 mod kubelet;
+mod links;
 mod load;
 mod noise;
 mod parsing;

@@ -3,9 +3,10 @@
 use std::{path::Path, sync::Once, time::SystemTime};
 
 use chrono::DateTime;
-use stratum_logparse::{Calendar, DateOrder, TimeZone};
+use stratum_logparse::{Calendar, DateOrder, Parser, TimeZone};
 use stratum_model::Nanos;
 
+use super::{file_identity::written_at, source::Source};
 use crate::output::counted;
 
 #[derive(clap::Args, Clone, Copy, Default)]
@@ -28,6 +29,12 @@ impl Options {
             written: written.map(Into::into),
         }
     }
+}
+
+/// To be called before the first line of a file. One that cannot be read fails when its lines are.
+pub fn look_ahead<T>(parser: &mut Parser<T>, source: &Source) {
+    let pieces = source.pieces().into_iter().flatten().map_while(Result::ok);
+    parser.look_ahead(pieces, written_at(&source.metadata));
 }
 
 /// Once in a run, when a time has been read in a zone that nobody chose.

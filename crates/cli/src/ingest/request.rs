@@ -16,6 +16,7 @@ use stratum_model::Nanos;
 use super::{
     file_identity::{Uid, Uids},
     parsing,
+    source::Source,
 };
 
 const FILE_NAME_KEY: &str = "log.file.name";
@@ -65,6 +66,20 @@ impl Encoder {
             parser: Parser::new(calendar, age_max),
             uids,
         }
+    }
+
+    pub fn look_ahead_in(&mut self, source: &Source) {
+        parsing::look_ahead(&mut self.parser, source);
+    }
+
+    /// Whether the lines state no zone, and the clock read as it did at `time` twice.
+    pub fn is_in_repeated_hour(&self, time: Nanos) -> bool {
+        self.parser.last_local_time().is_some() && self.calendar.zone.repeats(time)
+    }
+
+    /// See [`Parser::forget_refused_time`].
+    pub fn forget_refused_time(&mut self) {
+        self.parser.forget_refused_time();
     }
 
     /// In the open request.

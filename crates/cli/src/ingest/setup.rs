@@ -29,11 +29,13 @@ impl Setup {
     pub fn encoder_of(
         &self,
         file: &KnownFile,
+        container: Option<Container>,
         written: Option<SystemTime>,
         age_max: Duration,
     ) -> Encoder {
-        let (owner, container) = (&self.owner, Container::of(Path::new(&file.seen.folder)));
-        let name = container.as_ref().map_or(&*file.label.name, |it| it.name);
+        let owner = &self.owner;
+        let container = container.or_else(|| Container::of_folder(Path::new(&file.seen.folder)));
+        let name = container.as_ref().map_or(&file.label.name, |it| &it.name);
         let mut encoder = Encoder::new(
             owner.service_of_lines(name),
             owner.host.clone(),

@@ -21,7 +21,10 @@ use std::{
 };
 
 use indicatif::ProgressBar;
-use nix::unistd::{Whence, lseek};
+use nix::{
+    sys::statvfs::fstatvfs,
+    unistd::{Whence, lseek},
+};
 use stratum_logparse::LINE_BYTES_MAX;
 
 use super::{
@@ -37,8 +40,10 @@ const RUNS_AHEAD_MAX: usize = 256;
 const WITNESS_BYTES: u64 = 4096;
 /// gzip ends with the length of its text, which has no more zeros unless that is empty.
 const TRAILER_ZEROS: u64 = 3;
+/// A file system refuses writes while it still counts a few blocks as free.
+const FULL_DISK_BLOCKS: u8 = 16;
 /// Longer than a tick of the clock that dates files.
-pub const TICK: Duration = Duration::from_millis(20);
+const TICK: Duration = Duration::from_millis(20);
 
 /// A regular file, as it was when it was opened.
 #[derive(Clone)]
@@ -89,6 +94,17 @@ impl Source {
     /// Whether it ends in zeros, which its program has allocated ahead.
     pub fn has_room(&self) -> bool {
         self.length < self.metadata.len()
+    }
+
+    pub fn is_on_full_disk(&self) -> bool {
+        fstatvfs(&self.file)
+            .is_ok_and(|it| it.blocks() > 0 && it.blocks_available() <= FULL_DISK_BLOCKS.into())
+    }
+
+    /// Its disk and its last block are full. A write then sets its time, and adds nothing.
+    pub fn cannot_grow(&self) -> bool {
+        let block = fstatvfs(&self.file).map_or(0, |it| it.fragment_size() as usize);
+        self.is_on_full_disk() && self.length.is_multiple_of(block as u64)
     }
 
     /// Since its last write.

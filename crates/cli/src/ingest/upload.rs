@@ -8,7 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use itertools::Itertools;
-use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceResponse;
+use opentelemetry_proto::tonic::collector::logs::v1::{
+    ExportLogsServiceRequest, ExportLogsServiceResponse,
+};
 use prost::Message;
 use tokio::time::Instant;
 
@@ -47,6 +49,20 @@ impl Export {
             compressed: compress(request),
             idempotency_key: is_pipe.then(|| format!("{:032x}", rand::random::<u128>())),
             records,
+        }
+    }
+
+    pub fn request(&self) -> ExportLogsServiceRequest {
+        let bytes = zstd::decode_all(&self.compressed[..]).expect("it was compressed here");
+        Message::decode(&bytes[..]).expect("it was encoded here")
+    }
+
+    /// If none of its lines can be stored.
+    pub fn refused(&self, reason: String) -> Totals {
+        Totals {
+            stored: 0,
+            refused: self.records,
+            reasons: [reason].into(),
         }
     }
 

@@ -7,11 +7,12 @@
 use std::{
     fs::{self, File, Metadata},
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
+const OWNER_MAY_READ: u32 = 0o400;
 const OWNER_MAY_WRITE: u32 = 0o200;
 /// A file is watched until it has stood still for so long.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -52,14 +53,30 @@ fn has_unseen_writer(bytes: u64, owner: u32, user: Option<u32>) -> bool {
     bytes.is_multiple_of(BUFFER_BYTES) || user.is_some_and(|user| user != 0 && user != owner)
 }
 
-/// As far as `/proc` shows: on Linux, of this user's programs, or of all for root.
 fn has_writer(file: &Metadata) -> bool {
-    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
-    let processes = entries(Path::new("/proc"));
-    let mut descriptors = processes.flat_map(|process| entries(&process.path().join("fd")));
-    descriptors.any(|link| {
+    processes().any(|it| has_open(&it, file, OWNER_MAY_WRITE))
+}
+
+/// Whether one program reads `original` and writes `copy`. If `copy` is old, it is doing something else.
+pub fn is_copying(original: &Metadata, copy: &Metadata) -> bool {
+    let age = copy.created().or(copy.modified()).map(|it| it.elapsed());
+    matches!(age, Ok(Ok(age)) if age < RECENT)
+        && processes().any(|it| {
+            has_open(&it, copy, OWNER_MAY_WRITE) && has_open(&it, original, OWNER_MAY_READ)
+        })
+}
+
+/// As far as `/proc` shows: on Linux, this user's programs, or all for root.
+fn processes() -> impl Iterator<Item = PathBuf> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.map(|it| it.path())
+}
+
+fn has_open(process: &Path, file: &Metadata, access: u32) -> bool {
+    let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten();
+    descriptors.flatten().any(|link| {
         // The link's own mode says how the file was opened.
-        (link.metadata()).is_ok_and(|it| it.mode() & OWNER_MAY_WRITE != 0)
+        (link.metadata()).is_ok_and(|it| it.mode() & access != 0)
             && fs::metadata(link.path())
                 .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
     })
@@ -103,5 +120,17 @@ mod tests {
         assert!(has_unseen_writer(10, 33, Some(1000)));
         assert!(!has_unseen_writer(10, 33, Some(33)));
         assert!(!has_unseen_writer(10, 33, Some(0)));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_copy_is_being_made_while_its_writer_reads_the_original() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = ["app.log", "app.log.1"].map(|it| folder.path().join(it));
+        let writers = paths.each_ref().map(|it| File::create(it).unwrap());
+        let [original, copy] = writers.each_ref().map(|it| it.metadata().unwrap());
+        assert!(!is_copying(&original, &copy));
+        let _reader = File::open(&paths[0]).unwrap();
+        assert!(is_copying(&original, &copy));
     }
 }

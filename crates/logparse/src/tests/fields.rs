@@ -149,3 +149,21 @@ fn a_documents_message_states_what_the_document_does_not() {
     );
     assert!(Message::read_document(r#"{"a":1,"b""#, UTC).is_none());
 }
+
+#[test]
+fn an_access_log_may_have_a_virtual_host_several_clients_or_no_request() {
+    let cart = "http.request.method=GET url.path=/cart ";
+    for (client, request, fields) in [
+        ("shop.example:443 192.0.2.5", "GET /cart HTTP/1.1", cart),
+        ("shop.example 192.0.2.5", "GET /cart HTTP/1.1", cart),
+        ("192.0.2.5, 198.51.100.7", "GET /cart HTTP/1.1", cart),
+        ("10.0.0.1:80 192.0.2.5, ::1,::2", "GET /cart", cart),
+        ("192.0.2.5", "-", ""),
+        ("192.0.2.5", "", ""),
+        ("192.0.2.5", r#"\x16\x03 \" a b"#, ""),
+    ] {
+        let line = format!(r#"{client} - - [01/Jan/2027:04:00:00 +0000] "{request}" 408 -"#);
+        let expected = format!("client.address=192.0.2.5 {fields}http.response.status_code=408");
+        assert_eq!(attributes(&load(&[line]).0[0]), expected);
+    }
+}

@@ -1,5 +1,6 @@
 //! What the parser makes of lines. `layouts.txt` has a line of each common logger and server.
 
+mod bytes;
 mod doubts;
 mod fields;
 mod mixtures;

@@ -60,3 +60,27 @@ fn only_a_time_that_was_used_and_states_no_zone_is_reported() {
         assert_eq!(parser.last_local_time().is_some(), is_local, "{line}");
     }
 }
+
+#[test]
+fn a_file_that_begins_in_the_repeated_hour_is_dated_by_what_follows() {
+    for (clocks, written, first) in [
+        ("01:20:00 01:59:59 02:00:01", "23:00:00", "06:20:00"),
+        ("01:20:00 01:30:00", "06:30:00", "06:20:00"),
+        ("01:20:00 01:30:00", "05:30:00", "05:20:00"),
+        ("01:20:00 01:30:00", "23:00:00", "05:20:00"),
+        ("01:20:00 01:59:00 01:30:00", "06:30:00", "05:20:00"),
+        ("01:20:00 09:00:00", "14:00:00", "05:20:00"),
+    ] {
+        let lines = || {
+            clocks
+                .split(' ')
+                .map(|it| format!("2026-11-01 {it} INFO up\n"))
+        };
+        let written: DateTime<Utc> = format!("2026-11-01T{written}Z").parse().unwrap();
+        let mut parser = parser_in("America/New_York");
+        parser.look_ahead(lines(), written.timestamp_nanos_opt().unwrap());
+        lines().for_each(|it| parser.push(it.as_bytes(), ()));
+        let found = time(&parser.take(Sequel::End)[0]);
+        assert_eq!(found, format!("2026-11-01 {first}"), "{clocks}");
+    }
+}

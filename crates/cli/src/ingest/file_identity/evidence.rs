@@ -6,6 +6,13 @@
 //! | its successor | the known one has left, it lies where rotation would put it, and it has the same events |
 //! | its copy | has that name but for `.gz` or `.bak`, and has the same events |
 //!
+//! A follower knows two more, since it has watched the log being written:
+//!
+//! | the file is | if it shares the known file's timed lines, and |
+//! |---|---|
+//! | the same log | has that inode, and is not shown to have been emptied |
+//! | a later copy | has that name and a counter or a date, and was born after those lines were seen |
+//!
 //! Equal text is the same events if one writer could not have written it twice: the file has kept the
 //! other's last write to the nanosecond, or the text is timed, or a follower saw the rotation. Unique
 //! text is the same events wherever it lies.
@@ -23,7 +30,7 @@ use super::{
     names,
     observation::{self, FileObservation, name_of},
 };
-use crate::ingest::source::Source;
+use crate::ingest::{source::Source, writers};
 
 /// Rotation makes its copy before the original leaves. But a copy may be packed and gone so soon after
 /// that only its archive is found.
@@ -115,10 +122,23 @@ impl Candidate {
         let has_grown = || self.is_longer_than(known) && !new.has_moved_from(old);
         let is_touched =
             || observation::is_touched(&self.source.metadata) && self.shares_times_with(known);
+        let could_not_grow = || !new.has_moved_from(old) && self.source.cannot_grow();
         !known.is_emptied
             && new.has_inode_of(old)
-            && (new.is_unchanged_from(old) || has_grown() || is_touched())
+            && (new.is_unchanged_from(old) || has_grown() || is_touched() || could_not_grow())
             && self.contains(known)
+    }
+
+    /// Whatever its time, which a failed write sets too. A power cut may have taken its end, and with
+    /// that the last checkpoint. The lines that came in their place have uids of their own.
+    pub fn is_same_log(&self, known: &KnownFile) -> bool {
+        let shared = self.overlap(known).lines();
+        let unshared = known.text.checkpoints.iter().filter(|it| it.lines > shared);
+        !known.is_emptied
+            && self.seen.has_inode_of(&known.seen)
+            && !self.seen.has_moved_from(&known.seen)
+            && self.text.timed_lines.is_some_and(|it| shared >= it)
+            && unshared.count() <= 1
     }
 
     /// A file that `is_watched` by a follower has left only once that has seen it leave.
@@ -138,9 +158,11 @@ impl Candidate {
                 || (is_later() && self.shares_times_with(known))
                 || (self.was_seen_to_succeed(known) && is_rotated())
         } else {
+            // Unless a follower saw the rotation, the log must go on at its path.
+            let goes_on = || old.path().exists();
             is_rotated()
-                && (self.has_kept_time_of(known)
-                    || self.shares_times_with(known)
+                && ((self.has_kept_time_of(known) && (known.left_at.is_some() || goes_on()))
+                    || (self.shares_times_with(known) && goes_on())
                     || self.was_seen_to_succeed(known))
                 && self.is_in_archive_folder_of(old)
         };
@@ -156,11 +178,10 @@ impl Candidate {
             && self.agrees_with(known)
     }
 
-    /// As logrotate's `olddir` is: the log goes on at its path, its own folder has no rotated files, and
-    /// this one has no log of that name.
+    /// As logrotate's `olddir` is: the log's own folder has no rotated files, and this one has no log of
+    /// that name.
     fn is_in_archive_folder_of(&self, old: &FileObservation) -> bool {
-        old.path().exists()
-            && !Path::new(&self.seen.folder).join(&old.name).exists()
+        !Path::new(&self.seen.folder).join(&old.name).exists()
             && !entries_of(&old.folder).any(|(name, _)| names::extends(&name, &old.name))
     }
 
@@ -169,6 +190,25 @@ impl Candidate {
         self.seen.folder == known.seen.folder
             && names::is_copy_of(&self.seen.name, &known.seen.name)
             && (self.has_kept_time_of(known) || self.shares_times_with(known))
+    }
+
+    /// As `copytruncate`'s is, before the truncation. A replica's file would have been there when the
+    /// lines' times were.
+    pub fn is_later_copy_of(&self, known: &KnownFile) -> bool {
+        (self.seen.born.zip(known.timed_at)).is_some_and(|(born, timed_at)| born > timed_at)
+            && self.seen.name.starts_with(&known.seen.name)
+            && self.lies_as_rotation_of(&known.seen)
+            && self.shares_times_with(known)
+    }
+
+    fn lies_as_rotation_of(&self, old: &FileObservation) -> bool {
+        names::extends(&self.seen.name, &old.name)
+            && (self.seen.folder == old.folder || self.is_in_archive_folder_of(old))
+    }
+
+    pub fn is_being_copied_from(&self, known: &KnownFile) -> bool {
+        (known.seen.path().metadata())
+            .is_ok_and(|it| writers::is_copying(&it, &self.source.metadata))
     }
 
     pub fn has_unique_text_of(&self, known: &KnownFile) -> bool {
@@ -184,8 +224,8 @@ impl Candidate {
 
     /// Whether rotation could be making it of a file that has not left yet.
     pub fn may_be_made_of(&self, known: &KnownFile, is_watched: bool) -> bool {
-        self.seen.folder == known.seen.folder
-            && names::extends(&self.seen.name, &known.seen.name)
+        (is_watched || self.seen.folder == known.seen.folder)
+            && self.lies_as_rotation_of(&known.seen)
             && self.agrees_with(known)
             && !has_left(known, is_watched)
     }

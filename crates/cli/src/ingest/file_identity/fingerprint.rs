@@ -46,6 +46,13 @@ pub enum Overlap {
     Differs(u64),
 }
 
+impl Overlap {
+    pub fn lines(self) -> u64 {
+        let (Self::Contains(lines) | Self::Within(lines) | Self::Differs(lines)) = self;
+        lines
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct FingerprintBuilder {
     hasher: Hasher,
@@ -129,6 +136,10 @@ impl Fingerprint {
 
     pub fn whole_lines(&self) -> u64 {
         self.whole.lines - u64::from(self.is_unfinished)
+    }
+
+    pub fn is_start_of(&self, source: &Source) -> io::Result<bool> {
+        Ok(digest_of_first(source, self.whole.bytes)? == self.whole.digest)
     }
 
     /// Whether the checkpoints that both have are equal.

@@ -128,23 +128,21 @@ impl Note {
             earlier_lines: None,
             mark: label.mark,
         };
+        let label = Label {
+            name: label.name,
+            mark: format!("imported {id}"),
+            is_twin: false,
+            imported: Some(imported),
+        };
+        let text = Fingerprint {
+            unique: opening.is_fine.then(|| opening.prefix.clone()),
+            whole: opening.prefix,
+            ..Fingerprint::default()
+        };
         Some(KnownFile {
             id,
-            label: Label {
-                name: label.name,
-                mark: format!("imported {id}"),
-                is_twin: false,
-                imported: Some(imported),
-            },
-            seen,
-            text: Fingerprint {
-                unique: opening.is_fine.then(|| opening.prefix.clone()),
-                whole: opening.prefix,
-                ..Fingerprint::default()
-            },
             is_emptied: self.until.is_some() && !self.has_made_way,
-            left_at: None,
-            sent_lines: BTreeMap::new(),
+            ..KnownFile::new(label, seen, text)
         })
     }
 }

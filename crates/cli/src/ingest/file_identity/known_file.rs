@@ -5,7 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stratum_model::Nanos;
 
-use super::{fingerprint::Fingerprint, observation::FileObservation, uid::Label};
+use super::{
+    fingerprint::Fingerprint,
+    observation::{FileObservation, now},
+    uid::Label,
+};
 
 pub type FileId = u64;
 
@@ -22,9 +26,40 @@ pub struct KnownFile {
     pub left_at: Option<Nanos>,
     /// How many lines followers have had acknowledged, by a hash of where they send.
     pub sent_lines: BTreeMap<String, u64>,
+    /// A follower saw more than that text, and had not read it yet.
+    #[serde(default)]
+    pub has_unread_text: bool,
+    /// When a follower first saw that its text is timed.
+    pub timed_at: Option<Nanos>,
+    /// The `log.file.name` that followers give its lines.
+    pub log_name: Option<String>,
 }
 
 impl KnownFile {
+    pub fn new(label: Label, seen: FileObservation, text: Fingerprint) -> Self {
+        Self {
+            id: rand::random(),
+            label,
+            seen,
+            text,
+            is_emptied: false,
+            left_at: None,
+            sent_lines: BTreeMap::new(),
+            has_unread_text: false,
+            timed_at: None,
+            log_name: None,
+        }
+    }
+
+    /// For a follower to call.
+    pub fn note_if_timed(&mut self) {
+        self.timed_at = self.timed_at.or(self.text.timed_lines.map(|_| now()));
+    }
+
+    pub fn was_followed(&self) -> bool {
+        !self.sent_lines.is_empty()
+    }
+
     /// Whether its path no longer has it.
     pub fn is_gone(&self) -> bool {
         self.is_emptied || !self.seen.is_in_place()

@@ -1,7 +1,7 @@
 //! Finds the known file for which the evidence holds, or makes a new label, and records either.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{HashMap, HashSet},
     io,
     os::unix::fs::MetadataExt,
     path::Path,
@@ -13,7 +13,7 @@ use stratum_model::{Nanos, SECOND};
 
 use super::{
     evidence::Candidate,
-    fingerprint::{Fingerprint, Overlap},
+    fingerprint::Fingerprint,
     known_file::{FileId, KnownFile},
     names,
     observation::{FileObservation, machine_name, now},
@@ -32,6 +32,8 @@ pub struct Context {
     pub settling: Duration,
     /// The files that the caller has open, and will see leave.
     pub watched: HashSet<FileId>,
+    /// The files are those that their programs write to, and not ones that were fetched.
+    pub is_following: bool,
 }
 
 pub enum Decision {
@@ -94,7 +96,9 @@ impl<'a, 's> Matcher<'a, 's> {
     pub fn by_inode(&mut self, file: &Candidate) -> Option<Decision> {
         let known = self.with_inode(file.seen.inode).cloned();
         let known = known.filter(|it| !it.is_emptied && file.seen.has_inode_of(&it.seen));
-        let (same, others): (Vec<_>, Vec<_>) = known.partition(|it| file.is_same_file(it));
+        let (same, others): (Vec<_>, Vec<_>) = known.partition(|it| {
+            file.is_same_file(it) || (self.context.is_following && file.is_same_log(it))
+        });
         if file.error.borrow().is_some() {
             return Some(Decision::Unsettled);
         }
@@ -136,16 +140,23 @@ impl<'a, 's> Matcher<'a, 's> {
             }
             return Decision::Unsettled;
         }
+        let is_being_copied = |it: &KnownFile| {
+            self.is_watched(it) && file.may_be_made_of(it, true) && file.is_being_copied_from(it)
+        };
+        if overlapping(&is_being_copied).is_some() {
+            return Decision::Unsettled;
+        }
         // Its original may have been found in this very call, and have been deleted since.
         let predecessor = overlapping(&|it| file.is_successor_of(it, self.is_watched(it)));
         if let Some(predecessor) = predecessor {
             return self.keep(file, predecessor, None);
         }
-        let original = overlapping(&|it| file.is_copy_of(it)).or_else(|| {
-            self.best(file, |it| {
-                file.has_unique_text_of(it) && !file.is_twin_of(it)
-            })
-        });
+        let original =
+            overlapping(&|it| file.is_copy_of(it) || file.is_later_copy_of(it)).or_else(|| {
+                self.best(file, |it| {
+                    file.has_unique_text_of(it) && !file.is_twin_of(it)
+                })
+            });
         if let Some(mut original) = original {
             if !original.seen.has_path_of(&file.seen) {
                 original.id = rand::random();
@@ -161,15 +172,11 @@ impl<'a, 's> Matcher<'a, 's> {
         let alike = overlapping(&|it| is_related(it) && file.agrees_with(it));
         let repeated_lines = alike.map(|it| it.text.whole.lines.min(file.text.whole.lines));
         let is_twin = self.best(file, |it| file.is_twin_of(it)).is_some();
-        let known = KnownFile {
-            id: rand::random(),
-            label: new_label(file, is_twin),
-            seen: file.seen.clone(),
-            text: file.text.clone(),
-            is_emptied: false,
-            left_at: None,
-            sent_lines: BTreeMap::new(),
-        };
+        let known = KnownFile::new(
+            new_label(file, is_twin),
+            file.seen.clone(),
+            file.text.clone(),
+        );
         self.keep(file, known, repeated_lines)
     }
 
@@ -182,8 +189,7 @@ impl<'a, 's> Matcher<'a, 's> {
 
     /// Records that `known` now has this file's inode and text.
     fn keep(&mut self, file: &Candidate, mut known: KnownFile, repeated: Option<u64>) -> Decision {
-        let (Overlap::Contains(shared) | Overlap::Within(shared) | Overlap::Differs(shared)) =
-            file.overlap(&known);
+        let shared = file.overlap(&known).lines();
         if file.error.borrow().is_some() {
             return Decision::Unsettled;
         }
@@ -196,6 +202,7 @@ impl<'a, 's> Matcher<'a, 's> {
             seen: file.seen.clone(),
             text: file.text.clone(),
             is_emptied: false,
+            has_unread_text: false,
             // A follower may have opened it just before it was deleted.
             left_at: (file.source.metadata.nlink() == 0).then(now),
             ..known

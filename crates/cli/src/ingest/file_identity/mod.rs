@@ -16,7 +16,7 @@ mod fingerprint;
 mod import;
 mod known_file;
 mod matcher;
-mod names;
+pub mod names;
 mod observation;
 mod owner;
 mod state;
@@ -37,9 +37,9 @@ use self::{
 };
 pub use self::{
     fingerprint::FingerprintBuilder,
-    known_file::KnownFile,
+    known_file::{FileId, KnownFile},
     matcher::Context,
-    observation::{FileObservation, is_touched_since, machine_name, now, written_at},
+    observation::{FileObservation, machine_name, name_of, now, written_at},
     owner::Owner,
     state::{LoadState, Transaction, default_folder},
     uid::{Uid, Uids},
@@ -78,7 +78,7 @@ impl Identified {
 
 /// The name of a file, without what rotation adds.
 pub fn original_name_of(path: &Path) -> String {
-    names::original_name(&observation::name_of(path))
+    names::original_name(&name_of(path))
 }
 
 type Rule = fn(&mut Matcher, &Candidate) -> Option<Decision>;
@@ -104,7 +104,17 @@ pub fn identify(
         });
     };
     decide(&mut open, |matcher, file| matcher.by_inode(file));
-    open.sort_by_key(|(_, it)| (it.seen.written, it.seen.name.len()));
+    // An archive comes after the file that it was packed from, though it may be dated earlier.
+    let writes: HashMap<_, _> =
+        (open.iter().map(|(_, it)| (it.seen.path(), it.seen.written))).collect();
+    open.sort_by_cached_key(|(_, it)| {
+        let unpacked = it
+            .source
+            .is_packed()
+            .then(|| it.seen.path().with_extension(""));
+        let written = unpacked.and_then(|it| writes.get(&it).copied());
+        (written.max(Some(it.seen.written)), it.seen.name.len())
+    });
     decide(&mut open, |matcher, file| matcher.by_succession(file));
     // Rotation and copying add to a name, so an original comes before what is made of it.
     open.sort_by_key(|(_, it)| it.seen.name.len());

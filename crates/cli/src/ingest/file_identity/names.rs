@@ -142,6 +142,23 @@ pub fn extends(name: &str, old: &str) -> bool {
             || program(name) == program(old))
 }
 
+/// The names that give this one when a counter or a date is put after them, and it is perhaps packed.
+pub fn logs_rotated_to(name: &str) -> impl Iterator<Item = &str> {
+    let plain = [".gz", ".zst"].iter().find_map(|it| name.strip_suffix(it));
+    let plain = plain.unwrap_or(name);
+    let is_added = |it: char| it.is_ascii_digit() || "-_.:TZ".contains(it);
+    let shortest = plain.trim_end_matches(is_added).len().max(1);
+    let has_number = plain.ends_with(|it: char| it.is_ascii_digit() || it == 'Z');
+    let ends = plain.match_indices(['-', '_', '.']).map(|it| it.0);
+    (ends.filter(move |end| has_number && *end >= shortest)).map(|end| &plain[..end])
+}
+
+/// As `app.1.log` has, which rotation may have made of `app.log`, or a first replica may write.
+pub fn has_inner_counter(name: &str) -> bool {
+    let original = original_name(name);
+    !name.starts_with(&original) && SUFFIXES[3].replace(name, "$1$2") == original
+}
+
 /// As `app.log.2.gz` and `app.log.1` are. `worker.2.log` and `worker.1.log` may be two programs.
 pub fn are_generations(name: &str, other: &str) -> bool {
     let original = original_name(name);
@@ -251,6 +268,26 @@ mod tests {
             ("app.log", "app.log.1", false),
         ] {
             assert_eq!(extends(name, old), expected, "{name} {old}");
+        }
+    }
+
+    #[test]
+    fn only_a_counter_or_a_date_after_the_whole_name_is_a_rotation() {
+        let is_log = |it| ["app.log", "0.log", "syslog"].contains(&it);
+        for (name, expected) in [
+            ("app.log.1", true),
+            ("app.log.12.gz", true),
+            ("app.log-20270104.zst", true),
+            ("0.log.20270104-040000.gz", true),
+            ("syslog.2027-01-04T04:00:00Z", true),
+            ("0.log.20270104-040000.gz.tmp", false),
+            ("app.log.bak", false),
+            ("app.log.gz", false),
+            ("app.log.old.1", false),
+            ("app.log1", false),
+            ("app.1.log", false),
+        ] {
+            assert_eq!(logs_rotated_to(name).any(is_log), expected, "{name}");
         }
     }
 }

@@ -10,7 +10,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use stratum_model::{Nanos, SECOND};
 
-use crate::ingest::source::{Source, TICK};
+use crate::ingest::source::Source;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct FileObservation {
@@ -58,14 +58,6 @@ pub fn changed_at(file: &Metadata) -> Nanos {
 pub fn is_touched(file: &Metadata) -> bool {
     let [read, written, changed] = times_of(file);
     read == written && written == changed
-}
-
-/// As [`is_touched`], though `chown` or the like may have followed. A copy that keeps its times can look so
-/// too, but not with times as late as the `last_look` at the file that it replaces.
-pub fn is_touched_since(file: &Metadata, last_look: Nanos) -> bool {
-    let [read, written, _] = times_of(file);
-    let is_late = written % SECOND != 0 && written >= last_look - TICK.as_nanos() as Nanos;
-    is_touched(file) || (read == written && is_late)
 }
 
 pub fn machine_name() -> Option<String> {

@@ -166,10 +166,16 @@ impl Transaction<'_> {
         }
     }
 
-    /// When a follower first ran with these `patterns` and this `destination`.
+    /// When a follower first ran with these `patterns`, wherever it sent.
     pub fn first_start(&self, destination: &str, patterns: &str) -> io::Result<Nanos> {
-        let name = hash_of([destination, patterns]).to_hex();
-        let path = self.state.folder.join(format!("started-{}", &name[..32]));
+        let [path, of_destination] = ["", destination].map(|destination| {
+            let name = hash_of([destination, patterns]).to_hex();
+            self.state.folder.join(format!("started-{}", &name[..32]))
+        });
+        // Release 0.2 had a marker for each destination.
+        if !path.try_exists()? && of_destination.try_exists()? {
+            return Ok(written_at(&of_destination.metadata()?));
+        }
         // An empty file, whose time is of the same clock as the logs' are.
         let marker = File::options().create(true).append(true).open(path)?;
         Ok(written_at(&marker.metadata()?))

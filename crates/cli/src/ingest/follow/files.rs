@@ -10,16 +10,15 @@ use std::{
 };
 
 use super::{
-    listing::{Inode, Patterns, inode_of},
+    listing::{Inode, Listed, Patterns, inode_of},
+    log_name,
+    progress::{Progress, tell_missing_files},
     tail::{LINGER, Tail},
 };
-use crate::{
-    ingest::{
-        file_identity::{self, Context, KnownFile, LoadState, Verdict},
-        setup::raise_open_files_limit,
-        source::Source,
-    },
-    output::counted,
+use crate::ingest::{
+    file_identity::{self, Context, LoadState, Verdict},
+    setup::raise_open_files_limit,
+    source::Source,
 };
 
 /// A file that rotation may be making is judged once it has stood still for so long, unless its original
@@ -40,6 +39,8 @@ pub struct Files {
     newcomers: HashMap<Inode, Newcomer>,
     /// Of both. With more, no line could be sent, and so no file be closed.
     open_files_max: usize,
+    /// Of files that were closed while the load state could not be written.
+    unsaved: Vec<Progress>,
     saved_at: Instant,
     has_told_missing_files: bool,
     pub complaints: Complaints,
@@ -48,9 +49,9 @@ pub struct Files {
 /// A file that has no label yet. It is held open all the same, so that it cannot get away.
 struct Newcomer {
     file: Arc<File>,
-    /// Without links, and as it was listed.
+    /// Without links.
     path: PathBuf,
-    given: PathBuf,
+    given: Listed,
     listed_at: Instant,
     /// Its length and its last write, when it was found to be empty or unreadable.
     passed_over: Option<(u64, Option<SystemTime>)>,
@@ -79,7 +80,7 @@ impl Complaints {
 }
 
 impl Newcomer {
-    fn new(file: Arc<File>, path: PathBuf, given: PathBuf) -> Self {
+    fn new(file: Arc<File>, path: PathBuf, given: Listed) -> Self {
         Self {
             file,
             path,
@@ -110,10 +111,7 @@ impl Files {
         destination: String,
     ) -> io::Result<Self> {
         let transaction = state.begin()?;
-        patterns.since = transaction.first_start(&destination, &patterns.text)?;
-        let followed = transaction.files().values();
-        let followed = followed.filter(|it| it.sent_lines.contains_key(&destination));
-        patterns.followed_writes = followed.map(|it| it.seen.written).collect();
+        patterns.resume(&transaction, &destination)?;
         transaction.commit(true)?;
         Ok(Self {
             patterns,
@@ -122,6 +120,7 @@ impl Files {
             tails: VecDeque::new(),
             newcomers: HashMap::new(),
             open_files_max: raise_open_files_limit(),
+            unsaved: Vec::new(),
             saved_at: Instant::now(),
             has_told_missing_files: false,
             complaints: Complaints::default(),
@@ -145,44 +144,47 @@ impl Files {
         let listed = self.patterns.list(|it| open.contains(it), complain);
         for (inode, given) in &listed {
             if let Err(error) = self.hold(*inode, given, open.contains(inode)) {
-                self.complaints.tell(given, &error);
+                self.complaints.tell(&given.path, &error);
             }
         }
         let mut has_any_left = false;
         for tail in self.tails.iter_mut().filter(|it| !it.known.is_emptied) {
             let inode = inode_of(&tail.source.metadata);
             let given = listed.get(&inode);
-            match tail.look(given.map(PathBuf::as_path)) {
+            match tail.look(given.map(|it| it.path.as_path())) {
                 Ok(has_left) => has_any_left |= has_left,
                 Err(error) => self.complaints.tell(&tail.source.path, &error),
             }
             if tail.known.is_emptied {
                 let Source { file, path, .. } = &tail.source;
-                let given = given.unwrap_or(path).clone();
+                let given = given.cloned().unwrap_or_else(|| Listed::at(path.clone()));
                 (self.newcomers).insert(inode, Newcomer::new(file.clone(), path.clone(), given));
             }
         }
         let due = self.newcomers.iter().filter(|it| it.1.is_due(has_any_left));
         let due = Vec::from_iter(due.map(|it| *it.0));
         let must_save = has_any_left || self.saved_at.elapsed() >= SAVING_PAUSE;
-        if !due.is_empty() || (must_save && self.tails.iter().any(Tail::needs_saving)) {
+        let has_news = !self.has_told_missing_files
+            || !self.unsaved.is_empty()
+            || self.tails.iter().any(Tail::needs_saving);
+        if !due.is_empty() || (must_save && has_news) {
             self.update(&due);
         }
         self.close_what_has_gone();
     }
 
-    fn hold(&mut self, inode: Inode, given: &Path, is_open: bool) -> io::Result<()> {
+    fn hold(&mut self, inode: Inode, given: &Listed, is_open: bool) -> io::Result<()> {
         if let Some(newcomer) = self.newcomers.get_mut(&inode) {
             newcomer.listed_at = Instant::now();
-            if newcomer.given != given {
-                (newcomer.path, newcomer.given) = (given.canonicalize()?, given.to_owned());
+            if newcomer.given != *given {
+                (newcomer.path, newcomer.given) = (given.path.canonicalize()?, given.to_owned());
             }
         } else if !is_open {
             if self.tails.len() + self.newcomers.len() >= self.open_files_max {
                 let why = "not followed until another file has gone. Raise the limit of open files";
                 return Err(io::Error::other(why));
             }
-            let path = given.canonicalize()?;
+            let path = given.path.canonicalize()?;
             let file = File::open(&path)?;
             // If not, rotation has put another there, which the next poll lists.
             if inode_of(&file.metadata()?) == inode {
@@ -194,13 +196,26 @@ impl Files {
     }
 
     fn close_what_has_gone(&mut self) {
-        self.tails.retain(|tail| {
-            if tail.is_done() && tail.has_lost_lines() {
-                let path = tail.source.path.display();
-                say!("{path} was emptied before all its lines were sent, and no copy was found");
+        while let Some(at) = self.tails.iter().position(Tail::is_done) {
+            let mut tail = self.tails.remove(at).expect("it was just found");
+            if tail.has_lost_lines() {
+                if !self
+                    .tails
+                    .iter()
+                    .any(|it| it.known.label == tail.known.label)
+                {
+                    let path = tail.source.path.display();
+                    say!(
+                        "{path} was emptied before all its lines were sent, and no copy was found"
+                    );
+                }
+                // So that the next start does not say it again.
+                tail.known.has_unread_text = false;
+            } else if !tail.needs_saving() {
+                continue;
             }
-            !tail.is_done()
-        });
+            self.unsaved.push(tail.progress());
+        }
         let is_spent = |it: &Newcomer| it.listed_at.elapsed() >= LINGER && !it.is_due(true);
         self.newcomers.retain(|_, it| !is_spent(it));
     }
@@ -221,8 +236,11 @@ impl Files {
 
     fn try_to_update(&mut self, newcomers: &[Inode]) -> io::Result<()> {
         let mut state = self.state.begin()?;
+        for progress in &self.unsaved {
+            progress.clone().save(&mut state, &self.destination);
+        }
         for tail in self.tails.iter_mut().filter(|it| it.needs_saving()) {
-            tail.save(&mut state, &self.destination);
+            tail.is_succeeded = !tail.progress().save(&mut state, &self.destination);
         }
         let (mut offered, mut files) = (Vec::new(), Vec::new());
         let mut outcomes = Vec::new();
@@ -232,13 +250,14 @@ impl Files {
             match Source::once_settled(newcomer.file.clone(), newcomer.path.clone()) {
                 Ok(source) => {
                     offered.push((*inode, stamp));
-                    files.push((source, newcomer.given.clone()));
+                    files.push((source, newcomer.given.path.clone()));
                 }
                 Err(error) => outcomes.push(((*inode, stamp), Err(error))),
             }
         }
         let watched = self.tails.iter().filter(|it| !it.is_succeeded);
-        let context = Context {
+        let mut context = Context {
+            is_following: true,
             settling: SETTLING,
             watched: watched.map(|it| it.known.id).collect(),
         };
@@ -246,26 +265,49 @@ impl Files {
             let verdicts = file_identity::identify(&mut state, files, &context);
             outcomes.extend(offered.into_iter().zip(verdicts));
         }
+        for ((inode, _), outcome) in &mut outcomes {
+            if let Ok(Verdict::Identified(file)) = outcome {
+                let (known, log) = (&mut file.known, &self.newcomers[inode].given.log);
+                if known.log_name.is_none() {
+                    known.log_name = Some(log_name::choose(known, log, &state));
+                }
+                known.note_if_timed();
+                let acknowledged = known
+                    .sent_lines
+                    .get(&self.destination)
+                    .copied()
+                    .unwrap_or(0);
+                context.watched.insert(known.id);
+                Progress {
+                    known: known.clone(),
+                    acknowledged,
+                }
+                .save(&mut state, &self.destination);
+            }
+        }
         let is_settled = |it: &(_, _)| !matches!(it.1, Ok(Verdict::Unsettled));
         if !self.has_told_missing_files && outcomes.iter().all(is_settled) {
             self.has_told_missing_files = true;
-            tell_missing_files(&mut state, &self.destination, &context);
+            tell_missing_files(&mut state, &self.destination, &context.watched);
         }
         state.commit(!newcomers.is_empty())?;
         self.tails.iter_mut().for_each(Tail::note_saved);
+        self.unsaved.clear();
 
         for ((inode, stamp), outcome) in outcomes {
             let mut newcomer = self.newcomers.remove(&inode).expect("it was offered");
             (newcomer.passed_over, newcomer.unsettled_at) = (stamp, None);
             match outcome {
                 Ok(Verdict::Identified(file)) => {
-                    file.tell_if_repeated(&newcomer.given);
+                    file.tell_if_repeated(&newcomer.given.path);
                     let earlier = self
                         .tails
                         .iter_mut()
                         .filter(|it| it.known.id == file.known.id);
                     earlier.for_each(|it| it.is_succeeded = true);
-                    (self.tails).push_back(Tail::new(*file, newcomer.given, &self.destination));
+                    let tail =
+                        Tail::new(file.known, file.source, newcomer.given, &self.destination);
+                    self.tails.push_back(tail);
                     continue;
                 }
                 Ok(Verdict::Empty) => {}
@@ -273,7 +315,7 @@ impl Files {
                 Err(error) => {
                     // A fault of the disk or of this process may pass, unlike one of the text.
                     newcomer.unsettled_at = error.raw_os_error().map(|_| Instant::now());
-                    self.complaints.tell(&newcomer.given, &error);
+                    self.complaints.tell(&newcomer.given.path, &error);
                 }
             }
             self.newcomers.insert(inode, newcomer);
@@ -282,30 +324,42 @@ impl Files {
     }
 }
 
-/// Those that went while no follower ran, with lines that the last one had seen and not had acknowledged.
-fn tell_missing_files(
-    state: &mut file_identity::Transaction,
-    destination: &str,
-    context: &Context,
-) {
-    let unsent = |it: &KnownFile| {
-        it.text
-            .whole_lines()
-            .checked_sub(*it.sent_lines.get(destination)?)
-    };
-    // A copy with its label has its lines.
-    let present = state.files().values().filter(|it| !it.is_gone());
-    let marks = HashSet::<_>::from_iter(present.map(|it| it.label.mark.clone()));
-    let is_missing = |it: &&KnownFile| {
-        unsent(it) > Some(0) && !context.watched.contains(&it.id) && !marks.contains(&it.label.mark)
-    };
-    for mut file in Vec::from_iter(state.files().values().filter(is_missing).cloned()) {
-        say!(
-            "{} has gone or was emptied, and at least {} of it may not have been stored",
-            file.seen.path().display(),
-            counted(unsent(&file).unwrap_or(0), "line")
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::ingest::file_identity::Owner;
+
+    #[test]
+    fn a_deleted_file_is_closed_though_the_state_cannot_be_written() {
+        let root = tempfile::tempdir().unwrap();
+        let [log, folder, away] = ["app.log", "state", "away"].map(|it| root.path().join(it));
+        fs::write(&log, "up\n").unwrap();
+        let state = LoadState::new(
+            &folder,
+            &Owner {
+                service: None,
+                host: None,
+            },
         );
-        file.sent_lines.remove(destination);
-        state.put(file);
+        let patterns = Patterns::new(std::slice::from_ref(&log)).unwrap();
+        let mut files = Files::new(patterns, state, "store".into()).unwrap();
+        files.poll();
+
+        fs::rename(&folder, &away).unwrap();
+        fs::write(&folder, "").unwrap();
+        fs::remove_file(&log).unwrap();
+        files.poll();
+        files.tails[0].pretend_sent_and_idle();
+        files.poll();
+        assert!(files.tails.is_empty());
+
+        fs::remove_file(&folder).unwrap();
+        fs::rename(&away, &folder).unwrap();
+        files.save();
+        let state = files.state.begin().unwrap();
+        let saved = state.files().values().next().unwrap();
+        assert!(saved.sent_lines["store"] == 1 && saved.left_at.is_some());
     }
 }

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     fs::{self, Metadata},
+    io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -16,7 +17,10 @@ use stratum_model::Nanos;
 use super::pattern::Pattern;
 use crate::{
     failure::{Failure, Result},
-    ingest::file_identity::written_at,
+    ingest::{
+        file_identity::{Transaction, names::logs_rotated_to, written_at},
+        links,
+    },
 };
 
 /// A device and an inode. No other file gets them while this one is open.
@@ -25,11 +29,28 @@ pub type Inode = (u64, u64);
 pub struct Patterns {
     patterns: Vec<Pattern>,
     /// Of them all.
-    pub text: String,
+    text: String,
     /// A rotated file that matches no pattern is left alone if it was last written before this,
-    pub since: Nanos,
+    first_start: Nanos,
+    /// and before any file that was followed at its log's path,
+    followed_since: HashMap<PathBuf, Nanos>,
     /// unless it has the last write of one that was followed.
-    pub followed_writes: HashSet<Nanos>,
+    followed_writes: HashSet<Nanos>,
+}
+
+/// How a file was found.
+#[derive(Clone, PartialEq)]
+pub struct Listed {
+    pub path: PathBuf,
+    /// What a pattern matched: that path, or the log which rotation made it of.
+    pub log: PathBuf,
+}
+
+impl Listed {
+    pub fn at(path: PathBuf) -> Self {
+        let log = path.clone();
+        Self { path, log }
+    }
 }
 
 pub fn inode_of(file: &Metadata) -> Inode {
@@ -42,86 +63,87 @@ impl Patterns {
         Ok(Self {
             patterns: patterns.iter().map(parse).collect::<Result<_>>()?,
             text: patterns.iter().map(|it| it.display()).join("\0"),
-            since: 0,
+            first_start: 0,
+            followed_since: HashMap::new(),
             followed_writes: HashSet::new(),
         })
     }
 
+    /// Learns what earlier followers were responsible for, whatever their addresses and keys.
+    pub fn resume(&mut self, state: &Transaction, destination: &str) -> io::Result<()> {
+        self.first_start = state.first_start(destination, &self.text)?;
+        let followed = || state.files().values().filter(|it| it.was_followed());
+        self.followed_writes = followed().map(|it| it.seen.written).collect();
+        let by_path = followed().map(|it| (it.seen.path(), it.seen.written));
+        self.followed_since = by_path.into_grouping_map().min();
+        Ok(())
+    }
+
     /// Each file with the first path that leads to it. `is_open` says which are being followed.
-    /// `complain` is told of folders that cannot be listed.
+    /// `complain` is told of what cannot be reached.
     pub fn list(
         &self,
         is_open: impl Fn(&Inode) -> bool,
-        mut complain: impl FnMut(&Path, &std::io::Error),
-    ) -> HashMap<Inode, PathBuf> {
-        let (mut files, mut names) = (HashMap::new(), BTreeMap::<_, HashSet<_>>::new());
-        for path in self.patterns.iter().flat_map(|it| it.expand(&mut complain)) {
-            let Some(file) = path.metadata().ok().filter(Metadata::is_file) else {
+        mut complain: impl FnMut(&Path, &io::Error),
+    ) -> HashMap<Inode, Listed> {
+        let matches = self.patterns.iter().flat_map(|it| it.expand(&mut complain));
+        // The matches, by the folders and the names that they lead to.
+        let (mut files, mut logs) = (HashMap::new(), BTreeMap::<_, HashMap<_, _>>::new());
+        for path in matches.collect_vec() {
+            let target = links::steps(&path).last().expect("the path is the first");
+            let Some((folder, name)) = target.parent().zip(target.file_name()) else {
                 continue;
             };
-            let target = path
-                .is_symlink()
-                .then(|| path.canonicalize().ok())
-                .flatten();
-            let target = target.unwrap_or_else(|| Path::new(".").join(&path));
-            if let Some((folder, name)) = target.parent().zip(target.file_name()) {
-                let name = name.to_string_lossy().into_owned();
-                names.entry(folder.to_owned()).or_default().insert(name);
-            }
-            files.entry(inode_of(&file)).or_insert(path);
-        }
-        for (folder, names) in names {
-            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-                let name = entry.file_name().to_string_lossy().into_owned();
-                let is_rotated = !names.contains(&name) && is_rotation_of_any(&name, &names);
-                let Some(file) = is_rotated.then(|| entry.metadata().ok()).flatten() else {
-                    continue;
-                };
-                let written = written_at(&file);
-                let is_wanted = written >= self.since
-                    || self.followed_writes.contains(&written)
-                    || is_open(&inode_of(&file));
-                if file.is_file() && is_wanted {
-                    files.entry(inode_of(&file)).or_insert(entry.path());
+            match path.metadata() {
+                Ok(file) if file.is_file() => {
+                    (files.entry(inode_of(&file))).or_insert_with(|| Listed::at(path.clone()));
                 }
+                Ok(_) => continue,
+                Err(error) if error.kind() == ErrorKind::NotADirectory => continue,
+                Err(error) if error.kind() != ErrorKind::NotFound => complain(&path, &error),
+                // Rotation takes a file away for a moment, but not its folder.
+                Err(_) if path.is_symlink() && !folder.exists() => {
+                    let why = format!(
+                        "it is a link to {}, whose folder is not there. In a container, mount that",
+                        target.display()
+                    );
+                    complain(&path, &io::Error::other(why));
+                }
+                Err(_) => {}
+            }
+            let names = logs.entry(folder.to_owned()).or_default();
+            (names.entry(name.to_string_lossy().into_owned())).or_insert(path);
+        }
+        for (folder, logs) in logs {
+            for (inode, file) in self.rotated_in(&folder, &logs, &is_open) {
+                files.entry(inode).or_insert(file);
             }
         }
         files
     }
-}
 
-/// Whether it is one of `names` with a counter or a date after it, and perhaps packed.
-fn is_rotation_of_any(name: &str, names: &HashSet<String>) -> bool {
-    let plain = [".gz", ".zst"].iter().find_map(|it| name.strip_suffix(it));
-    let plain = plain.unwrap_or(name);
-    let is_added = |it: char| it.is_ascii_digit() || "-_.:TZ".contains(it);
-    let shortest = plain.trim_end_matches(is_added).len();
-    let mut ends = plain.match_indices(['-', '_', '.']).map(|it| it.0);
-    plain.ends_with(|it: char| it.is_ascii_digit() || it == 'Z')
-        && ends.any(|end| end >= shortest && names.contains(&plain[..end]))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_counter_or_a_date_after_the_whole_name_is_a_rotation() {
-        let names = HashSet::from(["app.log", "0.log", "syslog"].map(String::from));
-        for (name, expected) in [
-            ("app.log.1", true),
-            ("app.log.12.gz", true),
-            ("app.log-20270104.zst", true),
-            ("0.log.20270104-040000.gz", true),
-            ("syslog.2027-01-04T04:00:00Z", true),
-            ("0.log.20270104-040000.gz.tmp", false),
-            ("app.log.bak", false),
-            ("app.log.gz", false),
-            ("app.log.old.1", false),
-            ("app.log1", false),
-            ("app.1.log", false),
-        ] {
-            assert_eq!(is_rotation_of_any(name, &names), expected, "{name}");
-        }
+    fn rotated_in(
+        &self,
+        folder: &Path,
+        logs: &HashMap<String, PathBuf>,
+        is_open: impl Fn(&Inode) -> bool,
+    ) -> Vec<(Inode, Listed)> {
+        let real_folder = std::cell::LazyCell::new(|| folder.canonicalize().unwrap_or_default());
+        let if_wanted = |entry: fs::DirEntry| {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let mut originals = logs_rotated_to(&name).filter(|_| !logs.contains_key(&name));
+            let (original, log) = originals.find_map(|it| logs.get_key_value(it))?;
+            let file = entry.metadata().ok().filter(Metadata::is_file)?;
+            let (inode, written) = (inode_of(&file), written_at(&file));
+            let followed_since = || self.followed_since.get(&real_folder.join(original));
+            let is_wanted = written >= self.first_start
+                || self.followed_writes.contains(&written)
+                || is_open(&inode)
+                || followed_since().is_some_and(|it| written >= *it);
+            let (path, log) = (entry.path(), log.clone());
+            is_wanted.then_some((inode, Listed { path, log }))
+        };
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter_map(if_wanted).collect()
     }
 }

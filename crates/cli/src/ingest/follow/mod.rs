@@ -16,9 +16,12 @@
 //! uids that they had. journal/following.md has the reasons.
 
 mod files;
+mod halves;
 mod listing;
+mod log_name;
 mod outbox;
 mod pattern;
+mod progress;
 mod reader;
 mod tail;
 
@@ -189,9 +192,11 @@ impl Follower {
                 .modified()
                 .ok()
                 .filter(|_| tail.is_old());
-            let mut encoder = self.setup.encoder_of(&tail.known, written, *age_max);
+            let mut encoder =
+                self.setup
+                    .encoder_of(&tail.known, tail.container.clone(), written, *age_max);
             encoder.host.clone_from(&self.host);
-            encoder.file_name = Some(tail.known.label.name.clone());
+            encoder.file_name.clone_from(&tail.known.log_name);
             encoder
         };
         let (mut batch, mut positions) = (Batch::default(), Positions::new());

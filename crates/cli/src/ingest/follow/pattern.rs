@@ -3,9 +3,12 @@
 //! The `glob` crate's own walk panics at a name that is no UTF-8, and its `**` goes round links.
 
 use std::{
+    ffi::OsString,
     fs, io,
     path::{Path, PathBuf},
 };
+
+use crate::ingest::file_identity::names::logs_rotated_to;
 
 /// So that half-made files such as rsync's `.app.log.x7Gh2k` do not match `*`.
 const OPTIONS: glob::MatchOptions = glob::MatchOptions {
@@ -54,26 +57,33 @@ impl Pattern {
         Ok(Self(parts))
     }
 
-    /// In a steady order. Some may not exist. `complain` is told of folders that cannot be listed.
+    /// In a steady order. Some may not exist, such as a log of which only rotated files are left.
+    /// `complain` is told of folders that cannot be listed.
     pub fn expand(&self, complain: &mut impl FnMut(&Path, &io::Error)) -> Vec<PathBuf> {
         let mut paths = vec![PathBuf::new()];
-        for part in &self.0 {
+        for (part, depth) in self.0.iter().zip(1..) {
             paths = match part {
                 Part::Name(name) => paths.iter().map(|it| it.join(name)).collect(),
                 Part::Names(names) => {
-                    let matches = |name: &str, _: &fs::DirEntry| names.matches_with(name, OPTIONS);
+                    let matches = |name: &&str| names.matches_with(name, OPTIONS);
+                    let matching = |name: &str, entry: &fs::DirEntry| match matches(&name) {
+                        true => Some(entry.file_name()),
+                        false if depth < self.0.len() => None,
+                        false => logs_rotated_to(name).find(matches).map(OsString::from),
+                    };
                     paths
                         .iter()
-                        .flat_map(|it| children(it, matches, complain))
+                        .flat_map(|it| children(it, matching, complain))
                         .collect()
                 }
                 Part::Folders => {
-                    let is_folder = |name: &str, entry: &fs::DirEntry| {
-                        !name.starts_with('.') && entry.file_type().is_ok_and(|it| it.is_dir())
+                    let if_folder = |name: &str, entry: &fs::DirEntry| {
+                        (!name.starts_with('.') && entry.file_type().is_ok_and(|it| it.is_dir()))
+                            .then(|| entry.file_name())
                     };
                     let mut all = Vec::new();
                     while let Some(folder) = paths.pop() {
-                        paths.extend(children(&folder, is_folder, complain));
+                        paths.extend(children(&folder, if_folder, complain));
                         all.push(folder);
                     }
                     all
@@ -86,7 +96,7 @@ impl Pattern {
 
 fn children(
     folder: &Path,
-    is_wanted: impl Fn(&str, &fs::DirEntry) -> bool,
+    wanted_name: impl Fn(&str, &fs::DirEntry) -> Option<OsString>,
     complain: &mut impl FnMut(&Path, &io::Error),
 ) -> Vec<PathBuf> {
     let entries = fs::read_dir(Path::new(".").join(folder)).inspect_err(|error| {
@@ -95,9 +105,10 @@ fn children(
         }
     });
     let entries = entries.into_iter().flatten().flatten();
-    let wanted = entries.filter(|it| is_wanted(&it.file_name().to_string_lossy(), it));
-    let mut paths = Vec::from_iter(wanted.map(|it| folder.join(it.file_name())));
+    let wanted = entries.filter_map(|it| wanted_name(&it.file_name().to_string_lossy(), &it));
+    let mut paths = Vec::from_iter(wanted.map(|it| folder.join(it)));
     paths.sort_unstable();
+    paths.dedup();
     paths
 }
 

@@ -37,7 +37,8 @@ pub struct Reader {
     replayed_lines: u64,
     /// The first and the last of those lines' times.
     replayed_times: Option<(Nanos, Nanos)>,
-    /// Earlier lines may have the time of the next, so this reader cannot tell its place among them. It reads no further.
+    /// Earlier lines may have the time of the next, or show that the clock has gone back. So this reader
+    /// cannot date that line, and reads no further.
     pub needs_longer_replay: bool,
 }
 
@@ -64,11 +65,12 @@ impl Batch {
 impl Reader {
     pub fn new(
         source: &Source,
-        encoder: Encoder,
+        mut encoder: Encoder,
         position: u64,
         replayed_lines: u64,
     ) -> io::Result<Self> {
         source.check_packing()?;
+        encoder.look_ahead_in(source);
         Ok(Self {
             encoder,
             sieve: Sieve::default(),
@@ -113,6 +115,9 @@ impl Reader {
             false => Sequel::Pause,
         };
         self.take(batch, sequel);
+        if sequel == Sequel::Pause {
+            self.encoder.forget_refused_time();
+        }
         outcome
     }
 
@@ -155,9 +160,15 @@ impl Reader {
         for time in self.encoder.take_request(Sequel::Pause).times() {
             self.replayed_times.get_or_insert((time, time)).1 = time;
         }
-        self.needs_longer_replay = is_last
-            && self.replayed_lines < self.position
-            && (self.replayed_times).is_some_and(|(first, last)| (last - first).abs() < SECOND);
+        if !is_last {
+            return;
+        }
+        self.encoder.forget_refused_time();
+        let is_too_short = |(first, last): (Nanos, Nanos)| {
+            (last - first).abs() < SECOND || self.encoder.is_in_repeated_hour(first)
+        };
+        self.needs_longer_replay =
+            self.replayed_lines < self.position && self.replayed_times.is_some_and(is_too_short);
     }
 
     /// Or, with `None`, what the sieve still holds.

@@ -13,13 +13,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stratum_model::Nanos;
-
-use super::reader::{Batch, Reader};
+use super::{
+    listing::Listed,
+    progress::Progress,
+    reader::{Batch, Reader},
+};
 use crate::ingest::{
-    file_identity::{
-        FileObservation, Identified, KnownFile, Transaction, is_touched_since, now, written_at,
-    },
+    file_identity::{FileObservation, KnownFile, now, written_at},
+    kubelet::Container,
     request::Encoder,
     source::Source,
 };
@@ -41,44 +42,43 @@ pub struct Tail {
     pub source: Source,
     /// By which it was last listed. `None` once it has left.
     given: Option<PathBuf>,
+    pub container: Option<Container>,
     reader: Option<Reader>,
     replayed_lines: u64,
     /// So many lines are in requests, and so many are acknowledged.
     pub position: u64,
     pub acknowledged: Rc<Cell<u64>>,
+    /// `None` if anything else has changed since it was saved.
     saved_position: Option<u64>,
     /// All of `source` that can be read is in requests.
     is_finished: bool,
     /// When it last grew or left.
     active_at: Instant,
-    looked_at: Nanos,
     new_time_since: Option<Instant>,
     is_deleted: bool,
-    /// When it was emptied.
-    had_unread_lines: bool,
     /// Another file has its text now, and its place in the load state.
     pub is_succeeded: bool,
 }
 
 impl Tail {
-    pub fn new(file: Identified, given: PathBuf, destination: &str) -> Self {
-        let position = file.known.sent_lines.get(destination).copied();
-        let acknowledged = position.unwrap_or(0);
+    pub fn new(mut known: KnownFile, source: Source, listed: Listed, destination: &str) -> Self {
+        let acknowledged = known.sent_lines.get(destination).copied().unwrap_or(0);
+        let is_finished = acknowledged >= known.text.whole.lines;
+        known.has_unread_text = acknowledged < known.text.whole_lines();
         Self {
-            is_finished: acknowledged >= file.known.text.whole.lines,
-            known: file.known,
-            source: file.source,
-            given: Some(given),
+            is_finished,
+            known,
+            source,
+            container: Container::of_log(&listed.log),
+            given: Some(listed.path),
             reader: None,
             replayed_lines: REPLAYED_LINES_MIN,
             position: acknowledged,
             acknowledged: Rc::new(Cell::new(acknowledged)),
-            saved_position: position,
+            saved_position: Some(acknowledged),
             active_at: Instant::now(),
-            looked_at: now(),
             new_time_since: None,
             is_deleted: false,
-            had_unread_lines: false,
             is_succeeded: false,
         }
     }
@@ -86,7 +86,6 @@ impl Tail {
     /// Notes where the file is `listed`, if it is, and whether it has grown or was emptied. Returns
     /// whether it has just left, or been emptied.
     pub fn look(&mut self, listed: Option<&Path>) -> io::Result<bool> {
-        let last_look = std::mem::replace(&mut self.looked_at, now());
         let metadata = self.source.file.metadata()?;
         let was_deleted = std::mem::replace(&mut self.is_deleted, metadata.nlink() == 0);
         let has_moved = listed != self.given.as_deref();
@@ -94,12 +93,11 @@ impl Tail {
             self.move_to(listed);
         }
         let has_left = listed.is_none() && (has_moved || self.is_deleted != was_deleted);
-        let is_emptied = match self.look_at_text(&metadata, last_look) {
+        let is_emptied = match self.look_at_text(&metadata) {
             Err(error) if Source::is_change(&error) => true,
             outcome => outcome?,
         };
         if has_left || is_emptied {
-            self.had_unread_lines = !self.is_finished && self.has_lines();
             (self.known.left_at, self.known.is_emptied) = (Some(now()), is_emptied);
             (self.active_at, self.saved_position) = (Instant::now(), None);
         }
@@ -120,7 +118,7 @@ impl Tail {
     }
 
     /// Returns whether it was emptied, or fails with a change if so.
-    fn look_at_text(&mut self, metadata: &Metadata, last_look: Nanos) -> io::Result<bool> {
+    fn look_at_text(&mut self, metadata: &Metadata) -> io::Result<bool> {
         let old = &self.source;
         let has_new_time = written_at(metadata) != written_at(&old.metadata);
         let has_new_length = metadata.len() != old.metadata.len();
@@ -135,12 +133,13 @@ impl Tail {
         if seen.has_moved_from(&self.known.seen) {
             return Ok(true);
         }
-        let is_touched =
-            is_touched_since(&new.metadata, last_look) && self.known.text.timed_lines.is_some();
-        let is_harmless = has_room || new.has_room() || is_touched;
         if new.length > old.length {
             (self.active_at, self.is_finished) = (Instant::now(), false);
-        } else if seen.written != written_at(&old.metadata) && !is_harmless {
+            (self.known.has_unread_text, self.saved_position) = (true, None);
+        } else if seen.written != written_at(&old.metadata)
+            && !has_room
+            && self.may_be_rewritten(&new)?
+        {
             let since = self.new_time_since.get_or_insert_with(Instant::now);
             return Ok(since.elapsed() >= WRITING_MAX);
         }
@@ -157,6 +156,17 @@ impl Tail {
             _ => self.reader = None,
         }
         Ok(false)
+    }
+
+    /// Of a file with a new time and its old length, as `touch` and a failed write leave it too.
+    fn may_be_rewritten(&self, new: &Source) -> io::Result<bool> {
+        let text = &self.known.text;
+        Ok(match text.timed_lines {
+            _ if new.has_room() => false,
+            // Writes to a full disk may fail at every poll, which is too often to read the file.
+            Some(_) => !new.is_on_full_disk() && !text.is_start_of(new)?,
+            None => !new.cannot_grow(),
+        })
     }
 
     /// Whether [`Self::read`] has work to do.
@@ -220,8 +230,12 @@ impl Tail {
             reader.finish(batch);
         }
         self.position = reader.position;
+        if is_read && has_lines {
+            (self.known.has_unread_text, self.saved_position) = (false, None);
+        }
         if reader.text().bytes() > self.known.text.whole.bytes {
             self.known.text = reader.text().build();
+            self.known.note_if_timed();
             // An archive that has grown is read once more when it is next identified.
             self.known.seen.length = if self.source.is_packed() {
                 0
@@ -233,7 +247,8 @@ impl Tail {
         outcome
     }
 
-    /// Whether it has gone, and nothing of it is left to do.
+    /// Whether it has gone, and all of it is acknowledged. It need not be saved, which may take the
+    /// room that only closing it frees.
     pub fn is_done(&self) -> bool {
         let has_gone = self.given.is_none() || self.known.is_emptied;
         let is_read = self.is_finished || (self.known.is_emptied && self.reader.is_none());
@@ -241,36 +256,30 @@ impl Tail {
             && is_read
             && self.active_at.elapsed() >= LINGER
             && self.acknowledged.get() == self.position
-            && !self.needs_saving()
     }
 
     /// Whether it was emptied with lines that it had not read, and no copy of it was found.
     pub fn has_lost_lines(&self) -> bool {
-        self.known.is_emptied && !self.is_succeeded && self.had_unread_lines
+        self.known.is_emptied && !self.is_succeeded && self.known.has_unread_text
     }
 
     pub fn needs_saving(&self) -> bool {
         !self.is_succeeded && self.saved_position != Some(self.acknowledged.get())
     }
 
-    /// [`Self::note_saved`] must follow the commit.
-    pub fn save(&mut self, state: &mut Transaction, destination: &str) {
-        let mut known = self.known.clone();
-        // Other processes may have the file too.
-        if let Some(other) = state.files().get(&known.id) {
-            if (other.seen.inode, other.seen.born) != (known.seen.inode, known.seen.born) {
-                self.is_succeeded = true;
-                return;
-            }
-            if other.text.whole.bytes > known.text.whole.bytes {
-                (known.text, known.seen) = (other.text.clone(), other.seen.clone());
-                known.seen.move_to(&self.source.path);
-            }
-            known.is_emptied |= other.is_emptied;
-            known.sent_lines = other.sent_lines.clone();
+    /// What is to be saved of it. [`Self::note_saved`] must follow the commit.
+    pub fn progress(&self) -> Progress {
+        Progress {
+            known: self.known.clone(),
+            acknowledged: self.acknowledged.get(),
         }
-        (known.sent_lines).insert(destination.to_owned(), self.acknowledged.get());
-        state.put(known);
+    }
+
+    #[cfg(test)]
+    pub fn pretend_sent_and_idle(&mut self) {
+        (self.position, self.is_finished) = (self.known.text.whole.lines, true);
+        self.acknowledged.set(self.position);
+        self.active_at -= LINGER;
     }
 
     pub fn note_saved(&mut self) {

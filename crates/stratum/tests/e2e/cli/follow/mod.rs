@@ -2,6 +2,9 @@
 //! and its node are killed. Unless a test says otherwise the lines state no time, so that only what the
 //! follower sees can tell one file from another.
 
+mod evidence;
+mod origins;
+mod refusals;
 mod restarts;
 mod rotation;
 mod sweep;
@@ -48,6 +51,17 @@ impl Shell {
         let rows: Vec<[String; 1]> = serde_json::from_value(self.bed.rows(&sql).await).unwrap();
         rows.concat()
     }
+}
+
+/// Lines of the last hours in whole seconds: text that is timed, and not unique.
+fn dated(count: i64) -> Vec<String> {
+    let start = chrono::Utc::now() - chrono::TimeDelta::hours(3);
+    let time = |n| (start + chrono::TimeDelta::seconds(n)).format("%FT%TZ");
+    Vec::from_iter((0..count).map(|n| format!("{} INFO event {n}", time(n))))
+}
+
+fn text_of(lines: &[String]) -> String {
+    lines.join("\n") + "\n"
 }
 
 /// Asks it to stop, which it does once what it has found is stored.

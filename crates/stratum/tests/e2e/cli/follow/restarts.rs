@@ -163,3 +163,52 @@ async fn thousands_of_lines_of_one_time_keep_their_order_through_a_restart() {
     let sql = "SELECT body FROM logs WHERE service = 'app' ORDER BY time";
     assert!(rig.shell.bed.rows(sql).await == json!(Vec::from_iter(lines.chunks(1))));
 }
+
+#[tokio::test]
+async fn what_was_rotated_is_read_after_a_restart_with_another_key_or_another_pattern() {
+    for change in ["--key=new", "other.log"] {
+        let mut rig = Rig::of(&["app.log"]).await;
+        rig.append("app.log", "1\n");
+        rig.start();
+        rig.expect(&["1"]).await;
+        rig.terminate().await;
+        for (line, name) in [("2\n", "app.log.2"), ("3\n", "app.log.1")] {
+            rig.append("app.log", line);
+            rig.rename("app.log", name);
+        }
+        rig.append("app.log", "4\n");
+        rig.patterns.push(change.into());
+        rig.start();
+        rig.expect(&["1", "2", "3", "4"]).await;
+    }
+}
+
+#[tokio::test]
+async fn what_was_rotated_is_read_though_its_log_is_absent() {
+    let mut rig = Rig::of(&["*.log", "named"]).await;
+    rig.link("far/target", "link.log");
+    rig.start();
+    rig.settle().await;
+    rig.terminate().await;
+    let names = ["job.log.1", "named-20270104", "far/target.1"];
+    for name in names.iter().chain(&["job.txt.1", "far/other.1"]) {
+        rig.append(name, &format!("{name}\n"));
+    }
+    rig.start();
+    rig.expect(&names).await;
+}
+
+#[tokio::test]
+async fn new_lines_do_not_borrow_an_expired_time() {
+    for is_restarted in [true, false] {
+        let mut rig = Rig::following("2020-01-01T04:00:00Z INFO listening\n").await;
+        if is_restarted {
+            rig.terminate().await;
+        }
+        rig.append("app.log", "panic: nil\n\tmain.go:41\n");
+        if is_restarted {
+            rig.start();
+        }
+        rig.expect(&["panic: nil", "\tmain.go:41"]).await;
+    }
+}
