@@ -65,6 +65,15 @@ pub(crate) struct Row {
     pub is_on_a_tick: bool,
 }
 
+impl Row {
+    /// The times under which a try of it may be stored. A parser may correct a sent time within its
+    /// millisecond, and the node that took an earlier try may not have.
+    pub fn times_of_tries(&self) -> [Nanos; 2] {
+        let is_corrected = !self.is_findable && self.clock / MILLISECOND == self.time / MILLISECOND;
+        [self.time, if is_corrected { self.clock } else { self.time }]
+    }
+}
+
 /// Whether the times of a block were read from a clock that advances by ticks. No two lie within a tick
 /// of each other, and either two neighbours have the same, or they lie whole ticks apart, and not
 /// always the same few. Times that are merely evenly spaced do not show that, since a sender that computes its
@@ -112,6 +121,15 @@ pub(crate) fn has_identity(rows: &[Row]) -> bool {
 /// For `rows` that have an identity, and came without a key.
 pub(crate) fn is_certain(rows: &[Row]) -> bool {
     rows.iter().any(|row| row.names_itself) || has_certain_times(rows)
+}
+
+/// Whether a match of a block with these times, in this order, would be certain.
+pub fn are_certain(times: impl IntoIterator<Item = Nanos>) -> bool {
+    let rows = Vec::from_iter(times.into_iter().map(|clock| Row {
+        clock,
+        ..Row::default()
+    }));
+    has_certain_times(&rows) && !shows_ticks(&rows)
 }
 
 pub(crate) fn has_certain_times<'a>(

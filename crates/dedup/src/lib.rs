@@ -38,6 +38,7 @@ mod shard;
 mod stored_rows;
 
 pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, Gap};
+pub use evidence::are_certain;
 pub use file_ids::{FileIds, HeldRows, LatestStamps};
 pub use holds::{HOLD_LIFETIME_MAX, Holds};
 pub use horizon::{Cutoff, IdExpiry, IdHorizon};

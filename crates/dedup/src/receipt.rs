@@ -112,7 +112,8 @@ impl Receipt {
 
     /// Whether the record of `row` is stored. A try that refuses one which states no time has holes.
     pub(crate) fn covers(&self, row: &Row) -> bool {
-        (row.is_stamped && !self.notes.has_holes) || self.ranges().any(|it| it.contains(row.time))
+        let is_stored = |time| self.ranges().any(|it| it.contains(time));
+        (row.is_stamped && !self.notes.has_holes) || row.times_of_tries().into_iter().any(is_stored)
     }
 
     /// Whether it covers every row that `other` does.

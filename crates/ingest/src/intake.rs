@@ -49,6 +49,7 @@ pub struct Intake {
     /// `None` if it is not to be refused for who sent it.
     pub(crate) sender: Option<Sender>,
     is_allowed: Option<ServiceTest>,
+    rejects_forbidden_singly: bool,
     parts: Vec<Rows>,
     memory: Reservation,
     part_bytes: usize,
@@ -65,7 +66,7 @@ pub type Verdict = Result<(), Rejection>;
 pub enum Sent<'a> {
     /// This alone, as for a line of a file.
     Named(String),
-    /// What its sender stated. If that has a time, the row must have the same.
+    /// What its sender stated. If that has a time, the row's must be in the same millisecond.
     Unnamed(Log<'a>),
 }
 
@@ -113,6 +114,7 @@ impl Intake {
             cpu_limit: CpuLimit::for_decoding(),
             sender: None,
             is_allowed: None,
+            rejects_forbidden_singly: false,
             parts: Vec::new(),
             memory,
             part_bytes: 0,
@@ -124,6 +126,43 @@ impl Intake {
     /// A record of any other service then fails the whole request.
     pub fn allow_only(&mut self, services: impl Fn(&str) -> bool + Send + 'static) {
         self.is_allowed = Some(Box::new(services));
+    }
+
+    /// For a sender that cannot take a record out of its request. A log of a service that is not
+    /// allowed is then counted as rejected, and the others are stored.
+    pub fn reject_forbidden_services_singly(&mut self) {
+        self.rejects_forbidden_singly = true;
+    }
+
+    /// Counts such a rejection. It comes before the log has an identity, since a receipt can tell
+    /// only of rejections by time.
+    fn judge_service(&mut self, origin: &Origin) -> Verdict {
+        let test = (self.is_allowed.as_ref()).filter(|_| self.rejects_forbidden_singly);
+        if test.is_some_and(|is_allowed| !is_allowed(&RowsBuilder::service_of(origin))) {
+            self.reject(Rejection::Forbidden);
+            return Err(Rejection::Forbidden);
+        }
+        Ok(())
+    }
+
+    /// What would become of the log if it had that time. Nothing is counted.
+    pub fn foresee(&self, origin: &Origin, log: &Log, time: Nanos) -> Verdict {
+        let Some(time) = stated(time) else {
+            return Ok(());
+        };
+        judge(time, &self.clock)?;
+        let level = || Level::of(log.severity_number, &log.severity_text);
+        match self.is_expired_by_rule(time, origin, level) {
+            true => Err(Rejection::TooOld),
+            false => Ok(()),
+        }
+    }
+
+    /// Memory that stays charged after the request has its answer.
+    pub fn reserve_for_reply(&mut self, bytes: usize) -> Result<Reservation, WriteError> {
+        let held_bytes = self.buffer_bytes + self.row_bytes_charged;
+        resize_blocking(&mut self.memory, held_bytes + bytes)?;
+        Ok(self.memory.split_off(bytes))
     }
 
     /// States how much the decoder's own buffers will hold in all, before they do.
@@ -180,6 +219,9 @@ impl Intake {
         log: &mut Log,
         additions: &Additions,
     ) -> Result<(), WriteError> {
+        if self.judge_service(origin).is_err() {
+            return Ok(());
+        }
         let (time, verdict) = self.begin_log(origin, log, additions.level)?;
         self.identity.add_log(origin, log, time, verdict);
         stratum_dedup::strip_line(log);
@@ -198,6 +240,9 @@ impl Intake {
         origin: &Origin,
         mut row: Log,
     ) -> Result<Verdict, WriteError> {
+        if let verdict @ Err(_) = self.judge_service(origin) {
+            return Ok(verdict);
+        }
         let (time, verdict) = self.begin_log(origin, &row, None)?;
         let sent = match sent {
             Sent::Named(name) => stratum_dedup::named_line(name, row.time),
@@ -325,18 +370,10 @@ impl Intake {
         origin: &Origin,
         level: impl Fn() -> Option<Level>,
     ) -> Verdict {
-        if self.expired.rows.iter().all(|it| it.before <= time) {
+        if !self.is_expired_by_rule(time, origin, &level) {
             return Ok(());
         }
         let (service, level) = (RowsBuilder::service_of(origin), level().map(Level::name));
-        if !self
-            .expired
-            .rows
-            .iter()
-            .any(|it| it.covers(&service, level, time))
-        {
-            return Ok(());
-        }
         self.is_any_expired_by_rule = true;
         let is_too_old = (self.expired.too_old.iter()).any(|it| it.covers(&service, level, time));
         self.rejections.add(match is_too_old {
@@ -344,6 +381,19 @@ impl Intake {
             false => Rejection::AmongDropped,
         });
         Err(Rejection::TooOld)
+    }
+
+    fn is_expired_by_rule(
+        &self,
+        time: Nanos,
+        origin: &Origin,
+        level: impl Fn() -> Option<Level>,
+    ) -> bool {
+        if self.expired.rows.iter().all(|it| it.before <= time) {
+            return false;
+        }
+        let (service, level) = (RowsBuilder::service_of(origin), level().map(Level::name));
+        (self.expired.rows.iter()).any(|it| it.covers(&service, level, time))
     }
 
     fn push(

@@ -246,6 +246,20 @@ impl Reservation {
         self.bytes
     }
 
+    /// Moves up to so many bytes of the share into another, which is given back by itself.
+    pub(crate) fn split_off(&mut self, bytes: usize) -> Self {
+        let bytes = bytes.min(self.bytes);
+        self.bytes -= bytes;
+        Self {
+            budget: self.budget.clone(),
+            used_by_tenant: self.used_by_tenant.clone(),
+            bytes,
+            expected_bytes: 0,
+            is_small: false,
+            refusal_if_large: None,
+        }
+    }
+
     /// The most that one request can ever be given.
     pub(crate) fn bytes_max(&self) -> usize {
         self.budget.peak_bytes_max.saturating_sub(REQUEST_BYTES_MIN)

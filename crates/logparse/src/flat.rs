@@ -153,6 +153,21 @@ impl Flat {
     }
 }
 
+/// Renames each of the `members` whose key `is_taken` by something outside them, as if it came
+/// a second time.
+pub fn rename_taken_keys(members: &mut [(String, Value)], is_taken: impl Fn(&str, &Value) -> bool) {
+    let mut own: Option<HashSet<String>> = None;
+    for place in 0..members.len() {
+        let (key, value) = &members[place];
+        if is_taken(key, value) {
+            let own = own.get_or_insert_with(|| members.iter().map(|it| it.0.clone()).collect());
+            let mut names = (2u64..).map(|count| format!("{key}_{count}"));
+            let free = names.find(|it| !is_taken(it, value) && own.insert(it.clone()));
+            members[place].0 = free.expect("only so many keys are taken");
+        }
+    }
+}
+
 /// The second `user.id` becomes `user.id_2`, since the server keeps one value for a key.
 pub fn with_distinct_keys(mut members: Vec<(String, Value)>) -> Vec<(String, Value)> {
     let is_repeated = |at: usize| members[..at].iter().any(|it| it.0 == members[at].0);

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 use stratum_model::Level;
 
-use crate::level;
+use crate::{level, syslog};
 
 /// The Common Log Format, perhaps after a virtual host, and with a referrer and a user agent.
 static ACCESS: LazyLock<Regex> = LazyLock::new(|| {
@@ -35,19 +35,6 @@ const ACCESS_KEYS: [&str; 9] = [
     "user_agent.original",
 ];
 
-/// RFC 5424's header, and RFC 3164's. Only a priority or syslog's own form of time tells that from a sentence.
-static SYSLOG: LazyLock<[Regex; 2]> = LazyLock::new(|| {
-    let time = r"[A-Z][a-z]{2} [ \d]\d \d\d:\d\d:\d\d";
-    [
-        r"^<\d{1,3}>1 \S+ (\S+) (\S+) (\S+) ".to_owned(),
-        format!(
-            r"^(?:(?:<\d{{1,3}}>)?{time}|<\d{{1,3}}>\S+) ([\w.:-]+) ([\w./-]+)(?:\[(\d+)\])?: "
-        ),
-    ]
-    .map(|it| Regex::new(&it).expect("the pattern is valid"))
-});
-const SYSLOG_KEYS: [&str; 3] = ["syslog.hostname", "syslog.appname", "syslog.procid"];
-
 /// The twelfth column, between a transaction's id and an SQLSTATE.
 static POSTGRES_CSV: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r#"^[^,]+,(?:(?:"(?:[^"]|"")*"|[^,"]*),){9}\d+,([A-Z0-9]+),[0-9A-Z]{5},"#;
@@ -56,20 +43,16 @@ static POSTGRES_CSV: LazyLock<Regex> = LazyLock::new(|| {
 
 /// A dash stands for a field that is empty.
 pub fn fields(line: &str) -> impl Iterator<Item = (&'static str, &str)> {
-    let access = || line.contains("] \"").then(|| ACCESS.captures(line))?;
-    let may_be_syslog = line.starts_with(|it: char| it == '<' || it.is_ascii_uppercase());
-    let syslog = || {
-        SYSLOG
-            .iter()
-            .filter(|_| may_be_syslog)
-            .find_map(|it| it.captures(line))
-    };
-    let found =
-        (access().map(|it| (&ACCESS_KEYS[..], it))).or_else(|| Some((&SYSLOG_KEYS[..], syslog()?)));
-    let fields = found.into_iter().flat_map(|(keys, groups)| {
-        let numbered = keys.iter().zip(1..);
+    let access = line
+        .contains("] \"")
+        .then(|| ACCESS.captures(line))
+        .flatten();
+    let header = access.is_none().then(|| syslog::Header::of(line)).flatten();
+    let fields = access.into_iter().flat_map(|groups| {
+        let numbered = ACCESS_KEYS.iter().zip(1..);
         numbered.filter_map(move |(key, number)| Some((*key, groups.get(number)?.as_str())))
     });
+    let fields = fields.chain(header.into_iter().flat_map(syslog::Header::fields));
     fields.filter(|it| !["", "-"].contains(&it.1))
 }
 

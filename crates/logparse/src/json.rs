@@ -140,6 +140,15 @@ pub struct Content {
 }
 
 impl Content {
+    /// Of a line that says only where it came from.
+    pub fn of_source(service: Option<String>, host: Option<String>) -> Self {
+        Self {
+            service,
+            host,
+            ..Self::default()
+        }
+    }
+
     /// Leaves out the member that states the time, if it says no more than the row's `time`.
     pub fn settle_time(&mut self, time: Option<Nanos>) {
         if let Some((place, stated)) = self.exact_time.take()

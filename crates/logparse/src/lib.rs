@@ -32,6 +32,7 @@ mod repair;
 mod repeated_hour;
 mod splitter;
 mod stamp;
+mod syslog;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -39,7 +40,7 @@ mod time_zone;
 mod zone;
 
 pub use self::{
-    flat::scalar as json_scalar,
+    flat::{rename_taken_keys, scalar as json_scalar},
     json::Content,
     layout::Sequel,
     limits::LINE_BYTES_MAX,

@@ -4,13 +4,16 @@ use serde_json::Value;
 use stratum_model::{Level, Nanos};
 
 use crate::{
-    containers, header,
+    containers,
+    fields::without_colours,
+    header,
     json::{Content, Objects},
     layout::Offer,
     limits::LINE_BYTES_MAX,
     pairs,
     record::Record,
     stamp::Calendar,
+    syslog,
     time_zone::TimeZone,
 };
 
@@ -34,6 +37,22 @@ impl LineReader {
             return (offer, content);
         }
         let mut offer = header::read(line, calendar);
+        if line.starts_with(['<', '\x1b'])
+            && let line = without_colours(line)
+            && line.starts_with('<')
+            && let Some(syslog::Header { text, .. }) = syslog::Header::of(&line)
+        {
+            let mut content = pairs::read(&line[..line.len() - text.len()], calendar);
+            let (inner_offer, inner, _) = self.read_inner(text, calendar);
+            // A program's output has one priority, whatever it says.
+            if inner_offer.certain_level().is_some() {
+                offer.levels = inner_offer.levels;
+                offer.prefers_second_level = inner_offer.prefers_second_level;
+            }
+            offer.time = offer.time.or(inner_offer.time);
+            content.add(inner);
+            return (offer, content);
+        }
         let Some((stream, wrapped)) = containers::within_cri(line) else {
             return (offer, pairs::read(line, calendar));
         };
@@ -45,6 +64,18 @@ impl LineReader {
         (offer, content)
     }
 
+    /// What a program's `line` within another says, and whether it is JSON.
+    fn read_inner(&mut self, line: &str, calendar: Calendar) -> (Offer, Content, bool) {
+        match self.objects.read(line, calendar) {
+            Some((offer, content)) => (offer, content, true),
+            None => (
+                header::read(line, calendar),
+                pairs::read(line, calendar),
+                false,
+            ),
+        }
+    }
+
     /// A container's runtime states the time, and the program's `line` all else.
     fn read_wrapped(
         &mut self,
@@ -53,10 +84,7 @@ impl LineReader {
         content: &mut Content,
         calendar: Calendar,
     ) {
-        let object = self.objects.read(line, calendar);
-        let is_object = object.is_some();
-        let (inner_offer, inner) =
-            object.unwrap_or_else(|| (header::read(line, calendar), pairs::read(line, calendar)));
+        let (inner_offer, inner, is_object) = self.read_inner(line, calendar);
         if offer.levels[0].is_none() || (is_object && !content.wraps_a_line) {
             offer.levels = inner_offer.levels;
             offer.prefers_second_level = inner_offer.prefers_second_level;
@@ -88,6 +116,24 @@ impl Message {
                 Content::default()
             },
         ))
+    }
+
+    /// As [`Self::read`], but the program and the host of a header are the service and the host.
+    pub fn read_syslog(text: &str, calendar: Calendar) -> Self {
+        let mut message = Self::read(text, calendar);
+        let content = &mut message.content;
+        for (key, stated) in syslog::Header::of(text)
+            .into_iter()
+            .flat_map(syslog::Header::fields)
+        {
+            match key {
+                syslog::PROGRAM_KEY => content.service = Some(stated.into()),
+                syslog::HOST_KEY => content.host = Some(stated.into()),
+                _ => continue,
+            }
+            content.attributes.retain(|it| it.0 != key);
+        }
+        message
     }
 
     /// A shipper's JSON object, whose message is a line that may state what the object does not. `None` if

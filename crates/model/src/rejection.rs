@@ -14,10 +14,12 @@ pub enum Rejection {
     Unreadable,
     /// It is within the retention, but that was shorter once, and records as new were dropped.
     AmongDropped,
+    /// Its writer is limited to other services, and could not be told so by a refusal of the request.
+    Forbidden,
 }
 
 impl Rejection {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::TooOld,
         Self::TooNew,
         Self::TooLarge,
@@ -25,12 +27,14 @@ impl Rejection {
         Self::EqualIsStored,
         Self::Unreadable,
         Self::AmongDropped,
+        Self::Forbidden,
     ];
 
     pub fn reason(self) -> &'static str {
         match self {
             Self::TooOld => "older than the retention",
             Self::AmongDropped => "older than records that a shorter retention dropped for good",
+            Self::Forbidden => "of a service that the key may not write",
             Self::TooNew => "over a day in the future",
             Self::TooLarge => "over 1 MiB in size",
             Self::InvalidIds => "without valid trace and span ids",

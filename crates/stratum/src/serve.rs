@@ -146,17 +146,8 @@ impl Server {
             listeners.spawn(serving);
         }
         listeners.close();
-        let mut syslog = None;
-        if let Some(address) = flags.syslog {
-            let port = listen("--syslog", address)?;
-            let input =
-                Syslog::new(node.clone(), flags.syslog_key.as_deref()).context("--syslog-key")?;
-            syslog = Some(tokio::spawn(input.serve(
-                port,
-                self.memory_bytes,
-                leaving.clone(),
-            )));
-        }
+        let syslog =
+            Syslog::new(node.clone(), flags.syslog_key.as_deref()).context("--syslog-key")?;
 
         let Some(running) = leaving
             .run_until_cancelled(self.take_up_roles(&node, peer))
@@ -165,6 +156,9 @@ impl Server {
         else {
             return Ok(());
         };
+        // Not sooner: a sender takes an open port for a promise, and only from here is that kept.
+        let syslog = (flags.syslog.map(|it| listen("--syslog", it)).transpose()?)
+            .map(|port| tokio::spawn(syslog.serve(port, self.memory_bytes, leaving.clone())));
         let ready = leaving
             .run_until_cancelled(running.catalog.ready_or_unusable())
             .await;

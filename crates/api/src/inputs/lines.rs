@@ -10,13 +10,14 @@ use axum::{
 use http::HeaderMap;
 use schemars::JsonSchema;
 use serde::Serialize;
+use stratum_dedup::are_certain;
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Calendar, Parser, Sequel, Splitter, pieces};
+use stratum_logparse::{Calendar, Message, Parser, Sequel, Splitter, pieces, text_of_bytes};
 use stratum_model::{Log, Signal};
 
 use super::{
     export::{self, ACK, Packing},
-    names::LineNames,
+    names::{LineNames, sample_of},
     parsing::{IN_UTC, Writer},
 };
 use crate::{AppState, access::Principal, failure::Failure, openapi::Operation};
@@ -27,7 +28,7 @@ const PARSED_BYTES_MAX: usize = 256 << 10;
 /// What became of the lines.
 #[derive(Serialize, JsonSchema)]
 struct LinesStored {
-    /// Now, or by an earlier try under the same `Idempotency-Key`.
+    /// Now, or by an earlier try.
     stored: u32,
     /// These can never be stored.
     rejected: u32,
@@ -36,12 +37,16 @@ struct LinesStored {
     reason: Option<String>,
     /// Stored lines that may state a time which was not read.
     unread_times: u64,
+    /// `UTC`, if a time stated no zone and the request gave none either.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    assumed_zone: Option<&'static str>,
 }
 
 struct Parameters {
     service: Option<String>,
     host: Option<String>,
     calendar: Calendar,
+    has_zone: bool,
 }
 
 pub fn about(it: &mut Operation) {
@@ -60,7 +65,7 @@ pub fn about(it: &mut Operation) {
         .header("Content-Encoding", "`gzip` or `zstd`.")
         .header(
             "Idempotency-Key",
-            "Lets a retry be known. Without it, every line is new.",
+            "Lets a retry be known, whatever its times.",
         )
         .takes_text("text/plain", "ERROR timeout from the bank shard=3\n")
         .gives::<LinesStored>();
@@ -77,19 +82,20 @@ pub async fn handle(
     let input = Parameters::of(&query).and_then(|parameters| {
         let age_max = node.ingester()?.age_max().unwrap_or(Duration::MAX);
         let decoder = move |text: bytes::Bytes, intake: &mut Intake| {
-            let names = has_key.then(|| LineNames::of(&query, &text));
+            let is_known = has_key || has_certain_times(&text, parameters.calendar);
+            let names = is_known.then(|| LineNames::of(&query, &text));
             decode(&text, &parameters, names, age_max, intake)
         };
         Ok((Packing::of_http(&head.headers)?, decoder))
     });
     match export::export(&node, principal, Signal::Logs, input, &head, body).await {
-        Ok((ack, (lines, unread_times))) => {
+        Ok((ack, read)) => {
             let rejections = ack.rejections();
             let reply = LinesStored {
-                stored: lines - rejections.total(),
+                stored: read.stored - rejections.total(),
                 rejected: rejections.total(),
                 reason: (rejections.total() > 0).then(|| rejections.to_string()),
-                unread_times,
+                ..read
             };
             (ACK, Json(reply)).into_response()
         }
@@ -107,6 +113,7 @@ impl Parameters {
             service: None,
             host: None,
             calendar: IN_UTC,
+            has_zone: false,
         };
         for (name, value) in url::form_urlencoded::parse(query.as_bytes()) {
             match &*name {
@@ -115,6 +122,7 @@ impl Parameters {
                 "host" => parameters.host = Some(value.into()),
                 // An offset's `+` is a space in a URL.
                 "zone" => {
+                    parameters.has_zone = true;
                     parameters.calendar.zone =
                         (value.replace(' ', "+").parse()).map_err(Failure::invalid)?
                 }
@@ -133,19 +141,25 @@ impl Parameters {
     }
 }
 
-/// Returns how many records there are, and how many of them have unread times.
+/// Returns the reply as it is if no line is rejected.
 fn decode(
     text: &[u8],
     parameters: &Parameters,
     names: Option<LineNames>,
     age_max: Duration,
     intake: &mut Intake,
-) -> Result<(u32, u64), WriteError> {
+) -> Result<LinesStored, WriteError> {
     if matches!(text, [0x1f, 0x8b, 8, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..]) {
         let message = "it is compressed, so give Content-Encoding: gzip or zstd";
         return Err(WriteError::Malformed(message.into()));
     }
-    if matches!(text, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) {
+    if matches!(
+        text,
+        [0xff, 0xfe, ..]
+            | [0xfe, 0xff, ..]
+            | [1..=255, 0, 1..=255, 0, 1..=255, 0, ..]
+            | [0, 1..=255, 0, 1..=255, 0, 1..=255, ..]
+    ) {
         let message = "it is UTF-16, so convert it to UTF-8";
         return Err(WriteError::Malformed(message.into()));
     }
@@ -153,7 +167,7 @@ fn decode(
     let mut parser = Parser::new(parameters.calendar, age_max);
     // The node keeps the order of equal times, across requests too.
     parser.spreads_equal_times = false;
-    let mut store = |parser: &mut Parser<(usize, Option<usize>)>, sequel| {
+    let mut store = |parser: &mut Parser<Place>, sequel| {
         for mut record in parser.take(sequel) {
             let content = &mut record.content;
             content.service = content
@@ -173,8 +187,8 @@ fn decode(
         }
         Ok::<_, WriteError>(())
     };
-    let (mut splitter, mut waiting_bytes, mut outcome) = (Splitter::default(), 0, Ok(()));
-    let mut parse = |text: &[u8], tag| {
+    let (mut waiting_bytes, mut outcome) = (0, Ok(()));
+    split(text, |text, tag| {
         if outcome.is_err() {
             return;
         }
@@ -183,12 +197,36 @@ fn decode(
             outcome = store(&mut parser, Sequel::Lines);
             waiting_bytes = parser.bytes();
         }
-    };
-    for (number, piece) in pieces(text).enumerate() {
-        splitter.push(piece, |end| (number, end), &mut parse);
-    }
-    splitter.finish(parse);
+    });
     outcome?;
     store(&mut parser, Sequel::End)?;
-    Ok((count, parser.unread_times()))
+    let is_assumed = parser.last_local_time().is_some() && !parameters.has_zone;
+    Ok(LinesStored {
+        stored: count,
+        rejected: 0,
+        reason: None,
+        unread_times: parser.unread_times(),
+        assumed_zone: is_assumed.then_some("UTC"),
+    })
+}
+
+/// Only a time that a line states by itself counts. One that the frames of a stack trace borrow would
+/// pass for the sign of a coarse clock.
+fn has_certain_times(text: &[u8], calendar: Calendar) -> bool {
+    let mut times = Vec::new();
+    split(sample_of(text), |line, _| {
+        times.extend(Message::read(&text_of_bytes(line), calendar).time);
+    });
+    are_certain(times)
+}
+
+/// The number of a record's line, and where it ends there if that has several.
+type Place = (usize, Option<usize>);
+
+fn split(text: &[u8], mut take: impl FnMut(&[u8], Place)) {
+    let mut splitter = Splitter::default();
+    for (number, piece) in pieces(text).enumerate() {
+        splitter.push(piece, |end| (number, end), &mut take);
+    }
+    splitter.finish(take);
 }

@@ -7,7 +7,16 @@
 use sha2::{Digest, Sha256};
 use stratum_model::{Nanos, SECOND};
 
-/// Of the lines of a request that has an idempotency key. Ids cover the key already.
+/// So much of a request is parsed twice, to see whether its times are certain.
+const SAMPLE_BYTES: usize = 256 << 10;
+
+/// The start of a body.
+pub fn sample_of(body: &[u8]) -> &[u8] {
+    &body[..body.len().min(SAMPLE_BYTES)]
+}
+
+/// Of the lines of a request that has an idempotency key, or times so fine that an equal request is
+/// its retry. Ids cover the key already.
 pub struct LineNames(String);
 
 impl LineNames {

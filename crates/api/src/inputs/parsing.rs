@@ -6,12 +6,13 @@
 //! Invariant: either way a record's identity comes from what was sent, and from nothing that the parser
 //! made of it. So a retry is known by a node whose parser reads it otherwise.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::HashMap, time::Duration};
 
+use chrono::{DateTime, SecondsFormat};
 use http::HeaderMap;
 use stratum_ingest::{Additions, Intake, Sent, Verdict, WriteError, bytes_as_text};
-use stratum_logparse::{Calendar, Message, Record, TimeZone, value_of};
-use stratum_model::{Attributes, Log, Origin, Value};
+use stratum_logparse::{Calendar, Message, Record, TimeZone, rename_taken_keys, value_of};
+use stratum_model::{Attributes, Log, MINUTE, Nanos, Origin, Value};
 
 use super::export::header;
 
@@ -27,8 +28,47 @@ pub fn is_wanted(headers: &HeaderMap) -> bool {
     !header(headers, "stratum-parse").eq_ignore_ascii_case("off")
 }
 
+/// For a log whose `stated` time the store would refuse. That becomes an attribute.
+pub fn set_time_aside(stated: Nanos, log: &mut Log) {
+    // OTLP's times are unsigned.
+    let time = DateTime::UNIX_EPOCH + Duration::from_nanos(stated as u64);
+    let text = Value::Text(time.to_rfc3339_opts(SecondsFormat::Nanos, true).into());
+    log.attributes
+        .insert(0, ("stratum.stated_time".into(), text));
+    log.time = 0;
+}
+
+/// What a sender states around its lines, such as its resource, as texts by their keys.
+#[derive(Default)]
+pub struct Stated(HashMap<String, String>);
+
+impl Stated {
+    pub fn of(pairs: &Attributes) -> Self {
+        Self(
+            pairs
+                .iter()
+                .map(|(key, value)| (key.to_string(), value.to_text()))
+                .collect(),
+        )
+    }
+
+    /// Renames the `parsed` fields for whose keys another value is stated, which they would hide.
+    pub fn outrank(&self, parsed: &mut [(String, serde_json::Value)]) {
+        let differs = |stated: &String, value: &serde_json::Value| {
+            *stated != value_of(value.clone()).to_text()
+        };
+        rename_taken_keys(parsed, |key, value| {
+            self.0.get(key).is_some_and(|it| differs(it, value))
+        });
+    }
+
+    pub fn has(&self, key: &str) -> bool {
+        self.0.contains_key(key)
+    }
+}
+
 /// A log that states no level comes from a shipper that has not read it.
-pub fn additions(log: &Log) -> Additions<'static> {
+pub fn additions<'r>(log: &Log, resource: impl FnOnce() -> &'r Stated) -> Additions<'static> {
     let text: Cow<str> = match &log.body {
         _ if log.severity_number != 0 || !log.severity_text.is_empty() => {
             return Additions::default();
@@ -47,11 +87,14 @@ pub fn additions(log: &Log) -> Additions<'static> {
     content.settle_time(time);
     // The resource is the sender's, so these are attributes like the others.
     let names = [("service", content.service), ("host", content.host)];
-    let names =
-        (names.into_iter()).filter_map(|(key, name)| Some((key.into(), Value::Text(name?.into()))));
+    let names = (names.into_iter()).filter_map(|(key, name)| Some((key.into(), name?.into())));
+    content.attributes.extend(names);
+    if !content.attributes.is_empty() {
+        resource().outrank(&mut content.attributes);
+    }
     Additions {
         level,
-        attributes: attributes_of(content.attributes).chain(names).collect(),
+        attributes: attributes_of(content.attributes).collect(),
         trace_id: content.trace_id,
         span_id: content.span_id,
     }
@@ -72,6 +115,8 @@ pub struct Writer<'i> {
     /// The source with the last row's service and host.
     origin: Origin<'static>,
     names: Option<[Option<String>; 2]>,
+    /// A time that the store would refuse, now or in a minute, gives way to that of arrival.
+    pub stamps_refused_times: bool,
 }
 
 impl<'i> Writer<'i> {
@@ -82,6 +127,7 @@ impl<'i> Writer<'i> {
             source: Origin::default(),
             origin: Origin::default(),
             names: None,
+            stamps_refused_times: false,
         }
     }
 
@@ -107,7 +153,7 @@ impl<'i> Writer<'i> {
             self.names = Some(names);
             self.intake.change_resource_of_rows();
         }
-        let row = Log {
+        let mut row = Log {
             time: record.time.unwrap_or(0),
             severity_text: content.level_text.unwrap_or_default().into(),
             body: Value::Text(record.body.into()),
@@ -116,6 +162,13 @@ impl<'i> Writer<'i> {
             span_id: content.span_id,
             ..Log::default()
         };
+        let is_refused = |time| self.intake.foresee(&self.origin, &row, time).is_err();
+        if self.stamps_refused_times
+            && row.time != 0
+            && (is_refused(row.time) || is_refused(row.time - MINUTE))
+        {
+            set_time_aside(row.time, &mut row);
+        }
         (self.intake).push_rewritten_log((&self.source, sent), &self.origin, row)
     }
 }

@@ -1,13 +1,15 @@
 //! OTLP's part in a write: its two encodings, and its reply.
 
+use std::cell::OnceCell;
+
 use bytes::Bytes;
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use opentelemetry_proto::tonic::collector::logs::v1::{
     ExportLogsPartialSuccess, ExportLogsServiceResponse,
 };
 use prost::Message;
 use stratum_ingest::{Ack, Additions, Intake, WriteError};
-use stratum_model::Signal;
+use stratum_model::{Log, Origin, Rejection, Signal};
 
 use super::{
     json, json_salvage,
@@ -16,12 +18,33 @@ use super::{
 };
 use crate::{
     failure::Failure,
-    inputs::{export::Decoder, mended_bytes, parsing},
+    inputs::{
+        export::{Decoder, header},
+        mended_bytes, parsing,
+    },
 };
 
 /// Of one request. Any further logs are stored as they came, so that parsing cannot take a request past its
 /// limit of processor time.
 const PARSED_LOGS_MAX: u32 = 200_000;
+
+/// What a request's headers ask for.
+#[derive(Clone, Copy)]
+pub struct Options {
+    pub parses: bool,
+    /// For a forwarder, which has acknowledged its logs and could only drop one that is rejected.
+    stamps_future_logs: bool,
+}
+
+impl Options {
+    pub fn of(headers: &HeaderMap) -> Self {
+        Self {
+            parses: parsing::is_wanted(headers),
+            stamps_future_logs: header(headers, "stratum-future-logs")
+                .eq_ignore_ascii_case("stamp"),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
@@ -32,14 +55,18 @@ pub enum Encoding {
 /// A request's ack, and the warning for its sender, if a field was skipped.
 pub type Stored = (Ack, Option<String>);
 
-pub fn decoder(signal: Signal, encoding: Encoding, parses: bool) -> impl Decoder<Option<String>> {
-    move |request, intake: &mut Intake| decode(signal, encoding, parses, request, intake)
+pub fn decoder(
+    signal: Signal,
+    encoding: Encoding,
+    options: Options,
+) -> impl Decoder<Option<String>> {
+    move |request, intake: &mut Intake| decode(signal, encoding, options, request, intake)
 }
 
 fn decode(
     signal: Signal,
     encoding: Encoding,
-    parses: bool,
+    options: Options,
     mut request: Bytes,
     intake: &mut Intake,
 ) -> Result<Option<String>, WriteError> {
@@ -57,26 +84,46 @@ fn decode(
         (request, skipped_in_json) = (converted.into(), skipped);
     }
     intake.hold_buffers(request.len())?;
-    let mut logs = 0;
+    let (mut logs, mut resource) = (0, OnceCell::new());
     protobuf::decode(signal, &request, |decoded| {
         match decoded {
             Decoded::NewOrigin => intake.change_origin(),
             Decoded::Log(origin, log) => {
                 logs += 1;
-                let additions = match parses && logs <= PARSED_LOGS_MAX {
-                    true => parsing::additions(log),
+                if options.stamps_future_logs {
+                    stamp_if_too_new(origin, log, intake);
+                }
+                let resource = || resource.get_or_init(|| parsing::Stated::of(&origin.resource));
+                let additions = match options.parses && logs <= PARSED_LOGS_MAX {
+                    true => parsing::additions(log, resource),
                     false => Additions::default(),
                 };
                 intake.push_parsed_log(origin, log, &additions)?
             }
             Decoded::Span(origin, span) => intake.push_span(origin, span)?,
-            Decoded::EndOfBlock => intake.end_block(),
+            Decoded::EndOfBlock => {
+                resource.take();
+                intake.end_block();
+            }
             Decoded::Rejected(rejection) => intake.reject(rejection),
         }
         Ok(())
     })?;
     let warning = skipped::warning(signal, &request, skipped_in_json)?;
     Ok((first_mistake.into_iter().chain(warning)).reduce(|first, second| first + "; " + &second))
+}
+
+/// Leaves it its observed time, if the store takes that, and otherwise none.
+fn stamp_if_too_new(origin: &Origin, log: &mut Log, intake: &Intake) {
+    let stated = match log.time {
+        0 => log.observed_time.unwrap_or(0),
+        time => time,
+    };
+    if intake.foresee(origin, log, stated) == Err(Rejection::TooNew) {
+        parsing::set_time_aside(stated, log);
+        log.observed_time =
+            (log.observed_time).filter(|it| intake.foresee(origin, log, *it).is_ok());
+    }
 }
 
 fn salvage(

@@ -32,7 +32,6 @@ use crate::{
     inputs::{
         compression::Compression,
         export::{self, Packing},
-        parsing,
     },
 };
 
@@ -55,7 +54,7 @@ pub async fn call(
     let decoder = decode::decoder(
         signal,
         Encoding::Protobuf,
-        parsing::is_wanted(&head.headers),
+        decode::Options::of(&head.headers),
     );
     let input = compression.map(|compression| {
         (

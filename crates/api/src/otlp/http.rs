@@ -17,10 +17,7 @@ use crate::{
     AppState,
     access::Principal,
     failure::Failure,
-    inputs::{
-        export::{self, ACK, Packing},
-        parsing,
-    },
+    inputs::export::{self, ACK, Packing},
     openapi::Operation,
 };
 
@@ -89,6 +86,10 @@ fn about(it: &mut Operation, example: Value) {
             "Stratum-Parse",
             "`off` stores logs that state no level as they are.",
         )
+        .header(
+            "Stratum-Future-Logs",
+            "`stamp` stores a log that is over a day ahead at its time of arrival.",
+        )
         .takes::<Map<String, Value>>(example)
         .gives::<Exported>()
         .fails_with::<OtlpFailure>()
@@ -103,12 +104,13 @@ pub async fn handle(
 ) -> Response {
     let (head, body) = request.into_parts();
     let encoding = encoding(&head.headers);
+    let mut options = decode::Options::of(&head.headers);
     // The loader has parsed its lines.
-    let parses = parsing::is_wanted(&head.headers) && head.uri.path() != LINES_PATH;
+    options.parses &= head.uri.path() != LINES_PATH;
     let input = encoding.clone().and_then(|encoding| {
         Ok((
             Packing::of_http(&head.headers)?,
-            decode::decoder(signal, encoding, parses),
+            decode::decoder(signal, encoding, options),
         ))
     });
     let answer = export::export(&node, principal, signal, input, &head, body).await;

@@ -5,14 +5,16 @@
 
 use std::{
     borrow::Cow,
-    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
+    collections::{BTreeMap, HashMap, HashSet, hash_map},
 };
 
 use chrono::DateTime;
+use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::{Value as Json, value::RawValue};
+use stratum_dedup::are_certain;
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Content, Message};
+use stratum_logparse::{Calendar, Content, Message};
 use stratum_model::{Log, Nanos, Rejection, Value};
 
 use crate::inputs::{
@@ -91,7 +93,17 @@ impl Fault {
     }
 }
 
-/// `names` are for the documents without an `_id`, if the request has an idempotency key.
+/// An action, and its document.
+struct Entry<'b> {
+    /// Of the action's line, from 1.
+    number: usize,
+    action: Action,
+    index: Option<String>,
+    id: Option<String>,
+    document: &'b [u8],
+}
+
+/// `names` are for the documents without an `_id`, if an equal request is certain to be a retry.
 pub fn decode(
     body: &[u8],
     default_index: &str,
@@ -99,62 +111,87 @@ pub fn decode(
     intake: &mut Intake,
 ) -> Result<Vec<Item>, WriteError> {
     let (mut writer, mut items) = (Writer::new(intake), Vec::new());
-    // rsyslog adds a batch to its request again at each try.
+    // A document that comes twice under its `_id` is one, as in Elasticsearch.
     let mut named: HashMap<[u8; 12], Option<Fault>> = HashMap::new();
-    let mut lines = (1..).zip(body.split(|it| *it == b'\n'));
-    while let Some((number, line)) = lines.find(|it| !it.1.trim_ascii().is_empty()) {
+    for entry in entries(body) {
         if items.len() == ITEMS_MAX {
             return Err(WriteError::TooLarge(format!(
                 "it has over {ITEMS_MAX} actions"
             )));
         }
-        let malformed = |what| WriteError::Malformed(format!("line {number} {what}"));
-        let (action, target) =
-            read_action(line).ok_or_else(|| malformed(r#"is no action such as {"create":{}}"#))?;
-        let document = match action {
-            Action::Delete => &[][..],
-            _ => {
-                lines
-                    .next()
-                    .ok_or_else(|| malformed("has no document after it"))?
-                    .1
-            }
-        };
-        let fault = match action {
-            Action::Update | Action::Delete => {
+        let Entry {
+            number,
+            action,
+            index,
+            id,
+            document,
+        } = entry?;
+        let index = index.as_deref().unwrap_or(default_index);
+        let fault = match (action, id) {
+            (Action::Update | Action::Delete, _) => {
                 writer.intake().reject(Rejection::Unreadable);
                 Some(Fault::ChangesALog)
             }
-            Action::Index | Action::Create => {
-                let index = target.index.as_deref().unwrap_or(default_index);
-                let id = target
-                    .id
-                    .map(|it| it.as_str().map_or_else(|| it.to_string(), str::to_owned));
-                match id.filter(|it| !it.is_empty()) {
-                    Some(id) => {
-                        let hash = names::hash_of_document(index, &id, document);
-                        match named.entry(hash) {
-                            Entry::Occupied(before) => *before.get(),
-                            Entry::Vacant(new) => *new.insert(store(
-                                &mut writer,
-                                index,
-                                Name::Id(id, hash),
-                                document,
-                            )?),
-                        }
-                    }
-                    None => {
-                        let name = names
-                            .as_ref()
-                            .map_or(Name::None, |it| Name::OfLine(it.of_line(number)));
-                        store(&mut writer, index, name, document)?
+            (_, Some(id)) => {
+                let hash = names::hash_of_document(index, &id, document);
+                match named.entry(hash) {
+                    hash_map::Entry::Occupied(before) => *before.get(),
+                    hash_map::Entry::Vacant(new) => {
+                        *new.insert(store(&mut writer, index, Name::Id(id, hash), document)?)
                     }
                 }
+            }
+            (_, None) => {
+                let name = names
+                    .as_ref()
+                    .map_or(Name::None, |it| Name::OfLine(it.of_line(number)));
+                store(&mut writer, index, name, document)?
             }
         };
         items.push(Item { action, fault });
     }
     Ok(items)
+}
+
+/// Whether the first documents without an `_id` have certain times in a form that only the parser
+/// reads. A request whose [`stated_time`]s are certain is known by those, and must stay so.
+pub fn has_certain_times_only_once_parsed(body: &[u8]) -> bool {
+    let documents = |body| {
+        let entries = entries(body).take(ITEMS_MAX).map_while(Result::ok);
+        let unnamed = entries.filter(|it| it.id.is_none() && it.document.len() <= RECORD_BYTES_MAX);
+        unnamed.map(|it| String::from_utf8_lossy(it.document.trim_ascii()))
+    };
+    let time =
+        |text: Cow<str>| stated_time(&text).or_else(|| Message::read_document(&text, IN_UTC)?.time);
+    let sample = names::sample_of(body);
+    documents(sample).any(|it| stated_time(&it).is_none())
+        && are_certain(documents(sample).filter_map(time))
+        && !are_certain(documents(body).filter_map(|it| stated_time(&it)))
+}
+
+fn entries(body: &[u8]) -> impl Iterator<Item = Result<Entry<'_>, WriteError>> {
+    let lines = (1..).zip(body.split(|it| *it == b'\n'));
+    lines.batching(|lines| {
+        let (number, line) = lines.find(|it| !it.1.trim_ascii().is_empty())?;
+        let malformed = |what| Some(Err(WriteError::Malformed(format!("line {number} {what}"))));
+        let Some((action, Target { index, id })) = read_action(line) else {
+            return malformed(r#"is no action such as {"create":{}}"#);
+        };
+        let document = match action {
+            Action::Delete => &[][..],
+            _ if let Some((_, document)) = lines.next() => document,
+            _ => return malformed("has no document after it"),
+        };
+        let id = id.map(|it| it.as_str().map_or_else(|| it.to_string(), str::to_owned));
+        let id = id.filter(|it| !it.is_empty());
+        Some(Ok(Entry {
+            number,
+            action,
+            index,
+            id,
+            document,
+        }))
+    })
 }
 
 fn read_action(line: &[u8]) -> Option<(Action, Target)> {
@@ -174,14 +211,18 @@ fn store(
         return Ok(Some(Fault::Rejected(Rejection::TooLarge)));
     }
     let text = String::from_utf8_lossy(document.trim_ascii());
-    let Some(message) = Message::read_document(&text, IN_UTC) else {
+    let Some(message) = read_document(&text) else {
         writer.intake().reject(Rejection::Unreadable);
         return Ok(Some(Fault::IsNoObject));
     };
     let time = stated_time(&text);
-    let mut record = message.into_record(&text, time);
+    let is_collectors = (message.content.attributes.iter()).any(|it| it.0 == "data_stream.dataset");
+    let true_time = is_collectors.then(|| collectors_time(&text)).flatten();
+    let mut record = message.into_record(&text, true_time.or(time));
     let content = &mut record.content;
-    unwrap_opentelemetry(content);
+    if is_collectors {
+        unwrap_opentelemetry(content);
+    }
     content.service = content
         .service
         .take()
@@ -208,19 +249,40 @@ fn store(
     Ok(writer.push(sent, record)?.err().map(Fault::Rejected))
 }
 
-/// `@timestamp`, in RFC 3339 or in milliseconds. Identities depend on this, so it is no part of the parser,
-/// and does not change.
-fn stated_time(document: &str) -> Option<Nanos> {
+/// A time without a zone is in that of `event.timezone`, as in Elastic's schema, or else in UTC.
+fn read_document(text: &str) -> Option<Message> {
+    let message = Message::read_document(text, IN_UTC)?;
+    let member = (message.content.attributes.iter()).find(|it| it.0 == "event.timezone");
+    match member.and_then(|it| it.1.as_str()?.parse().ok()) {
+        Some(zone) if zone != IN_UTC.zone => {
+            Message::read_document(text, Calendar { zone, ..IN_UTC })
+        }
+        _ => Some(message),
+    }
+}
+
+/// The text of `@timestamp`.
+fn timestamp_of(document: &str) -> Option<&str> {
     #[derive(Deserialize)]
     struct Stamped<'d> {
         #[serde(rename = "@timestamp", borrow)]
         time: &'d RawValue,
     }
-    let text = serde_json::from_str::<Stamped>(document)
-        .ok()?
-        .time
-        .get()
-        .trim_matches('"');
+    let stamped: Stamped = serde_json::from_str(document).ok()?;
+    Some(stamped.time.get().trim_matches('"'))
+}
+
+/// The Collector's exporter writes milliseconds, a point, and nanoseconds without their leading zeros.
+fn collectors_time(document: &str) -> Option<Nanos> {
+    let (millis, nanos) = timestamp_of(document)?.split_once('.')?;
+    let time = format!("{millis}{nanos:0>6.6}").parse().ok();
+    time.filter(|it| millis.len() == 13 && *it > 0)
+}
+
+/// `@timestamp`, in RFC 3339 or in milliseconds. Identities depend on this, so it is no part of the parser,
+/// and does not change.
+fn stated_time(document: &str) -> Option<Nanos> {
+    let text = timestamp_of(document)?;
     if let Ok(time) = DateTime::parse_from_rfc3339(text) {
         // The ingester refuses what a number of nanoseconds cannot hold.
         let beyond = if time.timestamp() > 0 { Nanos::MAX } else { 1 };
@@ -238,15 +300,13 @@ fn stated_time(document: &str) -> Option<Nanos> {
 /// The Collector's exporter nests a log's attributes. They get their own names back, if those are free.
 fn unwrap_opentelemetry(content: &mut Content) {
     let attributes = &mut content.attributes;
-    if attributes.iter().any(|it| it.0 == "data_stream.dataset") {
-        let taken: HashSet<_> = attributes.iter().map(|it| it.0.clone()).collect();
-        for (key, _) in attributes {
-            if let Some(own) = key
-                .strip_prefix("attributes.")
-                .filter(|it| !taken.contains(*it))
-            {
-                *key = own.to_owned();
-            }
+    let taken: HashSet<_> = attributes.iter().map(|it| it.0.clone()).collect();
+    for (key, _) in attributes {
+        if let Some(own) = key
+            .strip_prefix("attributes.")
+            .filter(|it| !taken.contains(*it))
+        {
+            *key = own.to_owned();
         }
     }
 }

@@ -1,21 +1,20 @@
 //! Elasticsearch's bulk API, and the few routes by which its shippers look for a cluster.
 
 mod bulk;
-
-use std::{convert::Infallible, fmt::Write, ops::Range};
+mod refusal;
+mod reply;
 
 use axum::{
     Json,
-    body::Body,
     extract::{Path, Request, State, rejection::PathRejection},
     response::{IntoResponse, Response},
 };
-use http::{HeaderMap, Method, StatusCode, header::CONTENT_TYPE};
+use http::{Method, header::CONTENT_TYPE};
 use serde_json::{Map, Value, json};
 use stratum_ingest::Intake;
 use stratum_model::{Rejection, Signal};
 
-use self::bulk::Item;
+use self::{refusal::refuse, reply::Reply};
 use super::{
     export::{self, ACK, Packing},
     names::LineNames,
@@ -34,8 +33,6 @@ use crate::{
 const PRODUCT: [(&str, &str); 1] = [("x-elastic-product", "Elasticsearch")];
 /// Whose bulk API this is. Shippers choose their dialect by it.
 const VERSION: &str = "8.17.0";
-/// So many items of a reply are written at once, which takes under a megabyte.
-const ITEMS_PER_CHUNK: usize = 5000;
 
 pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
     let write = Policy {
@@ -56,7 +53,9 @@ pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
     // The root is the web UI's. A shipper that must ask there is given `/elasticsearch` as its address, and
     // its `/elasticsearch/_bulk` is that of an index.
     let paths = [
+        "/elasticsearch",
         "/elasticsearch/",
+        "/elasticsearch/_license",
         "/elasticsearch/_cluster/health",
         "/_cluster/health",
         "/_cat/health",
@@ -84,9 +83,11 @@ fn about(it: &mut Operation) {
         .fails_with::<Map<String, Value>>();
 }
 
+/// One answer for all those routes, of which each shipper reads the members that it asked for.
 async fn describe_cluster() -> Response {
     let version = json!({ "number": VERSION, "build_flavor": "default" });
-    let cluster = json!({ "cluster_name": "stratum", "status": "green", "version": version });
+    let license = json!({ "type": "basic", "status": "active" });
+    let cluster = json!({ "cluster_name": "stratum", "status": "green", "version": version, "license": license });
     (PRODUCT, Json(cluster)).into_response()
 }
 
@@ -101,102 +102,20 @@ async fn handle(
     let input = index.map_err(Failure::invalid).and_then(|index| {
         let index = index.map(|it| it.0).unwrap_or_default();
         let decoder = move |body: bytes::Bytes, intake: &mut Intake| {
-            let names = has_key.then(|| LineNames::of(&index, &body));
-            bulk::decode(&body, &index, names, intake)
+            let is_known = has_key || bulk::has_certain_times_only_once_parsed(&body);
+            let names = is_known.then(|| LineNames::of(&index, &body));
+            Reply::new(bulk::decode(&body, &index, names, intake)?, intake)
         };
         Ok((Packing::of_http(&head.headers)?, decoder))
     });
     match export::export(&node, principal, Signal::Logs, input, &head, body).await {
-        Ok((ack, items)) => {
+        Ok((ack, reply)) => {
             // After a recovery that lost ids, equal rows may pass for a retry. No item can say so.
             let warning = (ack.rejections().count(Rejection::EqualIsStored) > 0)
                 .then(|| [("warning", format!("299 Stratum \"{}\"", ack.rejections()))]);
             let json = [(CONTENT_TYPE, "application/json")];
-            (ACK, PRODUCT, json, warning, reply(items)).into_response()
+            (ACK, PRODUCT, json, warning, reply.into_body()).into_response()
         }
         Err(failure) => refuse(failure, &head.headers),
-    }
-}
-
-/// A long one is written as it is sent. It may take 60 MB, and the request's memory has been given back by now.
-fn reply(items: Vec<Item>) -> Body {
-    if items.len() <= ITEMS_PER_CHUNK {
-        return chunk(&items, 0..items.len()).into();
-    }
-    let chunks = (0..items.len()).step_by(ITEMS_PER_CHUNK).map(move |start| {
-        let end = items.len().min(start + ITEMS_PER_CHUNK);
-        Ok::<_, Infallible>(chunk(&items, start..end))
-    });
-    Body::from_stream(futures::stream::iter(chunks))
-}
-
-/// The part of the reply's text that has those items.
-fn chunk(items: &[Item], numbers: Range<usize>) -> String {
-    let mut reply = String::new();
-    if numbers.start == 0 {
-        let has_errors = items.iter().any(|it| it.fault.is_some());
-        reply = format!(r#"{{"took":0,"errors":{has_errors},"items":["#);
-    }
-    let is_last = numbers.end == items.len();
-    for (number, item) in numbers.clone().zip(&items[numbers]) {
-        let (comma, action) = (if number > 0 { "," } else { "" }, item.action.name());
-        let written = match item.fault {
-            None => write!(
-                reply,
-                r#"{comma}{{"{action}":{{"status":201,"result":"created"}}}}"#
-            ),
-            Some(fault) => {
-                let error =
-                    json!({ "type": "illegal_argument_exception", "reason": fault.reason() });
-                write!(
-                    reply,
-                    r#"{comma}{{"{action}":{{"status":400,"error":{error}}}}}"#
-                )
-            }
-        };
-        written.expect("a string takes any text");
-    }
-    reply + if is_last { "]}" } else { "" }
-}
-
-/// Whatever a retry could cure is a 429, since the Collector's exporter drops a batch on a 503. It is plain text,
-/// since rsyslog takes any reply in JSON for final.
-fn refuse(mut failure: Failure, _: &HeaderMap) -> Response {
-    if failure.retryable {
-        failure.status = StatusCode::TOO_MANY_REQUESTS;
-        return failure.respond_with((PRODUCT, failure.message.clone()));
-    }
-    let kind = match failure.status {
-        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => "security_exception",
-        _ => "illegal_argument_exception",
-    };
-    let error = json!({ "type": kind, "reason": failure.message });
-    let body = json!({ "error": error, "status": failure.status.as_u16() });
-    failure.respond_with((PRODUCT, Json(body)))
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::TryStreamExt;
-
-    use super::{
-        bulk::{Action, Fault},
-        *,
-    };
-
-    #[tokio::test]
-    async fn a_long_reply_is_never_held_whole() {
-        for count in [0, ITEMS_PER_CHUNK, ITEMS_PER_CHUNK + 1, 4 * ITEMS_PER_CHUNK] {
-            let items = (0..count).map(|number| Item {
-                action: Action::Delete,
-                fault: (number > 0).then_some(Fault::ChangesALog),
-            });
-            let chunks = reply(items.collect()).into_data_stream();
-            let chunks: Vec<_> = chunks.try_collect().await.unwrap();
-            assert!(chunks.iter().all(|it| it.len() < 1 << 20));
-            let reply: Value = serde_json::from_slice(&chunks.concat()).unwrap();
-            assert_eq!(reply["errors"], count > 0);
-            assert_eq!(reply["items"].as_array().unwrap().len(), count);
-        }
     }
 }

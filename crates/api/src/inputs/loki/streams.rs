@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::Message;
+use stratum_logparse::{Message, rename_taken_keys};
 use stratum_model::{Attributes, Level, Log, Nanos, Rejection, SpanId, TraceId, Value, attribute};
 
 use crate::inputs::{
     EXPANDED_BYTES_MAX, RECORD_BYTES_MAX,
-    parsing::{IN_UTC, Writer},
+    parsing::{IN_UTC, Stated, Writer},
 };
 
 /// Without a `service_name`, Loki takes the first of these.
@@ -34,6 +34,7 @@ pub struct Entry<'a> {
 pub struct Streams<'i> {
     writer: Writer<'i>,
     /// What the current stream's labels say.
+    labels: Stated,
     service_name: Option<String>,
     likely_service: Option<String>,
     host: Option<String>,
@@ -46,6 +47,7 @@ impl<'i> Streams<'i> {
     pub fn new(intake: &'i mut Intake) -> Self {
         Self {
             writer: Writer::new(intake),
+            labels: Stated::default(),
             service_name: None,
             likely_service: None,
             host: None,
@@ -71,6 +73,7 @@ impl<'i> Streams<'i> {
         self.likely_service = first_of(&labels, &SERVICE_LABELS);
         self.host = first_of(&labels, &HOST_LABELS);
         self.level = level_of(&labels);
+        self.labels = Stated::of(&labels);
         self.writer.begin_source(labels);
         Ok(())
     }
@@ -111,17 +114,25 @@ impl<'i> Streams<'i> {
         let mut record =
             Message::read(&line, IN_UTC).into_record(&line, Some(time).filter(|it| *it != 0));
         let content = &mut record.content;
-        if self.service_name.is_some()
-            && let Some(own) = std::mem::replace(&mut content.service, self.service_name.clone())
-            && Some(&own) != self.service_name.as_ref()
-        {
-            content.attributes.insert(0, ("service".into(), own.into()));
+        for (key, name, label) in [
+            ("service", &mut content.service, &self.service_name),
+            ("host", &mut content.host, &self.host),
+        ] {
+            if label.is_some()
+                && let Some(own) = std::mem::replace(name, label.clone())
+                && Some(&own) != label.as_ref()
+            {
+                let mut pair = [(key.into(), own.into())];
+                rename_taken_keys(&mut pair, |key, _| {
+                    content.attributes.iter().any(|it| it.0 == key)
+                });
+                content.attributes.extend(pair);
+            }
         }
         content.service = content
             .service
             .take()
             .or_else(|| self.likely_service.clone());
-        content.host = content.host.take().or_else(|| self.host.clone());
         content.level_text = (content.level_text.take().or_else(|| level_of(&metadata)))
             .or_else(|| self.level.clone());
         let id = |keys: &[&str]| first_of(&metadata, keys);
@@ -131,6 +142,10 @@ impl<'i> Streams<'i> {
         content.span_id = content
             .span_id
             .or_else(|| SpanId::from_hex(&id(&["span_id", "spanID"])?));
+        let stated = Stated::of(&metadata);
+        self.labels.outrank(&mut content.attributes);
+        stated.outrank(&mut content.attributes);
+        content.attributes.retain(|it| !stated.has(&it.0));
         let pairs = metadata
             .iter()
             .map(|(key, value)| (key.to_string(), value.to_text().into()));

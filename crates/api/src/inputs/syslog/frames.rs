@@ -1,11 +1,34 @@
 //! Cuts a stream of syslog into messages (RFC 6587). Each has its length before it, as in `9 <13>hello`, or
-//! else ends with a line break.
+//! else ends with a line break, or with a NUL as Python's do.
+
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use stratum_logparse::LINE_BYTES_MAX;
 
-/// Nine digits, a space and a `<`.
-const COUNT_BYTES_MAX: usize = 11;
+const COUNT_DIGITS_MAX: usize = 9;
+const PRIORITY_DIGITS_MAX: usize = 3;
+/// So much of a long message is kept for its later pieces. RFC 5424's header has under 500 bytes.
+const START_BYTES: usize = 4 << 10;
+
+/// What follows the bytes that have been read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sequel {
+    More,
+    Pause,
+    End,
+}
+
+/// A message, or a piece of one that is over [`LINE_BYTES_MAX`].
+#[derive(Debug, PartialEq)]
+pub struct Frame {
+    /// Never empty. It lacks the white space at its message's end.
+    pub text: Bytes,
+    /// For any piece but the first.
+    pub start_of_message: Option<Arc<[u8]>>,
+    /// The stream ended before the length that was given.
+    pub is_truncated: bool,
+}
 
 #[derive(Default)]
 pub struct Frames {
@@ -13,13 +36,19 @@ pub struct Frames {
     pub buffer: BytesMut,
     /// Of a message whose length was given.
     bytes_left: usize,
+    /// Of a message of which some pieces have been taken.
+    start_of_message: Option<Arc<[u8]>>,
 }
 
 impl Frames {
-    /// The next whole message, or a piece of one that is over [`LINE_BYTES_MAX`]. Once the stream `has_ended`,
-    /// whatever is left is one.
-    pub fn next(&mut self, has_ended: bool) -> Option<Bytes> {
+    /// Passes over blank lines. At the end, whatever is left is a frame.
+    pub fn next(&mut self, sequel: Sequel) -> Option<Frame> {
+        std::iter::from_fn(|| self.cut(sequel)).find(|it| !it.text.is_empty())
+    }
+
+    fn cut(&mut self, sequel: Sequel) -> Option<Frame> {
         if self.bytes_left == 0
+            && self.start_of_message.is_none()
             && let Some((count_bytes, length)) = count_of(&self.buffer)
         {
             self.buffer.advance(count_bytes);
@@ -27,28 +56,71 @@ impl Frames {
         }
         let most = &self.buffer[..self.buffer.len().min(LINE_BYTES_MAX)];
         let end = match self.bytes_left {
-            0 => most.iter().position(|it| *it == b'\n').map(|at| at + 1),
+            0 => (1..=most.len()).find(|length| is_end_at(&self.buffer, *length, sequel)),
             length => (length <= most.len()).then_some(length),
         };
+        let goes_on = end.is_none() && most.len() == LINE_BYTES_MAX;
         let length = match end {
             Some(end) => end,
-            None if most.len() == LINE_BYTES_MAX => {
+            None if goes_on => {
                 most.len() - most.utf8_chunks().last().map_or(0, |it| it.invalid().len())
             }
-            None if has_ended && !most.is_empty() => most.len(),
+            None if sequel == Sequel::End && !most.is_empty() => most.len(),
             None => return None,
         };
         self.bytes_left = self.bytes_left.saturating_sub(length);
-        Some(self.buffer.split_to(length).freeze())
+        let mut text = self.buffer.split_to(length).freeze();
+        let start_of_message = self.start_of_message.take();
+        if goes_on {
+            let start = || text[..START_BYTES].into();
+            self.start_of_message = Some(start_of_message.clone().unwrap_or_else(start));
+        } else {
+            text.truncate(
+                text.strip_suffix(b"\0")
+                    .unwrap_or(&text)
+                    .trim_ascii_end()
+                    .len(),
+            );
+        }
+        Some(Frame {
+            text,
+            start_of_message,
+            is_truncated: !goes_on && self.bytes_left > 0,
+        })
     }
 }
 
-/// How many bytes the count takes, and what it says. Only the `<` after it tells it from a line's number.
+/// Whether a message without a count ends after `length` bytes. A NUL may also be part of its text.
+fn is_end_at(bytes: &[u8], length: usize, sequel: Sequel) -> bool {
+    match &bytes[length - 1..] {
+        [b'\n', ..] => true,
+        [0] => sequel != Sequel::More,
+        [0, rest @ ..] => begins_with_priority(rest),
+        _ => false,
+    }
+}
+
+/// How many bytes the count takes, and what it says. Only the priority after it tells it from a
+/// line's number.
 fn count_of(bytes: &[u8]) -> Option<(usize, usize)> {
-    let start = &bytes[..bytes.len().min(COUNT_BYTES_MAX)];
-    let digits = start.iter().take_while(|it| it.is_ascii_digit()).count();
-    let length = str::from_utf8(&start[..digits]).ok()?.parse().ok()?;
-    (length > 0 && start[digits..].starts_with(b" <")).then_some((digits + 1, length))
+    let (digits, rest) = split_digits(bytes, COUNT_DIGITS_MAX)?;
+    let length = str::from_utf8(digits).ok()?.parse().ok()?;
+    let is_count = length > 0 && begins_with_priority(rest.strip_prefix(b" ")?);
+    is_count.then_some((digits.len() + 1, length))
+}
+
+fn begins_with_priority(bytes: &[u8]) -> bool {
+    let inside = (bytes.strip_prefix(b"<")).and_then(|it| split_digits(it, PRIORITY_DIGITS_MAX));
+    inside.is_some_and(|(_, rest)| rest.starts_with(b">"))
+}
+
+/// `None` unless they begin with a digit.
+fn split_digits(bytes: &[u8], digits_max: usize) -> Option<(&[u8], &[u8])> {
+    let digits = bytes
+        .iter()
+        .take(digits_max)
+        .take_while(|it| it.is_ascii_digit());
+    Some(bytes.split_at(digits.count())).filter(|it| !it.0.is_empty())
 }
 
 #[cfg(test)]
@@ -61,10 +133,10 @@ mod tests {
         let (mut frames, mut all) = (Frames::default(), Vec::new());
         for read in stream.chunks(read_bytes) {
             frames.buffer.extend(read);
-            all.extend(std::iter::from_fn(|| frames.next(false)));
+            all.extend(std::iter::from_fn(|| frames.next(Sequel::More)));
         }
-        all.extend(std::iter::from_fn(|| frames.next(true)));
-        all
+        all.extend(std::iter::from_fn(|| frames.next(Sequel::End)));
+        all.into_iter().map(|it| it.text).collect()
     }
 
     const STREAM: &[u8] = b"<13>a\n7 <13>b\nc5 <13>d12 apples\n99 <13>cut short";
@@ -72,13 +144,7 @@ mod tests {
     #[test]
     fn the_two_framings_may_alternate_and_reads_may_end_anywhere() {
         for read_bytes in 1..STREAM.len() {
-            let expected = [
-                "<13>a\n",
-                "<13>b\nc",
-                "<13>d",
-                "12 apples\n",
-                "<13>cut short",
-            ];
+            let expected = ["<13>a", "<13>b\nc", "<13>d", "12 apples", "<13>cut short"];
             assert_eq!(messages(STREAM, read_bytes), expected);
         }
     }
@@ -100,6 +166,13 @@ mod tests {
         }
     }
 
+    /// Each would take more memory than it was sent in.
+    #[test]
+    fn blank_lines_are_no_frames() {
+        let stream = format!("<13>a{}<13>b", "\n \r\n".repeat(1000));
+        assert_eq!(messages(stream.as_bytes(), 100), ["<13>a", "<13>b"]);
+    }
+
     #[test]
     fn fuzz_frames() {
         stratum_fuzz::run(3000, 16 << 20, |random| {
@@ -112,7 +185,7 @@ mod tests {
                     bytes
                         .iter()
                         .copied()
-                        .filter(|it| !b"0123456789 ".contains(it)),
+                        .filter(|it| !b"0123456789 \t\n\x0c\r\0".contains(it)),
                 )
             };
             assert_eq!(text(&whole.concat()), text(&stream));

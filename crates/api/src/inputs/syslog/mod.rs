@@ -7,15 +7,15 @@
 //! A connection has a *place*, which stands for the memory of one write, only while it has bytes that are not
 //! stored. So idle senders hold up nobody.
 //!
-//! Invariant: a message that was read is lost only if the node ends before it can store it.
+//! Invariant: a message that was read is lost only if the node ends before it can store it, or if
+//! the key may not write its service. No message holds up another.
 
+mod decode;
 mod frames;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
-use bytes::Bytes;
-use chrono::Utc;
 use http::{
     HeaderValue, Request,
     header::{AUTHORIZATION, InvalidHeaderValue},
@@ -24,9 +24,9 @@ use nix::sys::{
     resource::{Resource, getrlimit},
     socket::{setsockopt, sockopt::KeepAlive},
 };
-use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Calendar, LINE_BYTES_MAX, Message, TimeZone, text_of_bytes};
-use stratum_model::{DAY, HOUR, MINUTE, Signal, nanos};
+use stratum_ingest::Intake;
+use stratum_logparse::LINE_BYTES_MAX;
+use stratum_model::Signal;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -36,12 +36,11 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use self::frames::Frames;
-use super::{
-    export::{self, Packing},
-    names::LineNames,
-    parsing::{IN_UTC, Writer},
+use self::{
+    decode::decode,
+    frames::{Frame, Frames, Sequel},
 };
+use super::export::{self, Packing};
 use crate::{AppState, access::Scope, failure::Failure};
 
 /// Connections may have one in so many of the files that the process may open.
@@ -51,8 +50,8 @@ const MEMORY_BYTES_PER_CONNECTION: u64 = 4 * LINE_BYTES_MAX as u64;
 /// A write begins once a connection has been silent for so long, or has sent for ten times as long.
 const PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// For a message that names no program.
-const SERVICE: &str = "syslog";
+/// Of one write, so that its list of them fits a place too. Only messages under 64 bytes reach it.
+const FRAMES_MAX: usize = LINE_BYTES_MAX / 64;
 
 /// Takes syslog for a node.
 #[derive(Clone)]
@@ -109,8 +108,7 @@ impl Syslog {
     }
 
     async fn receive(self, mut stream: TcpStream, places: &Semaphore, stop: CancellationToken) {
-        let (mut frames, mut has_ended) = (Frames::default(), false);
-        let mut place = None;
+        let (mut frames, mut place) = (Frames::default(), None);
         loop {
             select! {
                 _ = stream.readable() => {}
@@ -124,37 +122,46 @@ impl Syslog {
                 // A sender that looks for this goes to another node, and does not write into the void.
                 stream.shutdown().await.ok();
             }
-            let began = Instant::now();
-            while !has_ended && frames.buffer.len() < LINE_BYTES_MAX && began.elapsed() < 10 * PAUSE
+            let (began, mut sequel) = (Instant::now(), Sequel::More);
+            while sequel == Sequel::More
+                && frames.buffer.len() < LINE_BYTES_MAX
+                && began.elapsed() < 10 * PAUSE
             {
                 match timeout(PAUSE, stream.read_buf(&mut frames.buffer)).await {
                     Ok(Ok(1..)) => {}
-                    Ok(Ok(0) | Err(_)) => has_ended = true,
-                    Err(_) if is_stopping => has_ended = true,
-                    Err(_) => break,
+                    Ok(Ok(0) | Err(_)) => sequel = Sequel::End,
+                    Err(_) if is_stopping => sequel = Sequel::End,
+                    Err(_) => sequel = Sequel::Pause,
                 }
             }
-            if has_ended {
+            if sequel == Sequel::End {
                 break;
             }
-            self.store(&mut frames, false).await;
+            self.store(&mut frames, sequel).await;
             if frames.buffer.is_empty() {
                 (frames.buffer, place) = Default::default();
             }
         }
         // Before the last write, during which the kernel would accept what nobody reads.
         drop(stream);
-        self.store(&mut frames, true).await;
+        self.store(&mut frames, Sequel::End).await;
     }
 
-    async fn store(&self, frames: &mut Frames, has_ended: bool) {
-        let messages: Arc<[Bytes]> = std::iter::from_fn(|| frames.next(has_ended)).collect();
-        if messages.is_empty() {
-            return;
+    async fn store(&self, frames: &mut Frames, sequel: Sequel) {
+        loop {
+            let write = std::iter::from_fn(|| frames.next(sequel)).take(FRAMES_MAX);
+            let write: Arc<[Frame]> = write.collect();
+            if write.is_empty() {
+                return;
+            }
+            self.store_in_one_write(write).await;
         }
+    }
+
+    async fn store_in_one_write(&self, frames: Arc<[Frame]>) {
         let key = format!("{:032x}", rand::random::<u128>());
         let mut has_warned = false;
-        while let Err(failure) = self.try_to_store(messages.clone(), &key).await {
+        while let Err(failure) = self.try_to_store(frames.clone(), &key).await {
             if !failure.retryable && !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(
                     reason = failure.message,
@@ -165,7 +172,7 @@ impl Syslog {
         }
     }
 
-    async fn try_to_store(&self, messages: Arc<[Bytes]>, key: &str) -> Result<(), Failure> {
+    async fn try_to_store(&self, frames: Arc<[Frame]>, key: &str) -> Result<(), Failure> {
         let request = Request::builder().header("idempotency-key", key);
         let request = (self.authorization.iter())
             .fold(request, |request, it| request.header(AUTHORIZATION, it));
@@ -176,65 +183,15 @@ impl Syslog {
             .identify(&head.headers, &[Scope::Write])
             .await?;
         principal.require(&[Scope::Write])?;
-        let age_max = self.node.ingester()?.age_max().unwrap_or_default();
         // As a body they are charged to the tenant's limits, and to the node's memory.
-        let body = Body::from(messages.concat());
+        let body = Body::from(Vec::from_iter(frames.iter().map(|it| &it.text[..])).concat());
         let key = key.to_owned();
-        let decoder = move |_, intake: &mut Intake| decode(&messages, &key, age_max, intake);
+        let decoder = move |_, intake: &mut Intake| decode(&frames, &key, intake);
         let input = Ok((Packing::of_http(&head.headers)?, decoder));
         export::export(&self.node, principal, Signal::Logs, input, &head, body)
             .await
             .map(drop)
     }
-}
-
-fn decode(
-    messages: &[Bytes],
-    key: &str,
-    age_max: Duration,
-    intake: &mut Intake,
-) -> Result<(), WriteError> {
-    // RFC 3164's times are on the clocks of their senders, which are mostly in the zone of their server.
-    let calendar = Calendar {
-        zone: TimeZone::Machine,
-        ..IN_UTC
-    };
-    let now = Utc::now().timestamp_nanos_opt().unwrap_or_default();
-    let oldest = now.saturating_sub(nanos(age_max)).saturating_add(MINUTE);
-    let (mut writer, names) = (Writer::new(intake), LineNames::of(key, &[]));
-    for (number, message) in messages.iter().enumerate() {
-        let text = text_of_bytes(message.trim_ascii_end());
-        if text.is_empty() {
-            continue;
-        }
-        let mut message = Message::read(&text, calendar);
-        // Nobody could be told of a rejection, so a sender's wrong clock gives way to the time of arrival.
-        message.time = message
-            .time
-            .filter(|it| (oldest..now + DAY - HOUR).contains(it));
-        let mut record = message.into_record(&text, None);
-        let content = &mut record.content;
-        let mut take = |key| {
-            let place = content.attributes.iter().position(|it| it.0 == key)?;
-            content
-                .attributes
-                .remove(place)
-                .1
-                .as_str()
-                .map(str::to_owned)
-        };
-        let (program, host) = (take("syslog.appname"), take("syslog.hostname"));
-        content.service = content
-            .service
-            .take()
-            .or(program)
-            .or_else(|| Some(SERVICE.into()));
-        content.host = content.host.take().or(host);
-        writer
-            .push(Sent::Named(names.of_line(number)), record)?
-            .ok();
-    }
-    Ok(())
 }
 
 #[cfg(test)]

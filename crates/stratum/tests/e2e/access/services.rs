@@ -73,7 +73,9 @@ fn duty(method: &str, path: &str) -> Duty {
         }
         (
             "get",
-            "/elasticsearch/"
+            "/elasticsearch"
+            | "/elasticsearch/"
+            | "/elasticsearch/_license"
             | "/elasticsearch/_cluster/health"
             | "/_cluster/health"
             | "/_cat/health",

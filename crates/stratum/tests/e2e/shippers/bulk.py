@@ -1,10 +1,12 @@
-"""Sends each line of stdin as a document, with Elasticsearch's own client.
+"""Sends each line of stdin as a document, with Elasticsearch's own client as the manual sets it up.
 
 Usage: bulk.py URL KEY. A line's number is its `_id`.
 """
 
+import re
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 from elasticsearch import Elasticsearch, helpers
 
@@ -16,12 +18,7 @@ def actions() -> Iterator[dict[str, object]]:
 
 
 url, key = sys.argv[1:]
-client = Elasticsearch(
-    url,
-    api_key=("any-id", key),
-    http_compress=True,
-    request_timeout=240,
-    max_retries=100_000,
-    retry_on_timeout=True,
-)
+manual = (Path(__file__).parents[5] / "docs/inputs.md").read_text()
+[settings] = re.findall(r"`(Elasticsearch\(url.*?\))`", manual)
+client = eval(settings, {"Elasticsearch": Elasticsearch, "url": url, "KEY": key})
 helpers.bulk(client, actions(), chunk_size=20)

@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use serde_json::json;
+use stratum_lab::s3::{Faults, Outage};
 use tempfile::TempDir;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use crate::access::KeyFile;
 use crate::balancer::Balancer;
-use crate::bed::{Bed, eventually};
+use crate::bed::{Bed, eventually, metric};
 use crate::records::{HOUR, SECOND, now, rfc3339};
 
 /// Lines in each lot.
@@ -186,28 +187,104 @@ async fn the_collectors_exporter_for_elasticsearch_delivers() {
     rig.assert_each_line_is_read().await;
 }
 
-#[tokio::test]
-async fn rsyslog_stores_each_line_once() {
-    let (mut rig, folder, root) = (
-        Rig::start().await,
-        TempDir::new().unwrap(),
-        tool(".tools/rsyslog"),
-    );
+/// With the manual's configuration, five hours behind UTC. Returns it, and the file that it ships.
+async fn start_rsyslog(folder: &TempDir, url: &str, key: &str) -> (Child, tokio::fs::File) {
+    let root = tool(".tools/rsyslog");
     let libraries = root.join(format!("usr/lib/{}-linux-gnu", std::env::consts::ARCH));
     let file = folder.path().join("app.log");
     let input = tokio::fs::File::create(&file).await.unwrap();
-    let _rsyslog = spawn(
+    let rsyslog = spawn(
         command(root.join("usr/sbin/rsyslogd"))
             .args(["-n", "-iNONE", "-f"])
             .arg(beside("shippers/rsyslog.conf"))
             .env("LD_LIBRARY_PATH", &libraries)
             .env("RSYSLOG_MODDIR", libraries.join("rsyslog"))
             .envs([("FOLDER", folder.path()), ("FILE", &file)])
-            .envs([("URL", &rig.url()), ("KEY", &rig.write_key)]),
+            .envs([("URL", url), ("KEY", key), ("TZ", "EST5")]),
     );
+    (rsyslog, input)
+}
+
+#[tokio::test]
+async fn rsyslog_stores_each_line_once() {
+    let (mut rig, folder) = (Rig::start().await, TempDir::new().unwrap());
+    let (_rsyslog, input) = start_rsyslog(&folder, &rig.url(), &rig.write_key).await;
     rig.ship_through_a_crash(input).await;
     rig.assert_each_line_is_read().await;
     assert_eq!(rig.count("*").await, 4 * LOT);
+}
+
+/// Writes lines to a shipper's `input` while the bucket is out. Once the shipper has been refused
+/// again and again, the node is killed, and later it is restarted cleanly.
+async fn assert_each_line_outlasts_refusals(mut bed: Bed, mut input: impl AsyncWrite + Unpin) {
+    let mut write_lot = async |lot| {
+        let lines = String::from_iter((0..LOT).map(|it| format!("INFO paid {lot} {it}\n")));
+        input.write_all(lines.as_bytes()).await.unwrap();
+        input.flush().await.unwrap();
+    };
+    let outage = Faults {
+        outage: Some(Outage::Refuse),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&outage).await.unwrap();
+    write_lot(0).await;
+    let refusals = async || metric(&bed, r#"stratum_exports_refused_total{cause="outage"}"#).await;
+    eventually("the shipper is refused", refusals, |it| *it >= 3).await;
+    bed.cluster.kill_all();
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    write_lot(1).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    write_lot(2).await;
+    drop(input);
+    bed.cluster.start_stopped().await.unwrap();
+    let stored = async || bed.count("(SELECT DISTINCT body FROM logs)").await;
+    eventually("the lines are stored", stored, |it| *it >= 3 * LOT).await;
+    assert_eq!(bed.count("logs").await, 3 * LOT);
+}
+
+#[tokio::test]
+async fn rsyslog_loses_nothing_that_was_refused() {
+    let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
+    let (_rsyslog, input) = start_rsyslog(&folder, bed.client(0).url(), "any").await;
+    assert_each_line_outlasts_refusals(bed, input).await;
+}
+
+#[tokio::test]
+async fn elasticsearchs_client_loses_nothing_that_was_refused() {
+    let bed = Bed::single().await;
+    let mut client = spawn(
+        command(tool(".venv/bin/python"))
+            .arg(beside("shippers/bulk.py"))
+            .args([bed.client(0).url(), "any"]),
+    );
+    assert_each_line_outlasts_refusals(bed, client.stdin.take().unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_time_without_a_zone_is_in_that_of_rsyslogs_machine() {
+    let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
+    let (_rsyslog, mut input) = start_rsyslog(&folder, bed.client(0).url(), "any").await;
+    let time = now() / SECOND * SECOND;
+    let line = format!("{:.19} INFO paid\n", rfc3339(time - 5 * HOUR));
+    input.write_all(line.as_bytes()).await.unwrap();
+    input.flush().await.unwrap();
+    let times = async || bed.rows("SELECT time FROM logs").await;
+    let times = eventually("it is stored", times, |it| *it != json!([])).await;
+    assert_eq!(times, json!([[rfc3339(time)]]));
+}
+
+#[tokio::test]
+async fn rsyslog_loses_no_text_of_a_long_line() {
+    let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
+    let (_rsyslog, mut input) = start_rsyslog(&folder, bed.client(0).url(), "any").await;
+    let lines = [20_000, 600_000].map(|it| "x".repeat(it) + "\n").concat() + "end\n";
+    input.write_all(lines.as_bytes()).await.unwrap();
+    input.flush().await.unwrap();
+    let ends = async || bed.count("logs WHERE body = 'end'").await;
+    eventually("the last line is stored", ends, |it| *it > 0).await;
+    let sql = "SELECT sum(length(body)) FROM logs WHERE body LIKE 'x%'";
+    assert_eq!(bed.rows(sql).await, json!([[620_000]]));
 }
 
 #[tokio::test]

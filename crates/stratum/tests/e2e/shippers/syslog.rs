@@ -88,3 +88,76 @@ async fn equal_messages_are_each_stored_once_through_an_outage_and_a_stop() {
     bed.cluster.start_stopped().await.unwrap();
     assert_eq!(bed.count("logs WHERE service = 'shop'").await, 202);
 }
+
+async fn send(port: &Port, text: &str) -> std::io::Result<()> {
+    let mut connection = TcpStream::connect(port.address()).await?;
+    connection.write_all(text.as_bytes()).await
+}
+
+#[tokio::test]
+async fn a_program_that_the_key_may_not_write_holds_up_no_other() {
+    let (keys, port) = (KeyFile::new(), Port::reserve().unwrap());
+    let limited = keys.add_with("acme", "write", &["--services", "shop"]);
+    let reader = keys.add("acme", "read");
+    let spec = keys.node("all").flag("syslog", port.address());
+    let bed = Bed::start([spec.flag("syslog-key", &limited)]).await;
+    let lines = ["shop", "cron", "shop"].map(|it| format!("<14>1 - web-1 {it} - - - up\n"));
+    send(&port, &lines.concat()).await.unwrap();
+    let reader = bed.client(0).clone().with_key(&reader);
+    let rows = async || reader.sql("SELECT service FROM logs").await.unwrap().rows;
+    let rows = eventually("both are stored", rows, |it| it.len() >= 2).await;
+    assert_eq!(json!(rows), json!([["shop"], ["shop"]]));
+    let says_so = async || {
+        bed.log(0)
+            .contains("1 of a service that the key may not write")
+    };
+    eventually("the node reports the other", says_so, |it| *it).await;
+}
+
+#[tokio::test]
+async fn a_time_that_a_retention_rule_would_refuse_gives_way_to_that_of_arrival() {
+    let port = Port::reserve().unwrap();
+    let bed = Bed::start([node("all").flag("syslog", port.address())]).await;
+    let rules = [("service:audit", "400d"), ("level:debug", "3d")]
+        .map(|(query, retention)| json!({ "query": query, "retention": retention }));
+    let change = bed.client(0).put("/api/v1/retention");
+    let change = change.json(&json!({ "retention": "30d", "rules": rules }));
+    assert_eq!(change.send().await.unwrap().status(), 200);
+    let lines = [(11, 60, "audit"), (11, 60, "links"), (15, 5, "ports")].map(
+        |(priority, days, program)| {
+            let time = rfc3339(now() - days * 24 * HOUR);
+            format!("<{priority}>1 {time} switch-1 {program} - - - down\n")
+        },
+    );
+    send(&port, &(lines.concat() + "<14>end\n")).await.unwrap();
+    let ends = async || bed.count("logs WHERE service = 'syslog'").await;
+    eventually("the last is stored", ends, |it| *it > 0).await;
+    let sql = "SELECT service, time > now() - INTERVAL '1 hour', attributes['stratum.stated_time'] IS NULL \
+        FROM logs ORDER BY 1";
+    assert_eq!(
+        bed.rows(sql).await,
+        json!([
+            ["audit", false, true],
+            ["links", true, false],
+            ["ports", true, false],
+            ["syslog", true, true]
+        ])
+    );
+}
+
+/// It would have nowhere to put what it had read, if it were stopped.
+#[tokio::test]
+async fn a_node_that_has_not_joined_its_cluster_takes_no_syslog() {
+    let port = Port::reserve().unwrap();
+    let mut bed = Bed::start([node("all").flag("syslog", port.address())]).await;
+    bed.cluster.kill_all();
+    let outage = Faults {
+        outage: Some(Outage::Refuse),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&outage).await.unwrap();
+    bed.cluster.nodes[0].start().unwrap();
+    let answers = async || bed.client(0).get("/ready").send().await.is_ok();
+    eventually("it answers over HTTP", answers, |it| *it).await;
+    assert!(send(&port, "<14>up\n").await.is_err());
+}

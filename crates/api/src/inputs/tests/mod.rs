@@ -1,10 +1,16 @@
 //! The inputs through the routes of a whole node in memory. Real clients use them in the end-to-end tests.
 
+mod envelopes;
+mod retries;
+mod syslog;
+
 use chrono::{DateTime, SecondsFormat};
+use futures::TryStreamExt;
 use prost::encoding::{bytes, uint64};
 use serde_json::{Value as Json, json};
 use stratum_fuzz::{IndexedRandom, Rng, mutate};
 use stratum_model::{DAY, HOUR, Nanos, SECOND};
+use tower::ServiceExt;
 
 use crate::{
     AppState,
@@ -322,6 +328,17 @@ async fn each_input_is_refused_in_the_way_that_its_clients_retry() {
     }
 }
 
+/// These are Filebeat's requests. It sends nothing unless both are answered.
+#[tokio::test]
+async fn a_shipper_can_ask_for_the_version_and_the_licence() {
+    let node = ready_node().await;
+    let cluster = send(&node, "GET /elasticsearch", &[], "").await;
+    let licence = send(&node, "GET /elasticsearch/_license?human=false", &[], "").await;
+    assert_eq!((cluster.status, licence.status), (200, 200));
+    assert!(cluster.json()["version"]["number"].is_string());
+    assert_eq!(licence.json()["license"]["status"], "active");
+}
+
 #[tokio::test]
 async fn a_loki_push_is_the_same_in_either_encoding() {
     let node = ready_node().await;
@@ -423,8 +440,10 @@ async fn a_uid_in_one_of_lokis_streams_hides_no_entry_of_another() {
 #[tokio::test]
 async fn lines_in_utf_16_are_refused() {
     let node = ready_node().await;
-    let reply = send(&node, "POST /api/v1/lines", &[], &b"\xff\xfeu\0p\0\n\0"[..]).await;
-    assert_eq!((reply.status, count(&node).await), (400, json!(0)));
+    for text in [&b"\xff\xfeu\0p\0\n\0"[..], b"u\0p\0\n\0", b"\0u\0p\0\n"] {
+        let reply = send(&node, "POST /api/v1/lines", &[], text).await;
+        assert_eq!((reply.status, count(&node).await), (400, json!(0)));
+    }
 }
 
 /// A damaged request may be stored or refused, but must not meet a bug.
@@ -492,4 +511,44 @@ fn fuzz_inputs() {
         );
         reply.status < 300
     });
+}
+
+/// The reply to so many deletions, which nobody has read yet.
+async fn unread_bulk_reply(node: &AppState, actions: usize) -> axum::response::Response {
+    let body = axum::body::Body::from("{\"delete\":{}}\n".repeat(actions));
+    let request = http::Request::post("/_bulk").body(body).unwrap();
+    let routes = crate::routes(node.clone(), axum::Router::new());
+    routes.oneshot(request).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_long_bulk_reply_is_never_held_whole() {
+    let node = ready_node().await;
+    for count in [0, 5000, 5001, 20_000] {
+        let chunks = unread_bulk_reply(&node, count)
+            .await
+            .into_body()
+            .into_data_stream();
+        let chunks: Vec<_> = chunks.try_collect().await.unwrap();
+        assert!(chunks.iter().all(|it| it.len() < 1 << 20));
+        let reply: Json = serde_json::from_slice(&chunks.concat()).unwrap();
+        assert_eq!(reply["errors"], count > 0);
+        assert_eq!(reply["items"].as_array().unwrap().len(), count);
+    }
+}
+
+/// These would hold more than the node has for writes.
+#[tokio::test]
+async fn unread_bulk_replies_stay_charged() {
+    let (node, mut replies) = (ready_node().await, Vec::new());
+    while replies
+        .last()
+        .is_none_or(|it: &axum::response::Response| it.status() == 200)
+    {
+        assert!(replies.len() < 500, "none was refused");
+        replies.push(unread_bulk_reply(&node, 5001).await);
+    }
+    assert_eq!(replies.pop().unwrap().status(), 429);
+    drop(replies);
+    assert_eq!(unread_bulk_reply(&node, 5001).await.status(), 200);
 }

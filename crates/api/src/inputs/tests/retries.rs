@@ -1,0 +1,47 @@
+//! Unchanged retries without a key, whose times only the parser reads.
+
+use super::*;
+
+/// How many rows two tries make of 20 records, whose times are a `step` apart.
+async fn rows_of_two_tries(route: &str, step: Nanos, record: impl Fn(Nanos) -> String) -> Json {
+    let node = ready_node().await;
+    let time = now(&node) - HOUR;
+    let body = String::from_iter((1..=20).map(|it| record(time + it * step)));
+    for _ in 0..2 {
+        assert_eq!(send(&node, route, &[], body.clone()).await.status, 200);
+    }
+    count(&node).await
+}
+
+#[tokio::test]
+async fn lines_are_stored_once_only_if_their_times_are_certain() {
+    let line = |time| format!("{} INFO paid\n", stamp(time));
+    for (step, expected) in [(11_111, 20), (7000, 20), (1_000_000, 40)] {
+        let stored = rows_of_two_tries("POST /api/v1/lines", step, line).await;
+        assert_eq!(stored, expected, "{step}");
+    }
+    let on_a_tick = |time| line(time).repeat(2);
+    let stored = rows_of_two_tries("POST /api/v1/lines", 4_000_013, on_a_tick).await;
+    assert_eq!(stored, 80);
+}
+
+#[tokio::test]
+async fn documents_are_stored_once_in_whichever_form_they_state_certain_times() {
+    for (member, form) in [
+        ("@timestamp", "%FT%T%.6f"),
+        ("@timestamp", "%FT%T%.6f%z"),
+        ("time", "%F %T%.6f"),
+        ("message", "%FT%T%.6fZ INFO paid"),
+    ] {
+        let document = |time| {
+            let written = DateTime::from_timestamp_nanos(time)
+                .format(form)
+                .to_string();
+            ndjson(&[json!({ "create": {} }), json!({ member: written })])
+        };
+        for (step, expected) in [(7000, 20), (1_000_000, 40)] {
+            let stored = rows_of_two_tries("POST /_bulk", step, document).await;
+            assert_eq!(stored, expected, "{form} {step}");
+        }
+    }
+}

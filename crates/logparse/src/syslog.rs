@@ -1,0 +1,60 @@
+//! The header of a message of syslog: RFC 5424's, or one of the many forms of RFC 3164's.
+//!
+//! Only a priority or syslog's own form of time tells a header from the start of a sentence.
+
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+use crate::level;
+
+pub const HOST_KEY: &str = "syslog.hostname";
+pub const PROGRAM_KEY: &str = "syslog.appname";
+const PROCESS_KEY: &str = "syslog.procid";
+
+/// The first that matches counts. Each has three groups: the host, the program and the process.
+static FORMS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
+    let priority = r"<\d{1,3}>";
+    let own_time = r"[A-Z][a-z]{2} [ \d]\d \d\d:\d\d:\d\d";
+    let time = r"(?:[A-Z][a-z]{2} [ \d]?\d (?:\d{4} )?\d\d:\d\d:\d\d(?:\.\d+)?|\d\S+|-)";
+    let host = r"([\w.:-]*(?:[\w.-]|::))";
+    let tag = r#"([^\s\[\]{":=]+)(?:\[([^\s\]]+)\](?:: ?| )|:(?: |$))"#;
+    // Heroku sends no structured data, not even a dash, and its `[error]` is none.
+    let parameter = r#" [^\s=\]]+="(?:[^"\\]|\\.)*""#;
+    let data = format!(r"(?:\[(?:[^\s\]]+(?:{parameter})+|[^\s\]]+@[\d.]+)\])+");
+    [
+        format!(r"^{priority}1 \S+ (\S+) (\S+) (\S+) \S+(?: (?:-|{data}))?(?: |$)"),
+        format!(r"^{priority} ?{time} (?:{host} )?{tag}"),
+        format!(r"^{priority}()(?:{tag})?"),
+        format!(r"^{own_time} {host} {tag}"),
+    ]
+    .map(|it| Regex::new(&it).expect("the pattern is valid"))
+});
+
+pub struct Header<'t> {
+    /// The host, the program and the process. One that is not stated is empty, or a dash.
+    names: [&'t str; 3],
+    /// What the program wrote.
+    pub text: &'t str,
+}
+
+impl<'t> Header<'t> {
+    pub fn of(message: &'t str) -> Option<Self> {
+        if !message.starts_with(|it: char| it == '<' || it.is_ascii_uppercase()) {
+            return None;
+        }
+        let groups = FORMS.iter().find_map(|it| it.captures(message))?;
+        let names = [1, 2, 3].map(|it| groups.get(it).map_or("", |it| it.as_str()));
+        // As in `<11>ERROR: no bank`.
+        let is_a_level = matches!(names, ["", word, ""] if level::of_plain_word(word).is_some());
+        let text = &message[groups[0].len()..];
+        // rsyslog leaves the space that followed the program's name, and RFC 5424 allows the mark.
+        let text = text.strip_prefix([' ', '\u{feff}']).unwrap_or(text);
+        (!is_a_level).then_some(Self { names, text })
+    }
+
+    pub fn fields(self) -> impl Iterator<Item = (&'static str, &'t str)> {
+        std::iter::zip([HOST_KEY, PROGRAM_KEY, PROCESS_KEY], self.names)
+            .filter(|it| !["", "-"].contains(&it.1))
+    }
+}

@@ -1,0 +1,16 @@
+# CV17: Times without a zone are read as UTC on a node's routes, with no notice
+
+- **State:** partly fixed
+- **Test:** `shippers::a_time_without_a_zone_is_in_that_of_rsyslogs_machine`, `inputs::tests::envelopes::a_reply_says_if_the_zone_of_its_lines_was_assumed`
+
+Found by reading the manual. With the manual's configuration for rsyslog, the logs of a machine in New York were stored five hours early.
+
+**Cause.** A document had no way to state its zone, and the reply to lines did not say that one was assumed.
+
+**Fix.** A document's `event.timezone`, which is Elastic's name for it, is the zone of its times, and the configuration for rsyslog sends it. The reply to lines has `assumed_zone`. A time of syslog's that gives way to that of arrival is kept in `stratum.stated_time`.
+
+**Still open.** A document without that member is read as UTC, as Elasticsearch does, and RFC 3164 in the node's zone. Nothing in those bytes says otherwise.
+
+**Cost.** A document with another zone than UTC is parsed twice.
+
+The tests were written with the fix, and were not seen to fail.
