@@ -36,46 +36,52 @@ processors:
   transform/depth:
     error_mode: silent
     log_statements:
-      - statements:
-          - set(log.cache["flat"], log.attributes)
-          - set(log.cache["flat"]["the body"], log.body) where IsMap(log.body) or IsList(log.body)
-          - set(log.cache["shape"], String(log.cache["flat"]))
-          - set(log.cache["shape"], "") where Len(Split(log.cache["shape"], "{")) + Len(Split(log.cache["shape"], "[")) <= 16
-          - replace_pattern(log.cache["shape"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^][{}\"]+", "")
-          - set(log.cache["flat"], {}) where IsMatch(log.cache["shape"], "^([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{][]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*$$")
-          - flatten(log.cache["flat"], depth = 28)
-          - set(log.cache["keys"], Keys(log.cache["flat"]))
-          - flatten(log.cache["flat"], depth = 1)
-          - stringify_all(log.attributes) where log.cache["keys"] != Keys(log.cache["flat"])
-          - set(log.body, log.body.string) where log.cache["keys"] != Keys(log.cache["flat"])
+      - context: log
+        statements:
+          - &copy set(cache["flat"], attributes)
+          - set(cache["flat"]["the body"], body) where IsMap(body) or IsList(body)
+          - &write-json set(cache["shape"], String(cache["flat"]))
+          - &count-brackets set(cache["shape"], "") where Len(Split(cache["shape"], "{")) + Len(Split(cache["shape"], "[")) <= 16
+          - &keep-brackets replace_pattern(cache["shape"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^][{}\"]+", "")
+          - &spare-shallow set(cache["flat"], {}) where IsMatch(cache["shape"], "^([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{][]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*$$")
+          - &flatten flatten(cache["flat"], depth = 28)
+          - &note-keys set(cache["keys"], Keys(cache["flat"]))
+          - &flatten-further flatten(cache["flat"], depth = 1)
+          - &judge set(cache["is deep"], true) where cache["keys"] != Keys(cache["flat"])
+          # A value with a NaN or an infinity has no JSON, and would become an empty string. The first such attribute is
+          # flattened under its own key. If there is another, all are flattened.
+          - &note-nan set(cache["has a NaN"], true) where cache["is deep"] == true and cache["shape"] == nil
+          - &copy-again set(cache["texts"], attributes) where cache["has a NaN"] == true
+          - &fill-empty replace_all_patterns(cache["texts"], "value", "^$$", "-") where cache["has a NaN"] == true
+          - &empty-nans stringify_all(cache["texts"]) where cache["has a NaN"] == true
+          - &list-keys set(cache["keys"], Keys(cache["texts"])) where cache["has a NaN"] == true
+          - &find-first set(cache["key"], cache["keys"][Index(Values(cache["texts"]), "")]) where cache["has a NaN"] == true
+          - &take-first set(cache["first"]["value"], attributes[cache["key"]]) where cache["key"] != nil
+          - &flatten-first flatten(cache["first"]) where cache["key"] != nil
+          - &stringify-first stringify_all(cache["first"]) where cache["key"] != nil
+          - &put-first set(attributes[cache["key"]], cache["first"]) where cache["key"] != nil and attributes[cache["key"]] != nil
+          - &try-json set(cache["json"], String(attributes)) where cache["has a NaN"] == true
+          - &flatten-all flatten(attributes) where cache["has a NaN"] == true and cache["json"] == nil
+          - &stringify stringify_all(attributes) where cache["is deep"] == true
+          - set(cache["body"]["value"], body) where cache["has a NaN"] == true and (IsMap(body) or IsList(body)) and body.string == ""
+          - flatten(cache["body"]) where cache["body"] != nil
+          - stringify_all(cache["body"]) where cache["body"] != nil
+          - set(body, cache["body"]) where cache["body"] != nil
+          - set(body, body.string) where cache["is deep"] == true
     trace_statements:
-      - statements:
-          - set(span.cache["flat"], span.attributes)
-          - set(span.cache["shape"], String(span.cache["flat"]))
-          - set(span.cache["shape"], "") where Len(Split(span.cache["shape"], "{")) + Len(Split(span.cache["shape"], "[")) <= 16
-          - replace_pattern(span.cache["shape"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^][{}\"]+", "")
-          - set(span.cache["flat"], {}) where IsMatch(span.cache["shape"], "^([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{][]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*$$")
-          - flatten(span.cache["flat"], depth = 28)
-          - set(span.cache["keys"], Keys(span.cache["flat"]))
-          - flatten(span.cache["flat"], depth = 1)
-          - stringify_all(span.attributes) where span.cache["keys"] != Keys(span.cache["flat"])
-      - statements:
-          - set(spanevent.cache["flat"], spanevent.attributes)
-          - set(spanevent.cache["shape"], String(spanevent.cache["flat"]))
-          - set(spanevent.cache["shape"], "") where Len(Split(spanevent.cache["shape"], "{")) + Len(Split(spanevent.cache["shape"], "[")) <= 16
-          - replace_pattern(spanevent.cache["shape"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^][{}\"]+", "")
-          - set(spanevent.cache["flat"], {}) where IsMatch(spanevent.cache["shape"], "^([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{]([[{][]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*[]}])*$$")
-          - flatten(spanevent.cache["flat"], depth = 28)
-          - set(spanevent.cache["keys"], Keys(spanevent.cache["flat"]))
-          - flatten(spanevent.cache["flat"], depth = 1)
-          - stringify_all(spanevent.attributes) where spanevent.cache["keys"] != Keys(spanevent.cache["flat"])
+      - context: span
+        statements: &depth-of-attributes
+          [*copy, *write-json, *count-brackets, *keep-brackets, *spare-shallow, *flatten, *note-keys, *flatten-further, *judge,
+           *note-nan, *copy-again, *fill-empty, *empty-nans, *list-keys, *find-first, *take-first, *flatten-first,
+           *stringify-first, *put-first, *try-json, *flatten-all, *stringify]
+      - {context: spanevent, statements: *depth-of-attributes}
   # Ahead of the queues, so that a log has the same uid in every try. A uid is the name of the log's batch, and its place there.
   transform/programs:
     error_mode: silent
     log_statements:
       - shared_cache: true
         statements:
-          - set(log.cache, {"hash":"", "place":0, "fine":{}, "nanoseconds":{}}) where log.cache["hash"] == nil
+          - set(log.cache, {"hash":"", "place":0, "fine":{}, "nanoseconds":{}, "least gap":0, "widest gap":0}) where log.cache["hash"] == nil
       # Hashes the batch.
       - shared_cache: true
         statements:
@@ -97,12 +103,58 @@ processors:
       - shared_cache: true
         conditions: ['log.cache["name"] == nil']
         statements:
-          - set(log.cache["time"], log.observed_time_unix_nano)
-          - set(log.cache["time"], log.time_unix_nano) where log.observed_time_unix_nano == 0
+          - &observed-time set(log.cache["time"], log.observed_time_unix_nano)
+          - &or-stated-time set(log.cache["time"], log.time_unix_nano) where log.observed_time_unix_nano == 0
           - set(log.cache["rest"], log.cache["time"] - log.cache["time"] / 1000000 * 1000000)
           - set(log.cache["fine"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000
           - set(log.cache["nanoseconds"][String(log.cache["time"])], true) where log.cache["rest"] > 1000 and log.cache["rest"] < 999000 and log.cache["rest"] / 100 * 100 != log.cache["rest"]
-          - set(log.cache["name"], log.cache["hash"]) where Len(log.cache["fine"]) >= 16 or Len(log.cache["nanoseconds"]) >= 3
+          # The gap to the time before, or -1.
+          - &no-gap set(log.cache["gap"], -1)
+          - &gap-ahead set(log.cache["gap"], log.cache["time"] - log.cache["last"]) where log.cache["last"] != nil and log.cache["time"] >= log.cache["last"]
+          - &gap-back set(log.cache["gap"], log.cache["last"] - log.cache["time"]) where log.cache["last"] != nil and log.cache["time"] < log.cache["last"] and log.cache["time"] != 0
+          - &note-last set(log.cache["last"], log.cache["time"]) where log.cache["time"] != 0
+          - set(log.cache["repeats a time"], true) where log.cache["gap"] == 0
+          - set(log.cache["least gap"], log.cache["gap"]) where log.cache["gap"] > 0 and (log.cache["least gap"] == 0 or log.cache["gap"] < log.cache["least gap"])
+          - set(log.cache["widest gap"], log.cache["gap"]) where log.cache["gap"] > log.cache["widest gap"]
+      # But all who read a coarse clock within one tick, of 0.9 to 17 ms, get the same nanosecond. A gap rules such a clock
+      # out if it is no whole number of ticks, whichever number of them from 1 to 16 the least gap is.
+      - shared_cache: true
+        statements:
+          - delete_key(log.cache, "last")
+      - shared_cache: true
+        conditions: ['log.cache["name"] == nil and log.cache["least gap"] >= 900000 and log.cache["is off the ticks"] == nil and log.cache["repeats a time"] == nil']
+        statements:
+          - *observed-time
+          - *or-stated-time
+          - *no-gap
+          - *gap-ahead
+          - *gap-back
+          - *note-last
+          - set(log.cache["ticks"], 1)
+          # A tick varies by up to 20 ns, or one part in 45,000.
+          - &try-more-ticks set(log.cache["ticks"], log.cache["ticks"] + 1) where log.cache["gap"] > 0 and (log.cache["gap"] + log.cache["gap"] / 45000) * log.cache["ticks"] / log.cache["least gap"] == (log.cache["gap"] - log.cache["gap"] / 45000) * log.cache["ticks"] / log.cache["least gap"]
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - *try-more-ticks
+          - set(log.cache["is off the ticks"], true) where log.cache["ticks"] > 16
+      # Nor do times show one if two lie within a tick, or if none repeats and all are far apart or evenly spaced.
+      - shared_cache: true
+        conditions: ['log.cache["name"] == nil and (Len(log.cache["fine"]) >= 16 or Len(log.cache["nanoseconds"]) >= 3)']
+        statements:
+          - set(log.cache["name"], log.cache["hash"]) where log.cache["least gap"] < 900000 or log.cache["is off the ticks"] == true
+          - set(log.cache["name"], log.cache["hash"]) where log.cache["repeats a time"] == nil and (log.cache["least gap"] > 16 * 17000000 or log.cache["widest gap"] - log.cache["least gap"] < 450000)
       # Any other batch has a random name, so that equal events are all kept.
       - shared_cache: true
         conditions: ['log.attributes["log.record.uid"] == nil']
@@ -112,6 +164,33 @@ processors:
           # Stratum would store this time anyway. Stated, it makes the uid much quicker to look up.
           - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
           - set(log.attributes["log.record.uid"], Concat([log.cache["name"], log.cache["place"]], "-"))
+  # A record of over 1 MiB would be dropped after its ack. So it is cut to fit, and marked: first its longest attributes, if
+  # those alone are too large, and then its body. This comes last, so that uids and masking go by the whole.
+  transform/size:
+    error_mode: silent
+    log_statements:
+      - &cut-attributes
+        context: log
+        conditions: ['Len(ToKeyValueString(attributes)) > 1048576 - 4096']
+        statements:
+          - stringify_all(attributes)
+          - truncate_all(attributes, 524288)
+          - truncate_all(attributes, 65536) where Len(ToKeyValueString(attributes)) > 786432
+          - truncate_all(attributes, 4096) where Len(ToKeyValueString(attributes)) > 786432
+          - set(attributes["stratum.truncated"], true)
+      - context: log
+        conditions: ['Len(body.string) > 1024']
+        statements:
+          # About what the rest takes as protobuf.
+          - set(cache["room"], 1048576 - 80 - Len(scope.name) - Len(ToKeyValueString(attributes)) - Len(ToKeyValueString(resource.attributes)) - Len(ToKeyValueString(scope.attributes)) - 8 * (Len(attributes) + Len(resource.attributes) + Len(scope.attributes)))
+          - set(cache["is too large"], true) where Len(body.string) > cache["room"] and (IsMap(body) or IsList(body) or Len(body) > cache["room"])
+          # That fails for a map or a list.
+          - set(body, Decode(body, "utf-8")) where cache["is too large"] == true
+          - set(body, Substring(body.string, 0, cache["room"] - 1024, true)) where cache["is too large"] == true
+          - set(attributes["stratum.truncated"], true) where cache["is too large"] == true
+    trace_statements:
+      - {<<: *cut-attributes, context: span}
+      - {<<: *cut-attributes, context: spanevent}
 
 exporters:
   otlp_grpc:
@@ -121,6 +200,8 @@ exporters:
       insecure: true
     headers:
       authorization: Bearer ${env:STRATUM_KEY:-none}
+      # A log from a clock that is over a day ahead would be rejected after its ack.
+      stratum-future-logs: stamp
     compression: zstd
     # All that is in flight must cross the link in this time. A node waits as long, while the link is busy.
     timeout: 1h
@@ -148,9 +229,9 @@ service:
   pipelines:
     logs:
       receivers: [otlp]
-      processors: [transform/depth, transform/programs]
+      processors: [transform/depth, transform/programs, transform/size]
       exporters: [otlp_grpc]
     traces:
       receivers: [otlp]
-      processors: [transform/depth]
+      processors: [transform/depth, transform/size]
       exporters: [otlp_grpc]

@@ -290,6 +290,22 @@ async fn the_collector_keeps_equal_events_that_chance_could_explain() {
     assert_eq!(rows_through_a_collector(&batches, 84).await, 84);
 }
 
+#[tokio::test]
+async fn the_collector_takes_no_times_of_a_coarse_clock_for_certain() {
+    let second = now() / SECOND * SECOND;
+    let of_ticks =
+        |ticks: &[u64]| heartbeats(second, ticks.iter().map(|it| 123_457 + it * 4_000_013));
+    let mut batches = vec![of_ticks(&[0, 0, 1, 3]), of_ticks(&[10, 13, 18, 25])];
+    // These are as far apart, but on no ticks, or evenly spaced.
+    batches.push(heartbeats(
+        second,
+        [5001, 7_315_203, 19_004_507, 23_777_119],
+    ));
+    batches.push(of_ticks(&[30, 31, 32, 33]));
+    batches.extend(batches.clone());
+    assert_eq!(rows_through_a_collector(&batches, 32).await, 24);
+}
+
 /// The Collector cannot make JSON of attributes among which there is a NaN.
 #[tokio::test]
 async fn batches_that_differ_only_beside_a_nan_are_each_stored_once() {

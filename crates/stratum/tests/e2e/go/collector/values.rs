@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::Collector;
 use crate::bed::{Bed, eventually, metric};
-use crate::records::{log, logs_of, now};
+use crate::records::{HOUR, attributes, log, logs_of, now, rfc3339, span, spans_of};
 
 struct Rig {
     collector: Collector,
@@ -87,6 +87,35 @@ async fn a_value_that_is_nested_deep_costs_no_record() {
     assert_eq!(rig.bed.count(whole).await, 2);
 }
 
+/// The Collector has no JSON for a value with a NaN.
+#[tokio::test]
+async fn a_deep_value_with_a_nan_keeps_its_content() {
+    let rig = Rig::start().await;
+    let bottom = json!({ "arrayValue": { "values": [{ "stringValue": "lastword" }, { "doubleValue": "NaN" }] } });
+    let map = |it| json!({ "kvlistValue": { "values": [{ "key": "k", "value": it }] } });
+    let deep = (0..34).fold(bottom, |it, _| map(it));
+    let two = ["a", "b"].map(|key| json!({ "key": key, "value": deep }));
+    for (table, odd) in [
+        ("logs", with(&deep)),
+        ("logs", json!({ "body": deep, "severityNumber": 9 })),
+        ("logs", json!({ "attributes": two })),
+        ("spans", with(&deep)),
+        ("spans", json!({ "events": [with(&deep)] })),
+    ] {
+        assert_eq!(rig.stored(table, odd).await, 2, "{table}");
+    }
+    for (table, expected) in [("logs", 4), ("spans", 2)] {
+        let rows = rig.bed.rows(&format!("SELECT * FROM {table}")).await;
+        assert_eq!(
+            rows.to_string().matches("lastword").count(),
+            expected,
+            "{rows}"
+        );
+        let under_its_key = format!("{table} WHERE attributes['odd'] LIKE '%lastword%'");
+        assert_eq!(rig.bed.count(&under_its_key).await, 1);
+    }
+}
+
 /// To flatten it takes minutes, and an SDK waits ten seconds.
 #[tokio::test]
 async fn a_long_list_holds_no_batch_up() {
@@ -148,9 +177,44 @@ async fn requests_are_cut_to_the_largest_record_that_a_node_takes() {
     let request = logs_of("shop", bodies.iter().map(|it| log(now(), it)));
     collector.receiver().send(&request).await.unwrap();
     let stored = async || bed.count("logs").await;
-    eventually("all that fit are stored", stored, |it| *it == 4).await;
+    eventually("all are stored", stored, |it| *it == 5).await;
+    let whole = "logs WHERE attributes['stratum.truncated'] IS NULL";
+    assert_eq!(bed.count(whole).await, 4);
     let route = "/opentelemetry.proto.collector.logs.v1.LogsService/Export";
     let name = format!(r#"stratum_request_seconds_count{{route="{route}",status="200"}}"#);
     let requests = async || metric(&bed, &name).await;
-    eventually("each came alone", requests, |it| *it >= 4).await;
+    eventually("each came alone", requests, |it| *it >= 5).await;
+}
+
+/// The program has had its ack, so nobody could be told of a rejection.
+#[tokio::test]
+async fn a_log_that_is_too_large_or_too_early_is_stored_and_marked() {
+    let rig = Rig::start().await;
+    let (long, ahead) = ("订".repeat(400_000), now() + 25 * HOUR);
+    let mut wide = log(now(), "wide");
+    wide.attributes = attributes(&[("dump", &long)]);
+    let logs = logs_of("shop", [log(now(), &long), wide, log(ahead, "early")]);
+    rig.collector.receiver().send(&logs).await.unwrap();
+    rig.stored("logs", json!({})).await;
+    let sql = "SELECT left(body, 5), attributes['stratum.truncated'], attributes['stratum.stated_time'] \
+        FROM logs WHERE service = 'shop' AND time < now() + INTERVAL '1 hour' ORDER BY 1";
+    assert_eq!(
+        rig.bed.rows(sql).await,
+        json!([
+            ["early", null, rfc3339(ahead)],
+            ["wide", "true", null],
+            ["订".repeat(5), "true", null]
+        ])
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "an acknowledged span is missing")]
+async fn known_issue_a_span_from_the_future_is_dropped_after_its_ack() {
+    let rig = Rig::start().await;
+    let spans = spans_of("shop", [span(1, 1, "pay", now() + 25 * HOUR)]);
+    rig.collector.receiver().send(&spans).await.unwrap();
+    rig.stored("spans", json!({})).await;
+    let stored = rig.bed.count("spans WHERE service = 'shop'").await;
+    assert_eq!(stored, 1, "an acknowledged span is missing");
 }
