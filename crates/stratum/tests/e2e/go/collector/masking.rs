@@ -1,5 +1,7 @@
 //! deploy/collector-masking.yaml keeps card numbers out of the store, and changes nothing else.
 
+mod random_values;
+
 use serde_json::{Value, json};
 
 use super::Collector;
@@ -24,13 +26,17 @@ fn attribute(key: &str, value: Value) -> Value {
     json!([{ "key": key, "value": value }])
 }
 
-#[tokio::test]
-async fn card_numbers_are_masked_wherever_they_are() {
+async fn start() -> (Bed, Collector) {
     let (bed, mut collector) = (Bed::single().await, Collector::through_script(16 << 20));
     collector.add("deploy/collector-masking.yaml");
     collector.start(&format!("http://{}", bed.cluster.nodes[0].grpc()), &[]);
     collector.receiver().send(&logs_of("", [])).await.unwrap();
+    (bed, collector)
+}
 
+#[tokio::test]
+async fn card_numbers_are_masked_wherever_they_are() {
+    let (bed, collector) = start().await;
     let card = attribute("card", text(CARDS[0]));
     let nested = json!({ "kvlistValue": { "values": card } });
     let with_uid =
