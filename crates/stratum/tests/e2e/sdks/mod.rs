@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use crate::balancer::Balancer;
-use crate::bed::{Bed, eventually};
+use crate::bed::{Bed, eventually, node};
 use crate::records::{CENSUS, census_of};
 
 /// A program that logs what it is told to.
@@ -30,19 +30,24 @@ impl Program {
         assert!(is_installed, "the SDK is not installed: run `make tools`");
         let mut command = Command::new(stratum_lab::process::on_path("node"));
         command.args(["emit.mjs", processor, &replicas.to_string()]);
-        Self::start(command, url, "240000")
+        Self::start(command, &[], url, "240000")
     }
 
     fn python(protocol: &str, url: &str) -> Self {
+        Self::python_with(&[], protocol, url)
+    }
+
+    fn python_with(settings: &[(&str, &str)], protocol: &str, url: &str) -> Self {
         let mut command = Command::new(folder().join("../../../../../.venv/bin/python"));
         command.args(["emit.py", protocol]);
-        Self::start(command, url, "240")
+        Self::start(command, settings, url, "240")
     }
 
     /// Node's SDK reads `timeout` as milliseconds, and Python's as seconds.
-    fn start(mut command: Command, url: &str, timeout: &str) -> Self {
+    fn start(mut command: Command, settings: &[(&str, &str)], url: &str, timeout: &str) -> Self {
         command
             .env_clear()
+            .envs(settings.iter().copied())
             .env("PATH", std::env::var_os("PATH").unwrap());
         command
             .env("OTEL_EXPORTER_OTLP_ENDPOINT", url)
@@ -122,6 +127,18 @@ async fn a_line_that_python_repeats_is_stored_each_time() {
     program.log(vec!["backup failed".into(); 2000], 0).await;
     program.finish().await;
     assert_eq!(bed.count("logs").await, 2000);
+}
+
+#[tokio::test]
+async fn with_the_readmes_settings_a_burst_outruns_no_acks() {
+    let words = include_str!("../../../../../README.md").split_whitespace();
+    let settings = words.filter(|it| it.starts_with("OTEL_"));
+    let settings = Vec::from_iter(settings.filter_map(|it| it.split_once('=')));
+    let bed = Bed::start_on(stratum_lab::s3::Config::default(), [node("all")]).await;
+    let mut program = Program::python_with(&settings, "http", bed.client(0).url());
+    program.log(numbers(0..30_000), 0).await;
+    program.finish().await;
+    assert_eq!(bed.rows(CENSUS).await, census_of(30_000));
 }
 
 #[tokio::test]
