@@ -132,7 +132,7 @@ These eight, in order, explain why Stratum has its shape.
 | [jaeger-limits.md](jaeger-limits.md) | Jaeger's parameters, huge traces, estimates and stale answers |
 | [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |
 | [suspects-at-the-defaults.md](suspects-at-the-defaults.md) | finding the cause in any range that holds the incident |
-| [saved-documents.md](saved-documents.md), [alerts.md](alerts.md) | where dashboards and rules are kept; alerts that miss nothing without a lease |
+| [saved-documents.md](saved-documents.md), [alerts.md](alerts.md), [alerts-by-name.md](alerts-by-name.md) | where dashboards and rules are kept; alerts without a lease, and their redesign after thirty bugs |
 | [own-traces.md](own-traces.md) | How Stratum traces itself |
 
 ## Access and removal

@@ -1,7 +1,7 @@
 # SX1: Rules that share a search of many groups exhaust a node
 
 - **State:** fixed
-- **Test:** `tests::rules_that_share_a_search_share_its_answer`
+- **Test:** `tests::judging::rules_that_share_a_search_share_its_answer`
 
 ## How it showed
 Independent testing of commit 040acfe7. Twenty rules on one search of 90,000 groups took a node of 1 GiB to 1,528 MiB, again after each restart.

@@ -1,33 +1,52 @@
 //! Evaluates alert rules, and tells Alertmanager or a webhook when they fire.
 //!
-//! 1. `scheduler` reads the saved rules, puts those that can share a search into a `group`, and runs the groups that
-//!    hash to this node.
-//! 2. `runner` asks a group's search at each multiple of its period. `state` judges the answer.
-//! 3. `notifier` sends what has changed, as `message` words it. Then the state is written to the bucket.
+//! 1. A rule's `state` belongs to its name, which hashes to a `shard`: one object in the bucket, with one owner.
+//!    `scheduler` follows the saved rules and the other nodes, and holds the shards that are this node's.
+//! 2. A `runner` asks the search that some rules share, at each multiple of their period. `judging` takes the
+//!    answer into each rule's state. `late` goes back to the windows that gained rows or were put off.
+//! 3. The shard is written, on condition that nobody else has. If somebody has, the two copies `merge`.
+//! 4. `delivery` sends each receiver the difference between the alerts and what it has confirmed.
 //!
-//! Invariant: a state in the bucket holds every notification, up to its last evaluation, that a receiver has
-//! not confirmed. Whoever takes the group over goes on from that evaluation. So a fault can repeat a
-//! notification, or delay it, and does not lose it. journal/alerts.md has the reasons.
+//! Invariants:
+//!
+//! - Each window up to a rule's `evaluated` has been judged, is in its `unjudged`, or was named in a failure.
+//! - An alert stays in its rule's state until every receiver has confirmed its start and its end.
+//! - Nothing is sent before it has been written, to the bucket or else to the node's disk, if either takes it.
+//! - A rule is judged only by the revision that its state names.
+//!
+//! So a fault can repeat a notification, or delay it, and does not lose it. `tests::simulation` checks that, and
+//! journal/alerts.md and journal/alerts-by-name.md have the reasons.
 
-mod group;
+mod alert;
+mod delivery;
+mod judging;
+mod late;
+mod level_1;
+mod listing;
+mod merge;
 mod message;
 mod node;
 mod notifier;
 mod preview;
 mod quota;
 mod reading;
+mod rule;
 mod runner;
 mod scheduler;
+mod shard;
 mod state;
 mod status;
+mod stored;
 #[cfg(test)]
 mod tests;
+mod windows;
+mod writer;
 
 pub use self::{
-    node::{Node, Question, Row, SearchError, Table},
+    node::{Arrivals, Node, Question, Row, SearchError, Stamps, StateCopy, Table},
     notifier::{Notifier, Receiver, ReceiverKind},
     preview::{Preview, preview},
     reading::label_value,
-    scheduler::run,
+    scheduler::{Control, run},
     status::{RuleStatus, statuses},
 };

@@ -6,8 +6,8 @@ use stratum_model::{Nanos, Tenant};
 use stratum_search::format_time;
 
 use crate::{
+    alert::{Alert, Cause},
     reading::Labels,
-    state::{Alert, Cause},
 };
 
 /// The `alertname` of a rule that cannot be evaluated. Its own name is then the label `rule`.
@@ -81,6 +81,9 @@ impl Wording<'_> {
             .join("");
         let what = match alert.ended {
             None => format!("{}{labels}: {}", alert.rule, alert.summary),
+            Some(_) if alert.cause == Cause::Failure => {
+                format!("{}{labels}: no longer fails to be evaluated", alert.rule)
+            }
             Some(_) => format!("{}{labels}", alert.rule),
         };
         format!(

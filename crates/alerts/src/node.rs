@@ -1,7 +1,13 @@
 //! What alerts need from the node that they run on.
 
+use std::collections::{BTreeMap, HashMap};
+
 use async_trait::async_trait;
-use stratum_model::{Nanos, Signal, Tenant};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use stratum_model::{Nanos, Signal, Tenant, TimeRange};
+
+use crate::state::Stamp;
 
 #[async_trait]
 pub trait Node: Send + Sync {
@@ -11,12 +17,49 @@ pub trait Node: Send + Sync {
     /// As other nodes know it.
     fn address(&self) -> &str;
 
-    /// The addresses of the nodes that share the rules. In doubt it names too few, since a rule had
+    /// The addresses of the nodes that share the rules, with this one's. In doubt it names too few, since a rule had
     /// better run twice than not at all.
     async fn evaluators(&self) -> Vec<String>;
 
     /// An answer that may lack records is an error.
     async fn search(&self, question: Question) -> Result<Table, SearchError>;
+
+    /// What has been stored `after` a snapshot, or nothing without one. A search that begins later sees all of it.
+    /// `None` while this node has not got that far.
+    fn arrivals(&self, after: Option<u64>) -> Option<Arrivals>;
+
+    /// For each retention that applies, the time before which its rows are gone.
+    fn expired_before(&self, tenant: &Tenant, signal: Signal) -> Vec<Nanos>;
+
+    /// Whether the store's feature level allows that.
+    fn keeps_states_by_name(&self) -> bool;
+
+    /// The [`crate::Control::copies`] of the other nodes that answer.
+    async fn copies(&self, wanted: &Stamps) -> Vec<StateCopy>;
+
+    /// Keeps a state that the bucket does not take for this node's next run, if it can, or with `None` drops it.
+    async fn keep_on_disk(&self, path: &str, copy: Option<StateCopy>);
+
+    async fn kept_on_disk(&self) -> Vec<StateCopy>;
+}
+
+/// The rows that were stored between two snapshots.
+pub struct Arrivals {
+    /// The later one.
+    pub snapshot: u64,
+    /// These cover their times. `None` if the catalog no longer knows.
+    pub times: Option<HashMap<(Tenant, Signal), Vec<TimeRange>>>,
+}
+
+/// The paths of some states, each with the stamp of the copy that the asker has.
+pub type Stamps = BTreeMap<String, Option<Stamp>>;
+
+/// A state as a node holds it, which may be newer than the bucket's.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StateCopy {
+    pub(crate) path: String,
+    pub(crate) stamp: Stamp,
+    pub(crate) state: Box<RawValue>,
 }
 
 /// A search with `stats`.
@@ -66,8 +109,21 @@ pub struct Row {
 }
 
 #[derive(Clone, Debug)]
-pub struct SearchError {
-    pub message: String,
-    /// The same search may well be answered later, as after an outage. One that ran out of time is not.
-    pub is_passing: bool,
+pub enum SearchError {
+    /// The same search may well be answered later, as after an outage.
+    Unavailable(String),
+    TimedOut(String),
+    /// As for too many groups.
+    Refused(String),
+}
+
+impl SearchError {
+    pub fn is_passing(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+
+    pub fn message(&self) -> &str {
+        let (Self::Unavailable(message) | Self::TimedOut(message) | Self::Refused(message)) = self;
+        message
+    }
 }

@@ -1,24 +1,22 @@
-//! Sends notifications to the addresses that the operator has given, until each is confirmed.
+//! Posts notifications to the addresses that the operator has given.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use itertools::Itertools;
-use reqwest::{Url, redirect};
+use reqwest::{StatusCode, Url, redirect};
 use serde_json::Value;
 use stratum_model::{MINUTE, Nanos, Tenant};
 
-use crate::{
-    message::Wording,
-    state::{Alert, GroupState},
-};
+use crate::{alert::Alert, message::Wording};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const ALERTS_PER_REQUEST_MAX: usize = 500;
-/// For a receiver that stays down. The oldest go first.
-const UNSENT_MAX: usize = 20_000;
-/// Alertmanager's usual wait before it notifies is half of this. It says nothing of an alert that ends sooner.
-const BRIEF_LIFE: Nanos = MINUTE;
+/// Half of what nginx takes by default.
+const REQUEST_BYTES_MAX: usize = 512 << 10;
+/// Alertmanager resolves an alert that has not been renewed for so long.
+const ALERT_LIFETIME: Nanos = 10 * MINUTE;
+const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ReceiverKind {
@@ -36,13 +34,14 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    fn key(&self) -> String {
+    /// By which states know it.
+    pub(crate) fn key(&self) -> String {
         blake3::hash(format!("{:?} {}", self.kind, self.url).as_bytes()).to_hex()[..8].to_owned()
     }
 }
 
 pub(crate) type Post =
-    Arc<dyn Fn(Url, Value) -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
+    Arc<dyn Fn(Url, Value) -> BoxFuture<'static, Result<StatusCode, String>> + Send + Sync>;
 
 pub struct Notifier {
     pub(crate) receivers: Vec<Receiver>,
@@ -64,14 +63,8 @@ impl Notifier {
         let post: Post = Arc::new(move |url, body| {
             let sending = client.post(url).json(&body).send();
             Box::pin(async move {
-                let status = sending
-                    .await
-                    .map_err(|it| it.without_url().to_string())?
-                    .status();
-                status
-                    .is_success()
-                    .then_some(())
-                    .ok_or_else(|| format!("it answered {status}"))
+                let reply = sending.await.map_err(|it| it.without_url().to_string())?;
+                Ok(reply.status())
             })
         });
         Ok(Self {
@@ -85,121 +78,56 @@ impl Notifier {
         !self.receivers.is_empty()
     }
 
-    pub(crate) fn enqueue(&self, state: &mut GroupState, changes: &[Alert]) {
-        for receiver in self.receivers.iter().filter(|_| !changes.is_empty()) {
-            let unsent = state.unsent.entry(receiver.key()).or_default();
-            unsent.extend(changes.iter().cloned());
-            unsent.drain(..unsent.len().saturating_sub(UNSENT_MAX));
-        }
+    pub(crate) fn keys(&self) -> Vec<String> {
+        self.receivers.iter().map(Receiver::key).collect()
     }
 
-    /// Sends what is unsent, and leaves in the `state` what was not confirmed. Each Alertmanager also hears that what
-    /// is firing goes on until `renew_until`. Returns whether every receiver confirmed all.
-    pub(crate) async fn deliver(
+    /// Sends as many of the `notices` as the receiver takes in one request, and returns how many that were.
+    pub(crate) async fn send_first(
         &self,
+        receiver: &Receiver,
         tenant: &Tenant,
-        state: &mut GroupState,
+        notices: &[Alert],
         now: Nanos,
-        renew_until: Nanos,
-    ) -> bool {
-        let wording = &Wording {
-            tenant,
-            site: &self.site,
-        };
-        let mut unsent = std::mem::take(&mut state.unsent);
-        let firing = &Vec::from_iter(state.firing());
-        let deliveries = self.receivers.iter().map(|receiver| {
-            let mut queue = unsent.remove(&receiver.key()).unwrap_or_default();
-            async move {
-                let sent = match receiver.kind {
-                    ReceiverKind::Webhook => {
-                        self.tell_webhook(&receiver.url, wording, &mut queue).await
-                    }
-                    ReceiverKind::Alertmanager => {
-                        let alerts = with_ends(&queue, firing, now, renew_until);
-                        let alerts =
-                            Vec::from_iter(alerts.map(|(it, ends)| wording.alert(it, Some(ends))));
-                        self.tell_alertmanager(&receiver.url, alerts)
-                            .await
-                            .map(|()| queue.clear())
-                    }
-                };
-                let (kind, outcome) = (receiver.kind, if sent.is_ok() { "sent" } else { "failed" });
-                metrics::counter!("stratum_alert_deliveries_total", "outcome" => outcome)
-                    .increment(1);
-                let sent =
-                    sent.map_err(|error| tracing::warn!(?kind, error, "could not send alerts"));
-                (receiver.key(), queue, sent.is_ok())
-            }
+    ) -> Result<usize, String> {
+        let mut bytes = 0;
+        let fitting = notices.iter().take_while_inclusive(|it| {
+            bytes += it.bytes();
+            bytes < REQUEST_BYTES_MAX
         });
-        let outcomes = join_all(deliveries).await;
-        let is_done = outcomes.iter().all(|it| it.2);
-        state.unsent = outcomes
-            .into_iter()
-            .filter(|it| !it.1.is_empty())
-            .map(|it| (it.0, it.1))
-            .collect();
-        is_done
+        let mut first = Vec::from_iter(fitting.take(ALERTS_PER_REQUEST_MAX).cloned());
+        loop {
+            let (url, body) = self.request(receiver, tenant, &first, now);
+            match (self.post)(url, body).await? {
+                status if status.is_success() => return Ok(first.len()),
+                StatusCode::PAYLOAD_TOO_LARGE if first.len() > 1 => first.truncate(first.len() / 2),
+                // Better without its description and its link than never, and ahead of all later ones.
+                StatusCode::PAYLOAD_TOO_LARGE if !first[0].link.is_empty() => {
+                    (first[0].description, first[0].link) = Default::default();
+                }
+                status => return Err(format!("it answered {status}")),
+            }
+        }
     }
 
-    async fn tell_webhook(
+    fn request(
         &self,
-        url: &Url,
-        wording: &Wording<'_>,
-        queue: &mut VecDeque<Alert>,
-    ) -> Result<(), String> {
-        while let count @ 1.. = queue.len().min(ALERTS_PER_REQUEST_MAX) {
-            (self.post)(
-                url.clone(),
-                wording.webhook(&queue.make_contiguous()[..count]),
-            )
-            .await?;
-            queue.drain(..count);
+        receiver: &Receiver,
+        tenant: &Tenant,
+        notices: &[Alert],
+        now: Nanos,
+    ) -> (Url, Value) {
+        let (mut url, site) = (receiver.url.clone(), &self.site);
+        let wording = Wording { tenant, site };
+        if receiver.kind == ReceiverKind::Webhook {
+            return (url, wording.webhook(notices));
         }
-        Ok(())
+        let base = url
+            .path()
+            .trim_end_matches('/')
+            .trim_end_matches(ALERTMANAGER_PATH);
+        url.set_path(&[base, ALERTMANAGER_PATH].concat());
+        let alert = |it| wording.alert(it, it.ended.or(Some(now + ALERT_LIFETIME)));
+        (url, notices.iter().map(alert).collect())
     }
-
-    async fn tell_alertmanager(&self, url: &Url, alerts: Vec<Value>) -> Result<(), String> {
-        const PATH: &str = "/api/v2/alerts";
-        let mut url = url.clone();
-        url.set_path(
-            &[
-                url.path().trim_end_matches('/').trim_end_matches(PATH),
-                PATH,
-            ]
-            .concat(),
-        );
-        for alerts in alerts.chunks(ALERTS_PER_REQUEST_MAX) {
-            (self.post)(url.clone(), alerts.into()).await?;
-        }
-        Ok(())
-    }
-}
-
-/// The latest of each alert, and when Alertmanager is to end it. One that began and ended before it could be
-/// sent gets a brief life, so that somebody hears of it.
-fn with_ends<'a>(
-    unsent: &'a VecDeque<Alert>,
-    firing: &'a [&'a Alert],
-    now: Nanos,
-    renew_until: Nanos,
-) -> impl Iterator<Item = (&'a Alert, Nanos)> {
-    let identity = |it: &'a Alert| (&it.rule, it.cause, &it.labels);
-    let untold = unsent
-        .iter()
-        .filter(|it| it.ended.is_none())
-        .counts_by(identity);
-    let ended =
-        unsent
-            .iter()
-            .rev()
-            .filter_map(move |it| match untold.contains_key(&identity(it)) {
-                true => it.ended.map(|_| (it, now + BRIEF_LIFE)),
-                false => it.ended.map(|ended| (it, ended)),
-            });
-    firing
-        .iter()
-        .map(move |it| (*it, renew_until))
-        .chain(ended)
-        .unique_by(move |it| identity(it.0))
 }

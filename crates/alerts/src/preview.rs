@@ -1,7 +1,5 @@
 //! When a rule would have fired, by the same evaluations as if it had been saved.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use schemars::JsonSchema;
@@ -10,25 +8,29 @@ use stratum_model::{Nanos, Tenant};
 use stratum_saved::AlertRule;
 
 use crate::{
-    group::{Rule, evaluate},
-    node::{Node, SearchError},
+    node::{Node, SearchError, Table},
     quota::{Quota, Reservation},
     reading::Readings,
-    state::GroupState,
+    rule::{Rule, question},
+    state::RuleState,
     status::ShownAlert,
 };
 
-const EVALUATIONS_MAX: i64 = 120;
-const SEARCHES_MAX: usize = 6;
+const SAMPLES_MAX: i64 = 120;
+/// Of the windows between those, which are judged while a group waits for the rule's `for`.
+const BETWEEN_MAX: usize = 480;
+const SEARCHES_MAX: usize = 4;
 const ALERTS_MAX: usize = 500;
+/// Enough for as many series and alerts as one rule may have, unless their labels are long.
+const STATE_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Serialize, JsonSchema)]
 pub struct Preview {
     /// The first 500, by their beginnings.
     alerts: Vec<ShownAlert>,
-    /// There would have been more.
+    /// There would have been more, or may have been: not every window could be judged that `for` depends on.
     more: bool,
-    /// The time between two of its evaluations. It is a multiple of `every`, so that there are about 120 at most.
+    /// The time between two of its samples. It is a multiple of `every`, so that there are about 120 at most.
     step_ms: i64,
 }
 
@@ -40,35 +42,54 @@ pub async fn preview(
     from: Nanos,
     to: Nanos,
 ) -> Result<Preview, SearchError> {
-    let step = rule.every.0 * ((to - from - 1) / rule.every.0 / EVALUATIONS_MAX + 1);
-    let rules = &[Arc::new(Rule::new(tenant, String::new(), from, rule))];
-    let ends = ((from - 1).div_euclid(step) + 1..=to.div_euclid(step)).map(|it| it * step);
-    let read = |end| async move { evaluate(node, rules, end).await.map(|it| (end, it)) };
-    let mut readings = stream::iter(ends).map(read).buffered(SEARCHES_MAX).boxed();
-    let (mut state, mut ended) = (GroupState::default(), Vec::new());
-    // One rule's state has bounds of its own.
-    let mut memory = Reservation::new(Quota::new(usize::MAX));
-    while let Some((end, table)) = readings.try_next().await?
-        && ended.len() <= ALERTS_MAX
-    {
-        ended.extend(
-            state
-                .judge(
-                    &rules[0],
-                    &Readings::new(&table, &rules[0]).of(&rules[0]),
-                    end,
-                    &mut memory,
-                )
-                .into_iter()
-                .filter(|it| it.ended.is_some()),
+    let rule = &Rule::unsaved(tenant, rule);
+    let every = rule.every();
+    let step = every * ((to - from - 1) / every / SAMPLES_MAX + 1);
+    // Of the windows that end at the multiples of `step` after `from`, up to `to`.
+    let tables = |from: Nanos, to: Nanos, step: Nanos| {
+        let ends = (from.div_euclid(step) + 1..=to.div_euclid(step)).map(move |it| it * step);
+        let ask = move |end| async move {
+            node.search(question(&[rule], end))
+                .await
+                .map(|it| (end, it))
+        };
+        stream::iter(ends).map(ask).buffered(SEARCHES_MAX).boxed()
+    };
+    let mut memory = Reservation::new(Quota::new(STATE_BYTES_MAX));
+    let mut judge = |state: &mut RuleState, (end, table): (Nanos, Table)| {
+        state.judge(
+            rule,
+            &Readings::new(&table, rule).of(rule),
+            end,
+            &mut memory,
         );
+        memory.resize(state.bytes());
+    };
+    let (mut state, mut samples) = (RuleState::default(), tables(from - 1, to, step));
+    let (mut judged_between, mut has_gaps) = (0, false);
+    while state.ended.len() <= ALERTS_MAX
+        && let Some(sample) = samples.try_next().await?
+    {
+        judge(&mut state, sample);
+        let mut between = tables(
+            state.evaluated,
+            to.min(state.evaluated + step - every),
+            every,
+        );
+        while state.pending().next().is_some()
+            && let Some(window) = between.try_next().await?
+        {
+            judge(&mut state, window);
+            judged_between += 1;
+            if judged_between > BETWEEN_MAX {
+                state.forget_pending();
+                has_gaps = true;
+            }
+        }
     }
-    let all = ended
-        .iter()
-        .chain(state.firing())
-        .sorted_by_key(|it| it.began);
+    let all = state.alerts().sorted_by_key(|it| it.began);
     Ok(Preview {
-        more: all.len() > ALERTS_MAX,
+        more: has_gaps || all.len() > ALERTS_MAX,
         alerts: all.take(ALERTS_MAX).map(ShownAlert::from).collect(),
         step_ms: step / 1_000_000,
     })

@@ -9,23 +9,31 @@ use tokio::sync::Semaphore;
 
 /// Rules that are due at once must not take all of a node's places for queries.
 const SEARCHES_MAX: usize = 8;
+/// Of those, so many may be for past windows.
+const PASSES_MAX: usize = 3;
 
 pub struct Quota {
     pub searches: Semaphore,
-    /// Of the series that its groups watch, their alerts, and the notifications that are unsent.
+    pub passes: Semaphore,
+    /// Of the series that its rules watch, and the alerts that fire or have yet to be delivered.
     bytes: AtomicUsize,
     bytes_max: AtomicUsize,
-    groups: AtomicUsize,
+    shards: AtomicUsize,
 }
 
 impl Quota {
     pub fn new(bytes_max: usize) -> Arc<Self> {
         Arc::new(Self {
             searches: Semaphore::new(SEARCHES_MAX),
+            passes: Semaphore::new(PASSES_MAX),
             bytes: 0.into(),
             bytes_max: bytes_max.into(),
-            groups: 0.into(),
+            shards: 0.into(),
         })
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.bytes.load(Relaxed) > self.bytes_max.load(Relaxed) / 2
     }
 
     /// What is held beyond it stays, and nothing is added.
@@ -34,7 +42,7 @@ impl Quota {
     }
 }
 
-/// What one group of rules holds of a quota, until it is dropped.
+/// What one shard holds of a quota, until it is dropped.
 pub struct Reservation {
     pub quota: Arc<Quota>,
     bytes: usize,
@@ -42,7 +50,7 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn new(quota: Arc<Quota>) -> Self {
-        quota.groups.fetch_add(1, Relaxed);
+        quota.shards.fetch_add(1, Relaxed);
         Self { quota, bytes: 0 }
     }
 
@@ -55,7 +63,7 @@ impl Reservation {
         fits
     }
 
-    /// To what the group does hold, whether or not that fits.
+    /// To what the shard does hold, whether or not that fits.
     pub fn resize(&mut self, bytes: usize) {
         self.quota.bytes.fetch_add(bytes, Relaxed);
         (self.quota.bytes).fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
@@ -63,13 +71,13 @@ impl Reservation {
 
     /// Histories have a quarter as much again, in equal parts, so that they never keep an alert out.
     pub fn history_bytes_max(&self) -> usize {
-        self.quota.bytes_max.load(Relaxed) / 4 / self.quota.groups.load(Relaxed)
+        self.quota.bytes_max.load(Relaxed) / 4 / self.quota.shards.load(Relaxed)
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.resize(0);
-        self.quota.groups.fetch_sub(1, Relaxed);
+        self.quota.shards.fetch_sub(1, Relaxed);
     }
 }

@@ -6,15 +6,19 @@ use itertools::Itertools;
 use stratum_saved::label_name;
 
 use crate::{
-    group::Rule,
     node::{Row, Table},
+    rule::Rule,
 };
 
 pub type Labels = BTreeMap<String, String>;
+/// The same, by name, for a look-up that copies no text.
+pub type BorrowedLabels<'a> = Vec<(&'a str, &'a str)>;
 
 /// An answer, with its rows sorted out for the rules that share it.
 pub struct Readings<'t> {
     table: &'t Table,
+    /// Some of the window's rows had expired.
+    pub has_lost_rows: bool,
     /// The key that tells the rules' rows apart, if each is for one service.
     service_key: Option<usize>,
     by_service: HashMap<&'t str, Vec<&'t Row>>,
@@ -23,6 +27,7 @@ pub struct Readings<'t> {
 /// What one evaluation found for one rule.
 pub struct Reading<'t> {
     pub table: &'t Table,
+    pub has_lost_rows: bool,
     pub rows: &'t [&'t Row],
     /// The name of each label, and its place among a row's keys.
     names: BTreeMap<String, usize>,
@@ -38,6 +43,7 @@ impl<'t> Readings<'t> {
         Self {
             table,
             service_key,
+            has_lost_rows: false,
             by_service: rows.into_group_map_by(|row| service(row).unwrap_or_default()),
         }
     }
@@ -61,22 +67,45 @@ impl<'t> Readings<'t> {
             table: self.table,
             rows: rows.map_or(&[], Vec::as_slice),
             names,
+            has_lost_rows: self.has_lost_rows,
         }
     }
 }
 
 impl Reading<'_> {
-    /// The labels of a row's group, by name.
-    pub fn labels<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = (&'a str, &'a str)> {
-        let names = self.names.iter();
-        names.filter_map(|(name, &place)| Some((name.as_str(), row.keys[place].as_deref()?)))
+    /// Those of a row's group.
+    pub fn labels<'a>(&'a self, row: &'a Row) -> BorrowedLabels<'a> {
+        let label =
+            |(name, &place): (&'a String, &usize)| Some((&**name, row.keys[place].as_deref()?));
+        self.names.iter().filter_map(label).collect()
+    }
+
+    pub fn has_label(&self, name: &str) -> bool {
+        self.names.contains_key(name)
+    }
+
+    pub fn is_grouped(&self) -> bool {
+        !self.names.is_empty()
     }
 }
 
-/// A log's field may have a mebibyte. A long one ends in its hash, so that groups stay apart.
+pub fn borrowed(labels: &Labels) -> BorrowedLabels<'_> {
+    labels.iter().map(|it| (&**it.0, &**it.1)).collect()
+}
+
+pub fn owned(labels: &BorrowedLabels) -> Labels {
+    labels.iter().map(|it| (it.0.into(), it.1.into())).collect()
+}
+
+/// A field's value as a label's. No two are spelled alike: Alertmanager would take an empty one for an absent one,
+/// and one that is cut, since a field may have a mebibyte, ends in its hash.
 pub fn label_value(text: &str) -> Box<str> {
     const BYTES_MAX: usize = 256;
-    if text.len() <= BYTES_MAX {
+    const EMPTY: &str = "(empty)";
+    if text.is_empty() {
+        return EMPTY.into();
+    }
+    if text.len() <= BYTES_MAX && text != EMPTY {
         return text.into();
     }
     let hash = blake3::hash(text.as_bytes()).to_hex();

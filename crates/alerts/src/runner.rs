@@ -1,72 +1,54 @@
-//! Evaluates one group of rules for as long as it is this node's.
+//! Judges the rules that share one search, window by window, for as long as any of them is this node's.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use object_store::{Error::NotFound, ObjectStore, ObjectStoreExt, path::Path};
-use stratum_model::{MINUTE, Nanos, SECOND, Tenant};
-use stratum_saved::Library;
+use itertools::Itertools;
+use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use crate::{
-    group::{Rule, evaluate},
-    node::{Node, SearchError},
-    notifier::Notifier,
-    quota::{Quota, Reservation},
-    reading::Readings,
-    state::{Alert, GroupState},
+    late,
+    node::{Question, SearchError},
+    quota::Quota,
+    reading::{Reading, Readings},
+    rule::{Rule, question},
+    shard::{Context, Member},
 };
 
 /// A change of leader takes a few seconds, and is no reason to wake anybody.
-const FAILURE_GRACE: Nanos = 20 * SECOND;
+pub const FAILURE_GRACE: Nanos = 20 * SECOND;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
-const BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
-/// An unchanged state is written after so many evaluations, which a new owner then repeats.
-const UNWRITTEN_MAX: i64 = 20;
-/// After an outage only the last so many windows are judged.
-const CATCH_UP_MAX: i64 = 1_000;
-/// A search also runs out of time if its node is paused or overloaded. So a window is given up only after so
-/// many failures in a row, over so long.
-const ATTEMPTS_MIN: u32 = 3;
-const ATTEMPTS_PERIOD_MIN: Nanos = 5 * MINUTE;
+/// While a rule's state is being read.
+const STATE_PAUSE: Duration = Duration::from_millis(250);
+/// The cluster's clock may leap, and a merge may leave a window to judge.
+const PAUSE_MAX: Duration = Duration::from_secs(5);
+/// After so many refusals or timeouts in a row a window is put off, so that it keeps no later one waiting.
+const ATTEMPTS_MAX: u32 = 3;
 /// A rule that falls so much further behind will never catch up.
 const LAG_GROWTH_MAX: Nanos = 2 * MINUTE;
-const RENEWAL_PERIOD: Nanos = 30 * SECOND;
-const REDELIVERY_PAUSE: Nanos = 5 * SECOND;
-/// Alertmanager resolves an alert that has not been renewed for so long.
-pub const ALERT_LIFETIME: Nanos = 10 * MINUTE;
+/// After an edit, a remembered group is sought at least this far before its last rows.
+const RECALL: Nanos = HOUR;
 
-/// What all of a node's groups share.
-pub struct Context {
-    pub node: Arc<dyn Node>,
-    pub library: Arc<Library>,
-    pub notifier: Notifier,
+/// Asks searches for the rules of one tenant.
+pub struct Searcher {
+    pub context: Arc<Context>,
+    pub quota: Arc<Quota>,
 }
 
-pub struct Runner {
-    context: Arc<Context>,
-    memory: Reservation,
-    tenant: Tenant,
-    path: Path,
-    state: GroupState,
-    /// The last evaluation that the bucket has. `None` until its state has been read.
-    written: Option<Nanos>,
-    /// Something has changed that a new owner, or the API, should know of.
-    is_dirty: bool,
-    failing_since: Option<Nanos>,
-    /// How many in a row, not counting those that met an outage, and when the first began.
-    failed_attempts: Option<(u32, Nanos)>,
+struct Runner<'s> {
+    searcher: &'s Searcher,
+    /// By name, the rules whose last search failed.
+    retry_at: HashMap<String, Instant>,
     lag: Lag,
-    next_delivery: Nanos,
-    next_write: Nanos,
 }
 
 /// By how much evaluations are late.
 #[derive(Default)]
 struct Lag {
-    last: Nanos,
+    last: Option<Nanos>,
     /// How many evaluations in a row have each been later than the last, and by how much in all.
     growth: (u32, Nanos),
 }
@@ -74,7 +56,7 @@ struct Lag {
 impl Lag {
     /// A leap, as after a pause, and a few slow searches on cold caches are no sign of that.
     fn keeps_growing(&mut self, lag: Nanos) -> bool {
-        self.growth = match lag - std::mem::replace(&mut self.last, lag) {
+        self.growth = match lag - self.last.replace(lag).unwrap_or(lag) {
             more @ 1.. => (self.growth.0 + 1, self.growth.1 + more),
             _ => (0, 0),
         };
@@ -82,207 +64,250 @@ impl Lag {
     }
 }
 
-impl Runner {
-    pub fn new(context: Arc<Context>, quota: Arc<Quota>, of_group: &Rule) -> Self {
-        Self {
-            context,
-            memory: Reservation::new(quota),
-            tenant: of_group.tenant.clone(),
-            path: of_group.group.clone(),
-            state: GroupState::default(),
-            written: None,
-            is_dirty: false,
-            failing_since: None,
-            failed_attempts: None,
-            lag: Lag::default(),
-            next_delivery: Nanos::MIN,
-            next_write: Nanos::MIN,
-        }
-    }
-
-    /// Ends once the group has no rules, and their alerts have been resolved.
-    pub async fn run(mut self, mut group: watch::Receiver<Vec<Arc<Rule>>>) {
+/// Runs until it is dropped. There is always at least one member.
+pub async fn run(searcher: Searcher, mut members: watch::Receiver<Arc<[Member]>>) {
+    let past = late::keep_judging(&searcher, members.clone());
+    let mut runner = Runner {
+        searcher: &searcher,
+        retry_at: HashMap::new(),
+        lag: Lag::default(),
+    };
+    let present = async {
         loop {
-            let rules = group.borrow_and_update().clone();
-            let Some(now) = self.context.node.now() else {
-                sleep(RETRY_PAUSE).await;
-                continue;
+            let current = members.borrow_and_update().clone();
+            let pause = match searcher.context.node.now() {
+                Some(now) => runner.step(&current, now).await,
+                None => RETRY_PAUSE,
             };
-            let pause = self.step(&rules, now).await.unwrap_or_else(|error| {
-                self.fail(&rules, &error, now);
-                RETRY_PAUSE
-            });
-            self.state.trim_history(self.memory.history_bytes_max());
-            self.deliver(now).await;
-            self.memory.resize(self.state.bytes());
-            if rules.is_empty() && self.written.is_some() && self.state.unsent.is_empty() {
-                let deleting = self.context.library.objects().delete(&self.path);
-                return drop(timeout(BUCKET_TIMEOUT, deleting).await);
-            }
-            self.write(rules.first().map_or(0, |it| it.definition.every.0), now)
-                .await;
-            let pause = pause.min(Duration::from_nanos(REDELIVERY_PAUSE.unsigned_abs()));
-            timeout(pause, group.changed()).await.ok();
+            _ = timeout(pause, members.changed()).await;
         }
-    }
+    };
+    tokio::join!(present, past);
+}
 
-    /// Judges the next window, if it is due. Returns how long there is nothing to do.
-    async fn step(&mut self, rules: &[Arc<Rule>], now: Nanos) -> Result<Duration, SearchError> {
-        if self.written.is_none() {
-            self.load().await?;
-        }
-        let names = HashSet::<_>::from_iter(rules.iter().map(|it| it.name.as_str()));
-        let ended = self.state.keep_only(|name| names.contains(name), now);
-        self.announce(&ended);
-        let Some(oldest) = rules.iter().min_by_key(|it| it.saved_at) else {
-            return Ok(RETRY_PAUSE);
-        };
-        let (every, delay) = (oldest.definition.every.0, oldest.definition.delay());
-        let last_due = |time: Nanos| (time - delay).div_euclid(every) * every;
-        // A clock that was ahead must not keep the rule waiting until that time comes.
-        if self.state.evaluated > now + MINUTE {
-            self.state.evaluated = last_due(now) - every;
-        }
-        // A new rule is judged at once, on the last window that was due as it was saved.
-        let first = |rule: &Rule| last_due(rule.saved_at.min(now));
-        let end = (self.state.evaluated + every)
-            .max(first(oldest))
-            .max(last_due(now) - every.saturating_mul(CATCH_UP_MAX).min(now));
-        if let Ok(early @ 1..) = u64::try_from(end + delay - now) {
-            return Ok(Duration::from_nanos(early));
-        }
-
-        if self.lag.keeps_growing(now - (end + delay)) {
-            self.state.evaluated = last_due(now);
-            return Err(SearchError {
-                message: "its searches, with its tenant's other rules', take longer than `every`"
-                    .into(),
-                is_passing: false,
-            });
-        }
-        let quota = self.memory.quota.clone();
-        let _place = quota.searches.acquire().await;
-        let table = match evaluate(&*self.context.node, rules, end).await {
-            Ok(table) => table,
-            Err(error) if error.is_passing => return Err(error),
-            Err(error) => {
-                let (attempts, since) = self.failed_attempts.get_or_insert((0, now));
-                *attempts += 1;
-                if *attempts >= ATTEMPTS_MIN && now - *since >= ATTEMPTS_PERIOD_MIN {
-                    self.state.evaluated = last_due(now);
-                }
-                return Err(error);
-            }
-        };
-        (
-            self.state.evaluated,
-            self.failing_since,
-            self.failed_attempts,
-        ) = (end, None, None);
-        let pending_before = self.state.pending_count();
-        let readings = Readings::new(&table, oldest);
-        for rule in rules.iter().filter(|it| first(it) <= end) {
-            let reading = readings.of(rule);
-            let changes = self.state.judge(rule, &reading, end, &mut self.memory);
-            self.announce(&changes);
-        }
-        self.is_dirty |= self.state.pending_count() != pending_before;
-        metrics::counter!("stratum_alert_evaluations_total", "outcome" => "done")
-            .increment(rules.len() as u64);
-        Ok(Duration::ZERO)
-    }
-
-    /// Failures that were raised meanwhile are kept, so that they are resolved in their turn.
-    async fn load(&mut self) -> Result<(), SearchError> {
-        let stored = read_state(self.context.library.objects(), &self.path).await;
-        let stored = stored.map_err(|message| SearchError {
-            message,
-            is_passing: true,
-        })?;
-        let meanwhile = std::mem::replace(&mut self.state, stored);
-        for (name, state) in meanwhile.rules {
-            self.state.rules.entry(name).or_default().failure = state.failure;
-        }
-        for (receiver, unsent) in meanwhile.unsent {
-            self.state
-                .unsent
-                .entry(receiver)
-                .or_default()
-                .extend(unsent);
-        }
-        self.written = Some(self.state.evaluated);
-        Ok(())
-    }
-
-    fn fail(&mut self, rules: &[Arc<Rule>], error: &SearchError, now: Nanos) {
-        metrics::counter!("stratum_alert_evaluations_total", "outcome" => "failed")
-            .increment(rules.len() as u64);
-        self.lag = Lag::default();
-        if now - *self.failing_since.get_or_insert(now) >= FAILURE_GRACE || !error.is_passing {
-            let raised = rules
-                .iter()
-                .filter_map(|it| self.state.fail(it, &error.message, now));
-            let raised = Vec::from_iter(raised);
-            self.announce(&raised);
-        }
-    }
-
-    fn announce(&mut self, changes: &[Alert]) {
-        if changes.is_empty() {
-            return;
-        }
-        if self.state.unsent.is_empty() {
-            self.next_delivery = Nanos::MIN;
-        }
-        self.is_dirty = true;
-        self.state.remember(changes);
-        self.context.notifier.enqueue(&mut self.state, changes);
-    }
-
-    async fn deliver(&mut self, now: Nanos) {
-        let has_unsent = !self.state.unsent.is_empty();
-        let is_due = !(now + 1..=now + RENEWAL_PERIOD).contains(&self.next_delivery);
-        if is_due && (has_unsent || self.state.firing().next().is_some()) {
-            let Context { notifier, node, .. } = &*self.context;
-            let is_done = notifier
-                .deliver(&self.tenant, &mut self.state, now, now + ALERT_LIFETIME)
-                .await;
-            let pause = if is_done {
-                RENEWAL_PERIOD
+impl Runner<'_> {
+    /// Judges the next window of some of the `members`, if one is due. Returns how long there is nothing to do.
+    async fn step(&mut self, members: &[Member], now: Nanos) -> Duration {
+        let rule = &members[0].rule;
+        let until_due = rule.last_due(now) + rule.every() + rule.definition.delay() - now;
+        let mut pause = PAUSE_MAX.min(Duration::from_nanos(until_due.unsigned_abs()));
+        self.retry_at.retain(|_, at| *at > Instant::now());
+        let mut due = Vec::new();
+        for member in members {
+            if let Some(at) = self.retry_at.get(&member.rule.name) {
+                pause = pause.min(at.saturating_duration_since(Instant::now()));
+            } else if let Some(end) = member.with(|state, _| {
+                let end = state.next_window(&member.rule, now);
+                state.failing.take_if(|_| end.is_none());
+                end
+            }) {
+                due.extend(end.map(|end| (end, member)));
             } else {
-                REDELIVERY_PAUSE
-            };
-            // From its end, so that a receiver that hangs leaves time for evaluations.
-            self.next_delivery = node.now().unwrap_or(now) + pause;
-            self.is_dirty |= has_unsent && is_done;
+                fail(
+                    member,
+                    &SearchError::Unavailable(format!(
+                        "the bucket does not give its state, {}",
+                        member.shard.path
+                    )),
+                    now,
+                );
+                pause = pause.min(STATE_PAUSE);
+            }
         }
+        // Rules that are behind must not hold up those that are not.
+        let (ends, due): (Vec<_>, Vec<_>) = due
+            .into_iter()
+            .max_set_by_key(|it| it.0)
+            .into_iter()
+            .unzip();
+        let Some(&end) = ends.first() else {
+            return pause;
+        };
+        let errors = match self.lag.keeps_growing(now - end) {
+            true => {
+                let why = "its searches, with its tenant's other rules', take longer than `every`";
+                due.iter()
+                    .for_each(|it| _ = it.with(|state, _| state.put_off(&it.rule, end, now)));
+                Vec::from_iter(
+                    due.iter()
+                        .map(|it| (*it, SearchError::TimedOut(why.into()))),
+                )
+            }
+            false => self.judge(&due, end, now).await,
+        };
+        for (outcome, count) in [("done", due.len() - errors.len()), ("failed", errors.len())] {
+            metrics::counter!("stratum_alert_evaluations_total", "outcome" => outcome)
+                .increment(count as u64);
+        }
+        if errors.len() == due.len() {
+            self.lag = Lag::default();
+        }
+        for (member, error) in errors {
+            fail(member, &error, now);
+            member.with(|state, _| {
+                if !error.is_passing() && state.failing.is_some_and(|it| it.1 >= ATTEMPTS_MAX) {
+                    state.put_off(&member.rule, end, now);
+                }
+            });
+            (self.retry_at).insert(member.rule.name.clone(), Instant::now() + RETRY_PAUSE);
+        }
+        Duration::ZERO
     }
 
-    /// If it fails, the next owner repeats more.
-    async fn write(&mut self, every: Nanos, now: Nanos) {
-        let Some(written) = self.written else { return };
-        let is_behind = self.state.evaluated - written > UNWRITTEN_MAX * every;
-        // Google Cloud Storage takes one write a second to a name.
-        let may_write = !(now + 1..=now + 2 * SECOND).contains(&self.next_write);
-        if (self.is_dirty || is_behind) && may_write {
-            let json = serde_json::to_vec(&self.state).expect("its keys are texts");
-            let writing = self.context.library.objects().put(&self.path, json.into());
-            if let Ok(Ok(_)) = timeout(BUCKET_TIMEOUT, writing).await {
-                (self.written, self.is_dirty) = (Some(self.state.evaluated), false);
+    /// Returns the rules for which it failed.
+    async fn judge<'m>(
+        &self,
+        due: &[&'m Member],
+        end: Nanos,
+        now: Nanos,
+    ) -> Vec<(&'m Member, SearchError)> {
+        let (mut ready, mut errors) = (Vec::new(), Vec::new());
+        for &member in due {
+            match self.searcher.review_groups(member).await {
+                Ok(()) => ready.push(member),
+                Err(error) => errors.push((member, error)),
             }
-            self.next_write = self.context.node.now().unwrap_or(now) + SECOND;
+            // This search will see every row that has been noted so far.
+            member.with(|state, _| {
+                (end > state.evaluated).then(|| state.mark_judged(end..Nanos::MAX))
+            });
         }
+        let judge = |member: &Member, reading: &Reading| {
+            member.with(|state, memory| {
+                // A merge may have moved it on meanwhile.
+                if (end - member.rule.every()..=end).contains(&state.evaluated) {
+                    state.judge(&member.rule, reading, end, memory);
+                    state.settle(&member.rule, now);
+                }
+            });
+        };
+        errors.extend(self.searcher.read(&ready, end, judge).await);
+        errors
     }
 }
 
-/// One that is missing or damaged is empty, so what holds now fires again.
-pub async fn read_state(objects: &dyn ObjectStore, path: &Path) -> Result<GroupState, String> {
-    let read = timeout(BUCKET_TIMEOUT, async {
-        objects.get(path).await?.bytes().await
+fn fail(member: &Member, error: &SearchError, now: Nanos) {
+    member.with_any_state(|state| {
+        let (since, attempts) = state.failing.get_or_insert((now, 0));
+        *attempts += u32::from(!error.is_passing());
+        if now - *since >= FAILURE_GRACE || !error.is_passing() {
+            state.fail(&member.rule, error.message(), now);
+        }
     });
-    match read.await {
-        Ok(Ok(json)) => Ok(serde_json::from_slice(&json).unwrap_or_default()),
-        Ok(Err(NotFound { .. })) => Ok(GroupState::default()),
-        Ok(Err(_)) | Err(_) => Err("the bucket does not give the rule's state".into()),
+}
+
+impl Searcher {
+    /// Gives `take` each member's reading of the window that ends at `end`. Returns those that got none.
+    pub async fn read<'m>(
+        &self,
+        members: &[&'m Member],
+        end: Nanos,
+        mut take: impl FnMut(&'m Member, &Reading),
+    ) -> Vec<(&'m Member, SearchError)> {
+        let (mut parts, mut errors) = (vec![members], Vec::new());
+        while let Some(part @ [first, ..]) = parts.pop() {
+            let question = question(&Vec::from_iter(part.iter().map(|it| &*it.rule)), end);
+            let is_shared = question.services.as_ref().is_some_and(|it| it.len() > 1);
+            // It also bounds the answers that are held.
+            let _place = self.quota.searches.acquire().await;
+            match self.context.node.search(question).await {
+                Ok(table) => {
+                    let mut readings = Readings::new(&table, &first.rule);
+                    readings.has_lost_rows = self.has_lost_rows(&first.rule, end);
+                    for member in part {
+                        take(member, &readings.of(&member.rule));
+                        tokio::task::consume_budget().await;
+                    }
+                }
+                // One service may have too many groups, which is no fault of the others.
+                Err(SearchError::Refused(_)) if is_shared => {
+                    parts.extend(<[_; 2]>::from(part.split_at(part.len() / 2)))
+                }
+                Err(error) => errors.extend(part.iter().map(|it| (*it, error.clone()))),
+            }
+        }
+        errors
+    }
+
+    /// Whether rows of the window have expired that it would have had if it had been judged in time.
+    fn has_lost_rows(&self, rule: &Rule, end: Nanos) -> bool {
+        let (node, window) = (&self.context.node, rule.definition.window.0);
+        let newest = node.now().map_or(end, |it| rule.last_due(it));
+        let cuts =
+            |time: &Nanos| end - window < *time && (*time <= newest - window || end <= *time);
+        end < newest
+            && (node
+                .expired_before(&rule.tenant, rule.definition.signal.into())
+                .iter())
+            .any(cuts)
+    }
+
+    /// If the rule's search has been edited, asks the new one for the times in which its groups last had rows.
+    /// One that it does not find there has not fallen silent: the edit has excluded it.
+    async fn review_groups(&self, member: &Member) -> Result<(), SearchError> {
+        let (rule, node) = (&*member.rule, &self.context.node);
+        let seen_by = Some((rule.selection, rule.definition.window.0));
+        let edited = member.with(|state, _| {
+            let other = state
+                .seen_by
+                .filter(|it| it.0 != rule.selection && rule.minds_silence());
+            state.seen_by = other.or(seen_by);
+            let groups = state.series.iter().filter(|it| !it.labels.is_empty());
+            Some((
+                other?.1,
+                groups
+                    .map(|it| (it.seen, it.labels.clone()))
+                    .sorted()
+                    .collect_vec(),
+            ))
+        });
+        let Some(Some((window, groups))) = edited else {
+            return Ok(());
+        };
+        let expired_before = node
+            .expired_before(&rule.tenant, rule.definition.signal.into())
+            .into_iter()
+            .max();
+        // For each group of which it can be told: whether the steps keep it without rows, or `None` if it is excluded.
+        let mut verdicts = HashMap::new();
+        for batch in groups.chunk_by(|a, b| a.0 / RECALL == b.0 / RECALL) {
+            let question = Question {
+                from: batch[0].0 - window - RECALL,
+                ..question(&[rule], batch[batch.len() - 1].0)
+            };
+            let _place = self.quota.searches.acquire().await;
+            let table = match node.search(question).await {
+                Ok(table) => table,
+                Err(error) if error.is_passing() => return Err(error),
+                Err(_) => continue,
+            };
+            let readings = Readings::new(&table, rule);
+            let reading = readings.of(rule);
+            let rows = reading
+                .rows
+                .iter()
+                .filter(|it| it.is_kept || it.is_kept_without_rows);
+            let found = HashMap::<_, _>::from_iter(
+                rows.map(|it| (reading.labels(it), it.is_kept_without_rows)),
+            );
+            for (seen, labels) in batch {
+                let verdict = found.get(&crate::reading::borrowed(labels)).copied();
+                let can_tell = verdict.is_some()
+                    || expired_before <= Some(seen - window)
+                    || !labels.keys().all(|it| reading.has_label(it))
+                    || labels.get("service").is_some_and(|it| rule.excludes(it));
+                verdicts.extend(can_tell.then_some((labels, verdict)));
+            }
+        }
+        member.with(|state, _| {
+            state.seen_by = seen_by;
+            for series in &mut state.series {
+                if let Some(&verdict) = verdicts.get(&series.labels) {
+                    series.is_excluded = verdict.is_none();
+                    series.is_dropped_without_rows = verdict == Some(false);
+                }
+            }
+        });
+        Ok(())
     }
 }

@@ -1,193 +1,380 @@
-//! Follows the saved rules and the other nodes, and runs the groups that are this node's.
+//! Follows the saved rules and the other nodes, and runs the shards that are this node's.
+//!
+//! Rendezvous hashing ranks the nodes for each shard. The first owns it. The second keeps a copy, so that it can
+//! renew the shard's alerts if the owner dies while the bucket is down.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
+use futures::future::join_all;
 use itertools::Itertools;
 use object_store::path::Path;
-use stratum_model::Tenant;
-use stratum_saved::{Error, Kind, Library, Saved};
+use parking_lot::Mutex;
+use stratum_model::{Nanos, Tenant};
+use stratum_saved::Library;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    group::{Rule, groups_of},
-    node::Node,
+    delivery::keep_delivering,
+    late::note_arrivals,
+    level_1::migrate,
+    listing::Listing,
+    node::{Node, Stamps, StateCopy},
     notifier::Notifier,
     quota::Quota,
-    reading::Labels,
-    runner::{ALERT_LIFETIME, Context, Runner},
-    state::{Alert, GroupState, RuleState},
+    runner::{self, Searcher},
+    shard::{Assignment, Context, Member, Shard},
+    stored::{Layout, home_of_node, tenant_of},
+    writer::keep_written,
 };
 
 /// Between two looks at the rules and the nodes. A look lists a page of the bucket for every 1,000 revisions.
 const PERIOD: Duration = Duration::from_secs(10);
 /// While rules are being saved, each of which asks for a look.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
+/// Rows that are stored within this time before their window is due may have it judged twice.
+const ARRIVALS_PERIOD: Duration = Duration::from_secs(1);
+const HANDOVER_PAUSE: Duration = Duration::from_millis(20);
 
-struct Running {
-    rules: watch::Sender<Vec<Arc<Rule>>>,
-    task: AbortOnDropHandle<()>,
+/// How the rest of a node reaches its scheduler.
+#[derive(Default)]
+pub struct Control {
+    look_again: Arc<Notify>,
+    shards: Mutex<BTreeMap<Path, Arc<Shard>>>,
 }
 
-struct Scheduler {
+impl Control {
+    /// A rule has been saved or deleted.
+    pub fn rules_changed(&self) {
+        self.look_again.notify_one();
+    }
+
+    /// Those of the `wanted` states that this node holds with other stamps.
+    pub fn copies(&self, wanted: &Stamps) -> Vec<StateCopy> {
+        let copies = wanted.iter().filter_map(|(path, known)| {
+            let shard = self.shards.lock().get(&path.as_str().into())?.clone();
+            let mut held = shard.held.lock();
+            (Some(held.stamp) != *known).then(|| held.copy(&shard.path))
+        });
+        copies.collect()
+    }
+}
+
+struct Running {
+    members: watch::Sender<Arc<[Member]>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct Scheduler<'r> {
     context: Arc<Context>,
-    /// As last read. They go on being evaluated while the bucket cannot be listed.
-    rules: HashMap<(Tenant, String), (Arc<Saved>, Arc<Rule>)>,
-    running: HashMap<Path, Running>,
+    control: &'r Control,
+    listing: Listing,
+    layout: Layout,
+    /// The writer and the deliveries of each shard.
+    tasks: HashMap<Path, AbortOnDropHandle<()>>,
+    /// By tenant and shared search.
+    runners: &'r Mutex<BTreeMap<(Tenant, String), Running>>,
+    /// Of the shards for which this node is second.
+    standby: HashMap<Path, StateCopy>,
+    /// Of the last copy that a peer gave of each shard.
+    stamps: Stamps,
+    migrations: HashMap<Tenant, AbortOnDropHandle<()>>,
     quotas: HashMap<Tenant, Arc<Quota>>,
     /// Of all those together.
     bytes_max: usize,
-    /// The alerts about rules that are damaged, or of a later release. They are kept in memory alone.
-    unreadable: HashMap<Tenant, GroupState>,
 }
 
-/// Runs until it is dropped. `changed` tells of a rule that has been saved or deleted. The tenants share
-/// `bytes_max` equally, for the states of their rules.
+/// Runs until `stop`, and then until the states are written. The tenants share `bytes_max` equally, for the
+/// states of their rules.
 pub async fn run(
     node: Arc<dyn Node>,
     library: Arc<Library>,
     notifier: Notifier,
-    changed: Arc<Notify>,
+    control: Arc<Control>,
     bytes_max: usize,
+    stop: CancellationToken,
 ) {
-    let context = Arc::new(Context {
-        node,
+    let look_again = control.look_again.clone();
+    let context = Context {
+        node: node.clone(),
         library,
         notifier,
-    });
-    let (rules, running, quotas, unreadable) = Default::default();
+        look_again,
+    };
+    let runners = &Mutex::default();
+    let (listing, tasks, standby, stamps, migrations, quotas) = Default::default();
     let mut scheduler = Scheduler {
-        context,
-        rules,
-        running,
+        context: context.into(),
+        control: &control,
+        layout: Layout::BySearch,
+        listing,
+        tasks,
+        runners,
+        standby,
+        stamps,
+        migrations,
         quotas,
         bytes_max,
-        unreadable,
     };
-    loop {
-        scheduler.look().await;
-        sleep(PERIOD_MIN).await;
-        timeout(PERIOD - PERIOD_MIN, changed.notified()).await.ok();
+    let looking = async {
+        let mut on_disk = node.kept_on_disk().await;
+        loop {
+            scheduler.look(&mut on_disk).await;
+            sleep(PERIOD_MIN).await;
+            _ = timeout(PERIOD - PERIOD_MIN, control.look_again.notified()).await;
+        }
+    };
+    let noting = async {
+        loop {
+            sleep(ARRIVALS_PERIOD).await;
+            let members = Vec::from_iter(
+                runners
+                    .lock()
+                    .values()
+                    .map(|it| it.members.borrow().clone()),
+            );
+            note_arrivals(&*node, members.iter().flat_map(|it| it.iter()));
+        }
+    };
+    stop.run_until_cancelled(async { tokio::join!(looking, noting) })
+        .await;
+
+    runners.lock().clear();
+    let shards = Vec::from_iter(control.shards.lock().values().cloned());
+    shards.iter().for_each(|it| it.assign(None, 0));
+    while !shards.iter().all(|it| it.is_handed_over()) {
+        sleep(HANDOVER_PAUSE).await;
     }
 }
 
-impl Scheduler {
-    async fn look(&mut self) {
-        let unreadable = self.read_rules().await;
-        self.running.retain(|_, it| !it.task.is_finished());
-        let has_failures =
-            !self.unreadable.is_empty() || unreadable.iter().any(|it| !it.is_empty());
-        if self.rules.is_empty() && self.running.is_empty() && !has_failures {
+/// The place of the node at `address` among the `evaluators`, for this `key`. A node is first for its own home.
+fn rank(evaluators: &[String], address: &str, key: &str) -> Option<usize> {
+    let weight = |it: &&String| {
+        let hash = blake3::hash(format!("{it} {key}").as_bytes());
+        Reverse((home_of_node(it).as_ref() == key, *hash.as_bytes()))
+    };
+    evaluators
+        .iter()
+        .sorted_by_cached_key(weight)
+        .dedup()
+        .position(|it| it == address)
+}
+
+impl Scheduler<'_> {
+    /// `on_disk` has the states that this node's last run could not write.
+    async fn look(&mut self, on_disk: &mut Vec<StateCopy>) {
+        let node = self.context.node.clone();
+        self.listing.refresh(&self.context.library).await;
+        let has_shards = (self.listing.states()).any(|it| Layout::of(it) == Some(Layout::ByName));
+        if has_shards || node.keeps_states_by_name() {
+            self.layout = Layout::ByName;
+        }
+        let mut assignments = self.assignments();
+        if assignments.is_empty()
+            && self.tasks.is_empty()
+            && on_disk.is_empty()
+            && self.listing.states().next().is_none()
+        {
             return;
         }
-        let node = self.context.node.clone();
         let evaluators = node.evaluators().await;
-        let is_own = |key: &str| {
-            let owner = evaluators
-                .iter()
-                .max_by_key(|it| *blake3::hash(format!("{it} {key}").as_bytes()).as_bytes());
-            owner.is_none_or(|it| it == node.address())
-        };
-        self.run_groups(is_own);
-        if let Some(mut unreadable) = unreadable {
-            unreadable.retain(|it| is_own(&it.name));
-            self.raise(&unreadable).await;
-        }
-    }
+        let rank = |key: &str| rank(&evaluators, node.address(), key);
+        assignments.retain(|path, _| matches!(rank(path.as_ref()), Some(0 | 1)));
+        self.standby
+            .retain(|path, _| assignments.contains_key(path));
+        let wanted = assignments.keys().map(Path::to_string);
+        self.stamps = wanted
+            .map(|it| (it.clone(), self.stamps.remove(&it).flatten()))
+            .collect();
+        assignments.retain(|path, _| rank(path.as_ref()) == Some(0));
 
-    /// `None` if the bucket fails.
-    async fn read_rules(&mut self) -> Option<Vec<Unreadable>> {
-        let listed = self.context.library.list(Kind::Alerts, None).await.ok()?;
-        let (mut known, mut unreadable) = (std::mem::take(&mut self.rules), Vec::new());
-        for (tenant, saved) in listed {
-            let rule = saved
-                .map_err(|it| match &it {
-                    Error::Damaged(path) | Error::Unreadable(path, _) => {
-                        (path.to_string(), it.to_string())
-                    }
-                    _ => (it.to_string(), it.to_string()),
-                })
-                .and_then(|saved| {
-                    let key = (tenant.clone(), saved.name.clone());
-                    let rule = match known.remove(&key).filter(|it| Arc::ptr_eq(&it.0, &saved)) {
-                        Some((_, rule)) => rule,
-                        None => Rule::parse(&saved)
-                            .map_err(|it| (saved.name.clone(), it.to_string()))?
-                            .into(),
-                    };
-                    Ok((key, (saved, rule)))
-                });
-            match rule {
-                Ok(entry) => self.rules.extend([entry]),
-                Err((name, why)) => unreadable.push(Unreadable { tenant, name, why }),
-            }
-        }
-        Some(unreadable)
-    }
-
-    fn run_groups(&mut self, is_own: impl Fn(&str) -> bool) {
-        let mut groups = groups_of(self.rules.values().map(|it| it.1.clone()));
-        groups.retain(|path, _| is_own(path.as_ref()));
-        metrics::gauge!("stratum_alert_rules")
-            .set(groups.values().map(Vec::len).sum::<usize>() as f64);
-        let tenants = groups.values().map(|it| &it[0].tenant).unique().count();
-        let share = self.bytes_max / tenants.max(1);
-        (self.quotas.values()).for_each(|it| it.set_bytes_max(share));
-        self.running.retain(|path, _| is_own(path.as_ref()));
-        for (path, running) in &self.running {
-            running
-                .rules
-                .send_replace(groups.remove(path).unwrap_or_default());
-        }
-        for (path, rules) in groups {
-            let quota = self.quotas.entry(rules[0].tenant.clone());
-            let quota = quota.or_insert_with(|| Quota::new(share));
-            let runner = Runner::new(self.context.clone(), quota.clone(), &rules[0]);
-            let (rules, receiver) = watch::channel(rules);
-            let task = AbortOnDropHandle::new(tokio::spawn(runner.run(receiver)));
-            self.running.insert(path, Running { rules, task });
-        }
-    }
-
-    async fn raise(&mut self, unreadable: &[Unreadable]) {
-        let Context { node, notifier, .. } = &*self.context;
         let Some(now) = node.now() else { return };
-        for Unreadable { tenant, name, why } in unreadable {
-            let state = self.unreadable.entry(tenant.clone()).or_default();
-            if !state.rules.contains_key(name) {
-                let failure = Some(Alert::of_failure(name, Labels::new(), why, now));
-                notifier.enqueue(state, failure.as_slice());
-                state.rules.insert(
-                    name.clone(),
-                    RuleState {
-                        failure,
-                        ..RuleState::default()
-                    },
-                );
+        for copy in on_disk.drain(..) {
+            if let Some(shard) = self.hold(&copy.path.as_str().into(), true) {
+                shard.absorb(&copy, now);
             }
         }
-        for (tenant, state) in &mut self.unreadable {
-            let is_still = |name: &str| {
-                unreadable
-                    .iter()
-                    .any(|it| it.tenant == *tenant && it.name == name)
-            };
-            let ended = state.keep_only(is_still, now);
-            notifier.enqueue(state, &ended);
-            notifier
-                .deliver(tenant, state, now, now + ALERT_LIFETIME)
-                .await;
+        self.assign(assignments, now);
+        self.start_migrations(|tenant| rank(tenant.as_str()) == Some(0), now);
+        for copy in node.copies(&self.stamps).await {
+            let path = Path::from(copy.path.as_str());
+            self.stamps.insert(copy.path.clone(), Some(copy.stamp));
+            let shard = self.control.shards.lock().get(&path).cloned();
+            match shard.filter(|it| it.held.lock().assignment.is_some()) {
+                Some(own) => own.absorb(&copy, now),
+                None => _ = self.standby.insert(path, copy),
+            }
         }
-        self.unreadable
-            .retain(|_, it| !(it.rules.is_empty() && it.unsent.is_empty()));
     }
-}
 
-struct Unreadable {
-    tenant: Tenant,
-    name: String,
-    why: String,
+    /// For every shard that there is, whoever owns it. One without rules has alerts to end.
+    fn assignments(&self) -> BTreeMap<Path, Assignment> {
+        let (listing, layout) = (&self.listing, self.layout);
+        let shards = self.control.shards.lock();
+        let unfinished = shards
+            .iter()
+            .filter(|it| !it.1.held.lock().state.rules.is_empty());
+        let existing = listing.states().chain(unfinished.map(|it| it.0));
+        let existing = existing.filter(|it| Layout::of(it).is_none_or(|it| it == layout));
+        let mut all = BTreeMap::from_iter(existing.map(|it| (it.clone(), Assignment::default())));
+        let migrating = HashSet::<_>::from_iter(self.unmigrated().filter_map(tenant_of));
+        for ((tenant, id), (_, rule)) in &listing.rules {
+            let assignment = all
+                .entry(layout.home(tenant, id, &rule.shared_search))
+                .or_default();
+            assignment.rules.push(rule.clone());
+            assignment.awaits_migration = migrating.contains(tenant);
+        }
+        let failures = listing
+            .unreadable
+            .iter()
+            .map(|((tenant, id), it)| (layout.home(tenant, id, id), it));
+        let own_home = || home_of_node(self.context.node.address());
+        for (home, failure) in failures.chain(listing.failure.iter().map(|it| (own_home(), it))) {
+            if failure.is_due() {
+                all.entry(home)
+                    .or_default()
+                    .unreadable
+                    .push(failure.clone());
+            }
+        }
+        let spared = Arc::new(HashSet::from_iter(listing.unreadable.keys().cloned()));
+        for assignment in all.values_mut() {
+            (assignment.spared, assignment.listed_at) = (spared.clone(), listing.listed_at);
+        }
+        all
+    }
+
+    /// Runs these shards and their rules, and gives up the others.
+    fn assign(&mut self, own: BTreeMap<Path, Assignment>, now: Nanos) {
+        self.control.shards.lock().retain(|path, shard| {
+            let is_done = !own.contains_key(path) && shard.is_handed_over();
+            if is_done {
+                self.tasks.remove(path);
+            } else if !own.contains_key(path) {
+                shard.assign(None, now);
+            }
+            !is_done
+        });
+        let changed = HashSet::<_>::from_iter(std::mem::take(&mut self.listing.changed_states));
+        let (mut members, mut tenants) = (BTreeMap::<_, Vec<_>>::new(), HashSet::new());
+        for (path, assignment) in own {
+            let Some(shard) = self.hold(&path, false) else {
+                continue;
+            };
+            if let Some(copy) = self.standby.remove(&path) {
+                shard.absorb(&copy, now);
+            }
+            for rule in assignment.rules.iter().cloned() {
+                let search = (rule.tenant.clone(), rule.shared_search.clone());
+                members.entry(search).or_default().push(Member {
+                    rule,
+                    shard: shard.clone(),
+                });
+            }
+            tenants.insert(shard.tenant.clone());
+            shard.held.lock().must_read |= changed.contains(&path);
+            shard.assign(Some(assignment), now);
+        }
+        let share = self.bytes_max / tenants.len().max(1);
+        self.quotas.values().for_each(|it| it.set_bytes_max(share));
+        metrics::gauge!("stratum_alert_rules")
+            .set(members.values().map(Vec::len).sum::<usize>() as f64);
+
+        let mut runners = self.runners.lock();
+        if runners.is_empty() && !members.is_empty() && !self.context.notifier.has_receivers() {
+            tracing::warn!(
+                "alerts are sent to nobody: no query node has --alertmanager or --alert-webhook"
+            );
+        }
+        runners.retain(|search, _| members.contains_key(search));
+        for (search, members) in members {
+            if let Some(running) = runners.get(&search) {
+                running.members.send_replace(members.into());
+                continue;
+            }
+            let searcher = Searcher {
+                context: self.context.clone(),
+                quota: self.quotas[&search.0].clone(),
+            };
+            let (members, receiver) = watch::channel(members.into());
+            let _task = AbortOnDropHandle::new(tokio::spawn(runner::run(searcher, receiver)));
+            runners.insert(search, Running { members, _task });
+        }
+    }
+
+    /// The shard at `path`, which is started if this node does not hold it yet.
+    fn hold(&mut self, path: &Path, is_on_disk: bool) -> Option<Arc<Shard>> {
+        if let Some(shard) = self.control.shards.lock().get(path) {
+            return Some(shard.clone());
+        }
+        let (tenant, context) = (tenant_of(path)?, self.context.clone());
+        let quota = self
+            .quotas
+            .entry(tenant.clone())
+            .or_insert_with(|| Quota::new(self.bytes_max));
+        let shard = Arc::new(Shard::new(
+            path.clone(),
+            tenant,
+            quota.clone(),
+            &*context.node,
+        ));
+        let own = shard.clone();
+        let task = tokio::spawn(async move {
+            let receivers = context.notifier.receivers.iter();
+            let deliveries = join_all(receivers.map(|it| keep_delivering(&context, &own, it)));
+            tokio::join!(keep_written(&context, &own, is_on_disk), deliveries);
+        });
+        self.tasks
+            .insert(path.clone(), AbortOnDropHandle::new(task));
+        self.control
+            .shards
+            .lock()
+            .insert(path.clone(), shard.clone());
+        Some(shard)
+    }
+
+    fn unmigrated(&self) -> impl Iterator<Item = &Path> {
+        let is_old = |path: &&Path| Layout::of(path).is_some_and(|it| it != self.layout);
+        self.listing.states().filter(is_old)
+    }
+
+    fn start_migrations(&mut self, is_own: impl Fn(&Tenant) -> bool, now: Nanos) {
+        self.migrations.retain(|_, it| !it.is_finished());
+        let mut sources = BTreeMap::from_iter(self.unmigrated().map(|it| (it.clone(), Vec::new())));
+        if sources.is_empty() || self.listing.listed_at.is_none() {
+            return;
+        }
+        for ((tenant, id), (_, rule)) in &self.listing.rules {
+            let home = Layout::BySearch.home(tenant, id, &rule.shared_search);
+            sources
+                .entry(home)
+                .and_modify(|it| it.push(rule.name.clone()));
+        }
+        let by_tenant = sources
+            .into_iter()
+            .filter_map(|it| Some((tenant_of(&it.0)?, it)));
+        for (tenant, sources) in by_tenant.filter(|it| is_own(&it.0)).into_group_map() {
+            let context = self.context.clone();
+            self.migrations.entry(tenant.clone()).or_insert_with(|| {
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    let (objects, receivers) = (context.library.objects(), context.notifier.keys());
+                    if migrate(objects, &tenant, sources, &receivers, now)
+                        .await
+                        .is_ok()
+                    {
+                        context.look_again.notify_one();
+                    }
+                }))
+            });
+        }
+    }
 }

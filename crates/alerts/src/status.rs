@@ -1,30 +1,33 @@
-//! The rules' states as the API shows them. Any node reads them from the bucket.
-
-use std::sync::Arc;
+//! The rules' states as the API shows them. Any node reads them from the bucket, and asks their owners for what
+//! the bucket has not taken.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use object_store::path::Path;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Tenant;
-use stratum_saved::{Kind, Library, Saved};
+use stratum_saved::{Kind, Library, Saved, id_of};
 use stratum_search::format_time;
 
 use crate::{
-    group::{Rule, groups_of},
+    alert::{Alert, Cause},
+    level_1::decode,
+    node::Node,
     reading::Labels,
-    runner::read_state,
-    state::{Alert, Cause, GroupState, RuleState},
+    rule::Rule,
+    state::RuleState,
+    stored::{self, Layout, Unavailable},
 };
 
 const READS_MAX: usize = 32;
-/// Of each rule.
-const HISTORY_SHOWN_MAX: usize = 50;
 
 #[derive(Serialize, JsonSchema)]
 pub struct RuleStatus {
     pub name: String,
     pub state: State,
+    /// A recent window had no value to judge: nothing matched, or the measure's field was missing.
+    pub no_data: bool,
     /// With the alert that says why, if the rule is failing.
     pub firing: Vec<ShownAlert>,
     /// The labels of the groups that meet the condition, and wait for the rule's `for`.
@@ -84,96 +87,113 @@ impl From<&Alert> for ShownAlert {
     }
 }
 
-/// Of each of a tenant's rules, by name. An error says how the bucket failed.
+/// Of each of a tenant's rules, by name. `is_shown` is given `None` for one that cannot be read. An error says
+/// how the bucket failed.
 pub async fn statuses(
+    node: &dyn Node,
     library: &Library,
     tenant: &Tenant,
-    is_shown: impl Fn(&Saved) -> bool,
+    is_shown: impl Fn(Option<&Saved>) -> bool,
 ) -> Result<Vec<RuleStatus>, String> {
-    let listed = library
-        .list(Kind::Alerts, Some(tenant))
-        .await
-        .map_err(|it| it.to_string())?;
-    if let Some(error) = listed.iter().find_map(|it| {
-        it.1.as_ref()
-            .err()
-            .filter(|it| matches!(it, stratum_saved::Error::Unreadable(..)))
-    }) {
-        return Err(error.to_string());
+    let listed = library.list(Kind::Alerts, Some(tenant)).await;
+    let (mut rules, mut all) = (Vec::new(), Vec::new());
+    for (_, saved) in listed.map_err(|it| it.to_string())? {
+        match saved.as_deref().map(|it| (it, Rule::parse(it))) {
+            _ if !is_shown(saved.as_deref().ok()) => {}
+            Ok((_, Ok(rule))) => rules.push(rule),
+            Ok((saved, Err(why))) => all.push(unreadable(&saved.name, why, node)),
+            Err(why) => all.push(unreadable(&why.document().unwrap_or_default().1, why, node)),
+        }
     }
-    let saved = listed
-        .into_iter()
-        .filter_map(|it| it.1.ok())
-        .filter(|it| is_shown(it));
-    let (rules, mut all): (Vec<_>, Vec<_>) = saved
-        .map(|it| {
-            Rule::parse(&it).map(Arc::new).map_err(|why| {
-                let failure = Some(Alert::of_failure(
-                    &it.name,
-                    Labels::new(),
-                    &why.to_string(),
-                    it.saved_at,
-                ));
-                status(
-                    &it.name,
-                    &RuleState {
-                        failure,
-                        ..RuleState::default()
-                    },
-                    &[],
-                    true,
-                )
-            })
-        })
-        .partition_result();
-    let read = |(path, rules): (_, Vec<_>)| async move {
-        read_state(library.objects(), &path)
-            .await
-            .map(|state| of_group(&rules, &state))
-    };
-    let groups = stream::iter(groups_of(rules))
-        .map(read)
-        .buffer_unordered(READS_MAX);
-    all.extend(groups.try_concat().await?);
+    // After an upgrade, a state is in its old place until it has been migrated.
+    let by_name = node.keeps_states_by_name().then_some(Layout::ByName);
+    for layout in by_name.into_iter().chain([Layout::BySearch]) {
+        let found = with_states(node, library, layout, std::mem::take(&mut rules)).await;
+        for (rule, state) in found.map_err(|_| "the bucket does not give the rule's state")? {
+            match state.evaluated != 0 || state.failure.is_some() {
+                true => all.push(status(
+                    &rule.name,
+                    &state,
+                    [0, rule.condition].contains(&state.condition),
+                )),
+                false => rules.push(rule),
+            }
+        }
+    }
+    all.extend(
+        rules
+            .iter()
+            .map(|it| status(&it.name, &RuleState::default(), false)),
+    );
     all.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(all)
 }
 
-fn of_group(rules: &[Arc<Rule>], group: &GroupState) -> Vec<RuleStatus> {
-    let ended = group.history.iter().rev().filter(|it| it.ended.is_some());
-    let (history, quiet) = (ended.into_group_map_by(|it| &it.rule), RuleState::default());
-    let of_rule = |name: &String| {
-        let history = history.get(name).map_or(&[][..], Vec::as_slice);
-        status(
-            name,
-            group.rules.get(name).unwrap_or(&quiet),
-            history,
-            group.evaluated != 0,
-        )
+async fn with_states(
+    node: &dyn Node,
+    library: &Library,
+    layout: Layout,
+    rules: Vec<Rule>,
+) -> Result<Vec<(Rule, RuleState)>, Unavailable> {
+    let now = node.now().unwrap_or_default();
+    let homes = (rules.into_iter())
+        .into_group_map_by(|it| layout.home(&it.tenant, &id_of(&it.name), &it.shared_search));
+    let read = |(path, rules): (Path, Vec<Rule>)| async move {
+        let found = stored::read(library.objects(), &path).await?;
+        let state = found.map(|it| decode(&it.1, &[], now)).unwrap_or_default();
+        Ok((path.to_string(), state, rules))
     };
-    rules.iter().map(|it| of_rule(&it.name)).collect()
+    let shards: Vec<_> = stream::iter(homes)
+        .map(read)
+        .buffer_unordered(READS_MAX)
+        .try_collect()
+        .await?;
+    let stamps = shards.iter().map(|it| (it.0.clone(), it.1.stamp)).collect();
+    let mut copies =
+        (node.copies(&stamps).await.into_iter()).into_group_map_by(|it| it.path.clone());
+    let mut all = Vec::new();
+    for (path, mut state, rules) in shards {
+        for copy in copies.remove(&path).unwrap_or_default() {
+            state.merge(decode(copy.state.get().as_bytes(), &[], now), now);
+        }
+        let mut unlisted = RuleState::default();
+        unlisted.resume_at(state.unlisted_evaluated);
+        for rule in rules {
+            let own = state.rules.remove(&rule.name);
+            all.push((rule, own.unwrap_or_else(|| unlisted.clone())));
+        }
+    }
+    Ok(all)
 }
 
-fn status(name: &str, rule: &RuleState, history: &[&Alert], is_evaluated: bool) -> RuleStatus {
+fn unreadable(name: &str, why: impl ToString, node: &dyn Node) -> RuleStatus {
+    let (mut state, now) = (RuleState::default(), node.now().unwrap_or_default());
+    state.raise(Alert::of_failure(
+        name,
+        Labels::new(),
+        &why.to_string(),
+        now,
+    ));
+    status(name, &state, true)
+}
+
+/// The state `is_current` unless it is of another condition than the rule has now.
+fn status(name: &str, rule: &RuleState, is_current: bool) -> RuleStatus {
     let firing = Vec::from_iter(rule.firing().map(ShownAlert::from));
     let pending = Vec::from_iter(rule.pending().map(|it| it.labels.clone()));
-    let state = match is_evaluated {
+    let state = match rule.is_judged && is_current {
         _ if rule.failure.is_some() => State::Failing,
         _ if !firing.is_empty() => State::Firing,
         _ if !pending.is_empty() => State::Pending,
         true => State::Ok,
         false => State::New,
     };
-    let history = history
-        .iter()
-        .take(HISTORY_SHOWN_MAX)
-        .map(|it| ShownAlert::from(*it))
-        .collect();
     RuleStatus {
         name: name.to_owned(),
         state,
+        no_data: rule.has_no_data && is_current,
         firing,
         pending,
-        history,
+        history: rule.history.iter().rev().map(ShownAlert::from).collect(),
     }
 }

@@ -23,6 +23,7 @@ use tracing::Instrument;
 
 use crate::{
     access::{Gate, Principal},
+    alerts::Alerting,
     audit::Trail,
     failure::Failure,
     forwarding::time_spent,
@@ -50,6 +51,7 @@ pub struct AppState(Arc<Shared>);
 struct Shared {
     gate: Gate,
     audit: Arc<Trail>,
+    alerts: Alerting,
     parts: OnceLock<Parts>,
     leaving: AtomicBool,
     /// The last two times that `/ready` succeeded, the earlier first.
@@ -105,6 +107,7 @@ impl AppState {
         Self(Arc::new(Shared {
             gate,
             audit: Arc::default(),
+            alerts: Alerting::default(),
             parts: OnceLock::new(),
             leaving: AtomicBool::new(false),
             said_ready: Mutex::default(),
@@ -184,6 +187,10 @@ impl AppState {
 
     pub(crate) fn audit(&self) -> &Arc<Trail> {
         &self.0.audit
+    }
+
+    pub(crate) fn alerts(&self) -> &Alerting {
+        &self.0.alerts
     }
 
     pub(crate) fn metrics(&self) -> String {

@@ -11,6 +11,8 @@ use crate::document::{Document, Invalid, Kind, Length, SignalName, compile, requ
 
 /// Enough for an SDK's batch, a Collector's and an ack.
 const DELAY_DEFAULT: Nanos = 10 * SECOND;
+/// Of those below a rule's limit, to see whether its query can give any.
+const COUNTS_TRIED_MAX: f64 = 1000.0;
 /// Every alert has these.
 const OWN_LABELS: [&str; 2] = ["alertname", "tenant"];
 
@@ -30,7 +32,7 @@ pub struct AlertRule {
     /// A span's duration is in nanoseconds.
     pub above: Option<f64>,
     pub below: Option<f64>,
-    /// Fires if nothing matches, and for a group that had rows within the last day and has none.
+    /// Fires if nothing matches, and for a group that had rows and has none.
     #[serde(default)]
     pub no_data: bool,
     /// How long the condition must hold before it fires.
@@ -50,6 +52,19 @@ impl AlertRule {
     pub fn delay(&self) -> Nanos {
         self.delay
             .map_or(DELAY_DEFAULT.min(self.every.0), |it| it.0)
+    }
+
+    /// As with `where count>0` and `below: 1`.
+    fn can_never_fire(&self, stats: &Stats) -> bool {
+        let count = stats
+            .first_measure()
+            .filter(|&it| stats.roles()[it] == Role::Count);
+        let limit = self
+            .below
+            .filter(|it| self.above.is_none() && !self.no_data && *it <= COUNTS_TRIED_MAX);
+        count.zip(limit).is_some_and(|(place, limit)| {
+            (0..limit.ceil() as i64).all(|it| stats.drops_count(place, it))
+        })
     }
 }
 
@@ -83,6 +98,11 @@ impl Document for AlertRule {
         let has_condition = self.above.is_some() || self.below.is_some() || self.no_data;
         require(has_condition, ".", "give `above`, `below` or `no_data`")?;
         require(
+            !search.stats().is_some_and(|it| self.can_never_fire(it)),
+            "below",
+            "the query gives no count that is below this, so the rule would never fire: raise it, or use `no_data`",
+        )?;
+        require(
             self.services.as_ref().is_none_or(|it| !it.is_empty()),
             "services",
             "a rule that reads no service would never fire",
@@ -106,5 +126,30 @@ pub fn label_name(field: &str) -> String {
     match name.starts_with(|it: char| it.is_ascii_alphabetic()) && !OWN_LABELS.contains(&&*name) {
         true => name,
         false => format!("field_{name}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_limit_that_no_count_can_be_below_is_refused() {
+        for (steps, below, is_refused) in [
+            ("", 0, true),
+            ("", 1, false),
+            ("| where count>0", 1, true),
+            ("| where count>0", 2, false),
+            ("| where count>9 service:a", 5, true),
+            ("| where count>9 OR service:a", 5, false),
+            ("| where -count<9", 5, true),
+        ] {
+            let query = format!("| stats count() by service {steps}");
+            let rule = json!({ "query": query, "window": "1m", "every": "1m", "below": below });
+            let field = AlertRule::parse(&rule.to_string()).err().map(|it| it.field);
+            assert_eq!(field.as_deref(), is_refused.then_some("below"), "{rule}");
+        }
     }
 }

@@ -17,5 +17,6 @@ pub use self::{
     document::{Document, Invalid, Kind, Length},
     library::{Error, Expected, Library, Saved},
     mirror::mirror,
+    revisions::id_of,
     search::SavedSearch,
 };

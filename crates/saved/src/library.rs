@@ -57,6 +57,17 @@ pub enum Error {
     Bucket(#[from] object_store::Error),
 }
 
+impl Error {
+    /// If one document cannot be read: the [`crate::id_of`] its name, and its folder.
+    pub fn document(&self) -> Option<(String, String)> {
+        let (Self::Damaged(path) | Self::Unreadable(path, _)) = self else {
+            return None;
+        };
+        let (folder, _) = path.as_ref().rsplit_once('/')?;
+        Some((folder.rsplit_once('/')?.1.to_owned(), folder.to_owned()))
+    }
+}
+
 /// What a writer takes the document to be.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Expected {

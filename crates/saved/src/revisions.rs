@@ -49,8 +49,12 @@ pub fn folder_of_kind(kind: Kind, tenant: Option<&Tenant>) -> String {
 }
 
 pub fn folder_of(kind: Kind, tenant: &Tenant, name: &str) -> String {
-    let hash = blake3::hash(name.as_bytes()).to_hex();
-    format!("{}/{}", folder_of_kind(kind, Some(tenant)), &hash[..32])
+    format!("{}/{}", folder_of_kind(kind, Some(tenant)), id_of(name))
+}
+
+/// The hash by which the bucket knows a document's name, in 32 hexadecimal digits.
+pub fn id_of(name: &str) -> String {
+    blake3::hash(name.as_bytes()).to_hex()[..32].to_owned()
 }
 
 pub fn path(folder: &str, number: u64) -> Path {

@@ -1,6 +1,6 @@
 //! Where this node sends alerts.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, path::PathBuf};
 
 use stratum_alerts::{
     Notifier, Receiver,
@@ -23,6 +23,18 @@ pub fn notifier(flags: &Flags, advertised: &str) -> reqwest::Result<Notifier> {
         None => own_url(flags.http, advertised, flags.tls_cert.is_some()),
     };
     Notifier::new(receivers.collect(), &site)
+}
+
+/// For the states of alerts that the bucket does not take. Other stores' nodes may have the same `--cache-dir`.
+/// There is none in the temporary folder, where any user could make it first.
+pub fn folder(flags: &Flags, advertised: &str) -> Option<PathBuf> {
+    let id = stratum_saved::id_of(&format!("{} {advertised}", flags.store));
+    Some(
+        flags
+            .cache_dir
+            .as_ref()?
+            .join(format!("stratum-alerts-{id}")),
+    )
 }
 
 fn own_url(http: SocketAddr, advertised: &str, has_tls: bool) -> String {

@@ -109,6 +109,7 @@ struct Running {
     catalog: Catalog,
     ingester: Option<Ingester>,
     compaction: CancellationToken,
+    alerts: Option<tokio::task::JoinHandle<()>>,
 }
 
 impl Server {
@@ -194,6 +195,11 @@ impl Server {
                 running.catalog.shutdown()
             ),
             within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()),
+            within(
+                HANDOVER_TIME_MAX,
+                "the states of alerts",
+                futures::future::OptionFuture::from(running.alerts)
+            ),
         );
         flush_audit().await;
         Ok(())
@@ -233,6 +239,7 @@ impl Server {
             .merge(stratum_api::key_routes(node.clone()))
             .merge(stratum_api::audit_routes(node.clone()));
         let library = Arc::new(stratum_saved::Library::new(background_store.raw()));
+        let compaction = CancellationToken::new();
         let (mut queries, mut alerts) = (None, None);
         if flags.has(NodeRole::Query) {
             let engine = self.engine(&catalog, &background_store, shares).await?;
@@ -245,6 +252,9 @@ impl Server {
                 advertise.clone(),
                 notifier,
                 (self.memory_bytes / ALERT_STATES_DIVISOR) as usize,
+                crate::notifications::folder(flags, &advertise),
+                // A node that is leaving would raise its own failure to search.
+                compaction.clone(),
             );
             (peer_routes, alerts) = (peer_routes.merge(routes), Some(work));
             tokio::spawn(follow_query_nodes(
@@ -278,7 +288,6 @@ impl Server {
             let _runtime = self.background.ingest.enter();
             Ingester::new(catalog.clone(), store, ingest)
         });
-        let compaction = CancellationToken::new();
         if flags.has(NodeRole::Compact) {
             let compactor =
                 Compactor::new(catalog.clone(), background_store, self.compact_config())
@@ -311,12 +320,8 @@ impl Server {
             queries,
             library,
         });
-        if let Some(work) = alerts {
-            // A node that is leaving would raise its own failure to search.
-            let work = compaction.clone().run_until_cancelled_owned(work);
-            self.background.queries.spawn(work);
-        }
         Ok(Running {
+            alerts: alerts.map(|work| self.background.queries.spawn(work)),
             catalog,
             ingester,
             compaction,

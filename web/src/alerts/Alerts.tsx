@@ -117,6 +117,6 @@ function conditionOf({ above, below, no_data, window }: api.AlertRule): string {
 const State = ({ of }: { of?: api.RuleStatus }) =>
   of && (
     <span className="rule-state" data-state={of.state}>
-      {of.state}
+      {of.state === "ok" && of.no_data ? "no data" : of.state}
     </span>
   );

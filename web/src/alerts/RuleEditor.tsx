@@ -166,7 +166,7 @@ function Preview({ rule }: { rule: api.AlertRule }) {
         />
         <span className="muted">
           {data &&
-            `${data.alerts.length === 0 ? "Never, judged" : "Judged"} every ${duration(data.step_ms * 1e6)}.${data.more ? " These are only the first." : ""}`}
+            `${data.alerts.length === 0 ? "Never, judged" : "Judged"} every ${duration(data.step_ms * 1e6)}.${data.more ? " There may have been more." : ""}`}
         </span>
       </div>
       {!hasCondition ? (

@@ -61,6 +61,7 @@ export interface Alert {
 export interface RuleStatus {
   name: string;
   state: "failing" | "firing" | "pending" | "new" | "ok";
+  no_data: boolean;
   firing: Alert[];
   history: Alert[];
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stratum_model::{Entry, Signal, Tenant, TimeRange, Version};
+use stratum_model::{Entry, Signal, SnapshotNumber, Tenant, TimeRange, Version};
 
 use super::Catalog;
 use crate::state::{Position, Snapshot};
@@ -20,6 +20,14 @@ impl Catalog {
         let records = state.records_from(Position::after(version));
         let live = records.filter(|record| record.removed.is_none());
         Some((state.version(), live.map(|it| it.entry.clone()).collect()))
+    }
+
+    /// As [`Catalog::arrivals`], up to that snapshot. `None` unless this node knows all versions since `after`.
+    pub fn local_arrivals(&self, after: SnapshotNumber) -> Option<Snapshot> {
+        let state = self.link.context.replica.get()?;
+        let after = state.head().numbering.version(after)?;
+        let known = state.head().timeline.read_floor..=state.version();
+        (known.contains(&after)).then(|| state.arrivals(after, state.version()).into_stale())
     }
 
     /// Files that have exactly the rows of `times` that the snapshot's covered files have: as far as can be,

@@ -1,6 +1,6 @@
 //! What a `stats` step would give for a group without rows, which no scan lists. Alert rules ask that.
 
-use super::{Cell, GroupStep, Stats};
+use super::{Cell, GroupStep, Stats, Test};
 
 impl Stats {
     /// Has the scan give even the groups that a `limit` drops.
@@ -38,6 +38,14 @@ impl Stats {
         columns.concat()
     }
 
+    /// Whether the filters drop every group for which the column that is shown at `place` has this `count`.
+    pub fn drops_count(&self, place: usize, count: i64) -> bool {
+        let mut columns = vec![Vec::new(); self.names.len()];
+        columns[self.shown[place]].push(Cell::Integer(count));
+        let drops = |step: &GroupStep| matches!(step, GroupStep::Where(it) if it.outcome(&columns) == Some(false));
+        self.steps.iter().any(drops)
+    }
+
     /// For each group, whether the steps would keep it if it had no rows. The arguments are those of
     /// [`Self::finish`], and whether that kept each group.
     pub fn kept_without_rows(
@@ -63,6 +71,27 @@ impl Stats {
             })
         };
         (0..is_kept.len()).map(would_be_kept).collect()
+    }
+}
+
+impl Test {
+    /// For the one group of the `columns`. `None` if it depends on a column that is empty.
+    fn outcome(&self, columns: &[Vec<Cell>]) -> Option<bool> {
+        match self {
+            Self::All(parts) | Self::Any(parts) => {
+                let decisive = matches!(self, Self::Any(_));
+                let outcomes = Vec::from_iter(parts.iter().map(|it| it.outcome(columns)));
+                match outcomes.contains(&Some(decisive)) {
+                    true => Some(decisive),
+                    false => (!outcomes.contains(&None)).then_some(!decisive),
+                }
+            }
+            Self::Not(part) => part.outcome(columns).map(|it| !it),
+            Self::Exists(column) | Self::Number(column, ..) => {
+                (!columns[*column].is_empty()).then(|| self.passes(columns, &[], 0))
+            }
+            Self::Text(_) => None,
+        }
     }
 }
 

@@ -96,9 +96,7 @@ impl Load {
             .post("/v1/logs")
             .json(&export);
         let reply = async { post.send().await?.error_for_status()?.text().await };
-        // The last window that holds it is judged at least 8 s after its time.
-        if reply.await.is_ok_and(|it| !it.contains("rejected")) && self.recorder.now() < start + 5.0
-        {
+        if reply.await.is_ok_and(|it| !it.contains("rejected")) {
             self.ledger.lock().pulses.push(name.clone());
             self.recorder.record(Event::Pulsed { at: start, name });
         }

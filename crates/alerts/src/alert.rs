@@ -1,0 +1,204 @@
+//! One firing, from its start to its end, and who has heard of either.
+
+use std::collections::BTreeMap;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use stratum_model::Nanos;
+
+use crate::{
+    reading::Labels,
+    rule::{Rule, fingerprint},
+};
+
+/// A map's first node, which has room for eleven labels.
+const LABELS_BYTES_MIN: usize = 11 * size_of::<[String; 2]>();
+
+/// All that a notification says, and what delivering it needs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Alert {
+    pub rule: String,
+    pub cause: Cause,
+    /// The group's, and the rule's own. A receiver tells alerts apart by these, the rule and the cause.
+    pub labels: Labels,
+    /// The [`group_of`] its series.
+    pub group: u64,
+    pub value: Option<f64>,
+    /// Such as `142 is above 100, over 5m`.
+    pub summary: String,
+    pub description: Option<String>,
+    /// The path and query of its search in the web UI, for the window in which it began to fire.
+    pub link: String,
+    pub began: Nanos,
+    pub ended: Option<Nanos>,
+    /// Two owners may each end one alert. This tells their ends apart.
+    pub ended_by: u64,
+    /// One for each receiver that has confirmed its start.
+    pub receipts: Vec<Receipt>,
+    #[serde(skip)]
+    pub durability: Durability,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[schemars(rename = "AlertCause")]
+pub enum Cause {
+    /// The rule's condition holds.
+    #[default]
+    Condition,
+    /// The rule cannot be evaluated.
+    Failure,
+}
+
+/// What one receiver has confirmed of one alert.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Receipt {
+    pub receiver: String,
+    /// When it confirmed the start.
+    pub since: Nanos,
+    /// It is not told of the end before this.
+    pub held_until: Option<Nanos>,
+    pub has_end: bool,
+}
+
+/// Of an alert's start or end, whichever was later. It is not sent until it is written.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Durability {
+    Unwritten,
+    BeingWritten,
+    #[default]
+    Written,
+}
+
+/// A time in which a group is known to have fired, so that it is not raised again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PastFiring {
+    pub group: u64,
+    pub began: Nanos,
+    pub ended: Nanos,
+    pub ended_by: u64,
+}
+
+impl Alert {
+    pub fn of_failure(rule: &str, labels: Labels, why: &str, at: Nanos) -> Self {
+        Self {
+            rule: rule.to_owned(),
+            cause: Cause::Failure,
+            labels,
+            summary: format!("cannot be evaluated: {why}"),
+            link: "/alerts".into(),
+            began: at,
+            durability: Durability::Unwritten,
+            ..Self::default()
+        }
+    }
+
+    pub fn of_condition(
+        rule: &Rule,
+        group: &Labels,
+        value: Option<f64>,
+        summary: String,
+        at: Nanos,
+    ) -> Self {
+        Self {
+            rule: rule.name.clone(),
+            labels: labels_of(rule, group),
+            group: group_of(group),
+            value,
+            summary,
+            description: rule.definition.description.clone(),
+            link: rule.link(at),
+            began: at,
+            durability: Durability::Unwritten,
+            ..Self::default()
+        }
+    }
+
+    /// By which a receiver knows it among its rule's alerts.
+    pub fn identity(&self) -> (Cause, &Labels) {
+        (self.cause, &self.labels)
+    }
+
+    /// Tells it from earlier and later alerts of the same identity too.
+    pub fn key(&self) -> (Cause, &Labels, Nanos) {
+        (self.cause, &self.labels, self.began)
+    }
+
+    /// `None` while it fires.
+    pub fn as_past(&self) -> Option<PastFiring> {
+        Some(PastFiring {
+            group: self.group,
+            began: self.began,
+            ended: self.ended?,
+            ended_by: self.ended_by,
+        })
+    }
+
+    pub fn receipt(&self, receiver: &str) -> Option<&Receipt> {
+        self.receipts.iter().find(|it| it.receiver == receiver)
+    }
+
+    /// Notes that the `receiver` has its start, unless that is known.
+    pub fn confirm(&mut self, receiver: &str, now: Nanos) -> &mut Receipt {
+        let place = self.receipts.iter().position(|it| it.receiver == receiver);
+        let place = place.unwrap_or_else(|| {
+            self.receipts.push(Receipt {
+                receiver: receiver.to_owned(),
+                since: now,
+                ..Receipt::default()
+            });
+            self.receipts.len() - 1
+        });
+        &mut self.receipts[place]
+    }
+
+    /// Whoever has its start is to hear of its end at once.
+    pub fn without_hold(mut self) -> Self {
+        (self.receipts.iter_mut()).for_each(|it| it.held_until = Some(0));
+        self
+    }
+
+    /// What is sent of its end, or with `None` of its start.
+    pub fn notice(&self, ended: Option<Nanos>) -> Self {
+        Self {
+            ended,
+            receipts: Vec::new(),
+            ..self.clone()
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let texts = [&self.rule, &self.summary, &self.link].into_iter();
+        let texts: usize = texts.chain(&self.description).map(String::len).sum();
+        size_of::<Self>() + bytes_of(&self.labels) + texts
+    }
+}
+
+/// Those of an alert. Routes depend on the rule's own, so a field that would change one is renamed.
+pub fn labels_of(rule: &Rule, group: &Labels) -> Labels {
+    let mut all: BTreeMap<_, _> = group.clone();
+    for (name, own) in &rule.definition.labels {
+        if let Some(field) = all.insert(name.clone(), own.clone()).filter(|it| it != own) {
+            let mut name = format!("field_{name}");
+            while all.contains_key(&name) || rule.definition.labels.contains_key(&name) {
+                name.push('_');
+            }
+            all.insert(name, field);
+        }
+    }
+    all
+}
+
+/// Stands for the labels of a group.
+pub fn group_of(labels: &Labels) -> u64 {
+    fingerprint(&json!(labels))
+}
+
+pub fn bytes_of(labels: &Labels) -> usize {
+    let each = labels
+        .iter()
+        .map(|it| size_of::<[String; 2]>() + it.0.len() + it.1.len());
+    LABELS_BYTES_MIN + each.sum::<usize>()
+}

@@ -1,0 +1,188 @@
+//! Sends each receiver the difference between a shard's alerts and what it has confirmed.
+//!
+//! A *notice* is an alert as it is sent: its start, or with `ended` its end.
+//!
+//! Invariant: no end is sent after the start of an alert of the same identity that still fires.
+
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
+
+use itertools::Itertools;
+use stratum_model::{MINUTE, Nanos, SECOND};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    alert::{Alert, Durability},
+    notifier::{Receiver, ReceiverKind},
+    shard::{Context, Shard},
+    state::RuleState,
+};
+
+const RENEWAL_PERIOD: Duration = Duration::from_secs(30);
+const REDELIVERY_PAUSE: Duration = Duration::from_secs(5);
+/// Between two looks at the ends that are held back.
+const HOLD_PAUSE: Duration = Duration::from_secs(1);
+/// Alertmanager tells nobody of an alert that ends before its group is next sent. By default that takes
+/// up to five minutes.
+const HOLD_MAX: Nanos = 6 * MINUTE;
+/// For an alert that was all but over when it was sent. A new group's usual wait is half of this.
+const HOLD_OF_PAST_MIN: Nanos = MINUTE;
+/// An alert that a receiver has had for less than this at its end was all but over.
+const MOMENT: Nanos = 2 * SECOND;
+
+/// Runs until it is dropped.
+pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiver) {
+    let (key, mut written) = (receiver.key(), shard.written.subscribe());
+    let mut renewal = Instant::now();
+    loop {
+        written.mark_unchanged();
+        let (renews, mut is_holding) = (renewal <= Instant::now(), false);
+        let (mut notices, now) = (Vec::new(), context.node.now());
+        if let (mut held, Some(now)) = (shard.held.lock(), now)
+            && held.assignment.is_some()
+        {
+            for rule in held.state.rules.values_mut() {
+                notices.extend(match receiver.kind {
+                    ReceiverKind::Webhook => owed_to_webhook(rule, &key),
+                    ReceiverKind::Alertmanager => owed_to_alertmanager(rule, &key, renews, now),
+                });
+                let mut receipts = rule.ended.iter().filter_map(|it| it.receipt(&key));
+                is_holding |= receipts.any(|it| it.held_until.is_some() && !it.has_end);
+            }
+        }
+        notices.retain(|it| it.durability == Durability::Written);
+        if notices.is_empty() {
+            let until_renewal = renewal
+                .checked_duration_since(Instant::now())
+                .filter(|_| !renews);
+            let pause = is_holding.then_some(HOLD_PAUSE).or(until_renewal);
+            _ = timeout(pause.unwrap_or(RENEWAL_PERIOD), written.changed()).await;
+            continue;
+        }
+        let sent = send(context, shard, receiver, notices, now.unwrap_or_default()).await;
+        let outcome = if sent.is_ok() { "sent" } else { "failed" };
+        metrics::counter!("stratum_alert_deliveries_total", "outcome" => outcome).increment(1);
+        match sent {
+            Ok(()) if renews => renewal = Instant::now() + RENEWAL_PERIOD,
+            Ok(()) => {}
+            Err(error) => {
+                tracing::warn!(kind = ?receiver.kind, error, "could not send alerts");
+                sleep(REDELIVERY_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn send(
+    context: &Context,
+    shard: &Shard,
+    receiver: &Receiver,
+    notices: Vec<Alert>,
+    now: Nanos,
+) -> Result<(), String> {
+    let (key, mut rest) = (receiver.key(), &notices[..]);
+    let now = || context.node.now().unwrap_or(now);
+    while !rest.is_empty() {
+        let count = context
+            .notifier
+            .send_first(receiver, &shard.tenant, rest, now())
+            .await?;
+        let (mut held, now) = (shard.held.lock(), now());
+        for sent in rest[..count].chunk_by(|a, b| a.rule == b.rule) {
+            if let Some(rule) = held.state.rules.get_mut(&sent[0].rule) {
+                confirm(rule, &key, sent, now);
+            }
+        }
+        held.touch();
+        shard.changed.notify_one();
+        rest = &rest[count..];
+    }
+    Ok(())
+}
+
+/// A webhook hears each start and each end once.
+pub fn owed_to_webhook(rule: &RuleState, receiver: &str) -> Vec<Alert> {
+    let heard = rule.firing().filter(|it| it.receipt(receiver).is_some());
+    let heard = HashSet::<_>::from_iter(heard.map(Alert::identity));
+    let owed = rule.alerts().flat_map(|alert| {
+        let receipt = alert.receipt(receiver);
+        let owes_end = alert.ended.is_some()
+            && receipt.is_none_or(|it| !it.has_end)
+            && !heard.contains(&alert.identity());
+        [
+            receipt.is_none().then(|| alert.notice(None)),
+            owes_end.then(|| alert.notice(alert.ended)),
+        ]
+    });
+    owed.flatten().collect()
+}
+
+/// Alertmanager knows only the present. So an alert that it got late goes on there for its true length.
+fn owed_to_alertmanager(
+    rule: &mut RuleState,
+    receiver: &str,
+    renews: bool,
+    now: Nanos,
+) -> Vec<Alert> {
+    for alert in &mut rule.ended {
+        let length = alert.ended.map_or(0, |it| it - alert.began);
+        for receipt in alert
+            .receipts
+            .iter_mut()
+            .filter(|it| it.receiver == receiver)
+        {
+            let life = match now - receipt.since < MOMENT {
+                true => length.clamp(HOLD_OF_PAST_MIN, HOLD_MAX),
+                false => length.min(HOLD_MAX),
+            };
+            let until = receipt.held_until.unwrap_or(receipt.since + life);
+            receipt.held_until = Some(until.min(now + HOLD_MAX));
+        }
+    }
+    let unended = rule
+        .alerts()
+        .filter(|it| it.receipt(receiver).is_none_or(|it| !it.has_end));
+    let (live, over): (Vec<_>, Vec<_>) = unended.partition(|alert| {
+        let held_until = alert.receipt(receiver).and_then(|it| it.held_until);
+        held_until.is_none_or(|it| now < it)
+    });
+    let identities = HashSet::<_>::from_iter(live.iter().map(|it| it.identity()));
+    let ends = over
+        .iter()
+        .filter(|it| !identities.contains(&it.identity()));
+    let starts = live
+        .iter()
+        .filter(|it| renews || it.receipt(receiver).is_none());
+    let notices = (ends.map(|it| it.notice(it.ended)))
+        .chain(starts.map(|it| it.notice(None)))
+        .collect();
+
+    // The end of a later alert of the same identity will do for these.
+    let is_superseded = |alert: &Alert| {
+        let held_until = alert.receipt(receiver).and_then(|it| it.held_until);
+        held_until.is_some_and(|it| it <= now) && identities.contains(&alert.identity())
+    };
+    for place in rule.ended.iter().positions(is_superseded).collect_vec() {
+        rule.ended[place].confirm(receiver, now).has_end = true;
+    }
+    notices
+}
+
+/// The state may have changed while the notices were on their way.
+fn confirm(rule: &mut RuleState, receiver: &str, sent: &[Alert], now: Nanos) {
+    rule.changes += 1;
+    let notices = HashSet::<_>::from_iter(sent.iter().map(|it| (it.key(), it.ended)));
+    let last_words = HashMap::<_, _>::from_iter(sent.iter().map(|it| (it.identity(), it.ended)));
+    for alert in rule.alerts_mut() {
+        let [has_start, is_whole] =
+            [None, alert.ended].map(|it| notices.contains(&(alert.key(), it)));
+        let is_resolved = matches!(last_words.get(&alert.identity()), Some(Some(_)));
+        if alert.ended.is_none() && is_resolved {
+            alert.receipts.retain(|it| it.receiver != receiver);
+        } else if has_start || is_whole {
+            alert.confirm(receiver, now).has_end |= is_whole && alert.ended.is_some();
+        }
+    }
+}

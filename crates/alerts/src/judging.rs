@@ -1,0 +1,234 @@
+//! How what a window holds changes a rule's state. No I/O, no clocks.
+
+use std::{collections::HashMap, time::Duration};
+
+use stratum_model::{DAY, Nanos};
+use stratum_search::format_time;
+
+use crate::{
+    alert::Alert,
+    node::Row,
+    quota::Reservation,
+    reading::{Reading, borrowed, owned},
+    rule::Rule,
+    state::{RuleState, Series},
+};
+
+/// Of one rule. With more, nobody could read the notifications, and the rule raises that instead.
+const FIRING_MAX: usize = 5_000;
+/// Of one rule's alerts, each of which repeats its link, labels and description. One that has long ones may have fewer.
+const REPEATED_BYTES_MAX: usize = 2 << 20;
+/// With those that are only pending, or are watched for falling silent.
+const SERIES_MAX: usize = 20_000;
+/// A group whose silence has fired for so long is taken to be gone for good, as a replaced pod is. A service never is.
+const SILENCE_MAX: Nanos = DAY;
+/// A new alert needs room for itself, and for its notification to a receiver of each kind.
+const COPIES_OF_AN_ALERT: usize = 3;
+
+/// What a window has of one series.
+#[derive(Clone, Copy)]
+enum Found<'t> {
+    Rows(&'t Row),
+    Silence,
+    /// It has no rows, and none are expected any more.
+    Nothing,
+}
+
+impl RuleState {
+    /// Takes in what `rule` found in the window that ends `at`. The last window may be judged again.
+    pub fn judge(&mut self, rule: &Rule, reading: &Reading, at: Nanos, memory: &mut Reservation) {
+        let definition = &rule.definition;
+        let pending_before = self.pending().count();
+        let (all, mut is_full) = self.pair_with_rows(rule, reading, at, memory);
+
+        let own_labels = definition.labels.iter().flat_map(<[_; 2]>::from);
+        let repeated: usize = own_labels
+            .chain(&definition.description)
+            .map(String::len)
+            .sum();
+        let firing_max = FIRING_MAX.min(REPEATED_BYTES_MAX / (repeated + rule.link(at).len()));
+        let mut room = firing_max.saturating_sub(all.iter().flat_map(|it| &it.0.firing).count());
+        let mut is_crowded = false;
+        for (mut series, found) in all {
+            let (value, summary) = match found {
+                Found::Rows(row) => (row.value, breach_of_row(rule, reading, row)),
+                Found::Silence => series.without_rows(rule, reading),
+                Found::Nothing => (None, None),
+            };
+            // The rows that are left can show that there were too many, and nothing else.
+            if reading.has_lost_rows && definition.above.is_none_or(|limit| value <= Some(limit)) {
+                series.breached.take_if(|_| series.firing.is_none());
+                self.series.push(series);
+                continue;
+            }
+            series.breached = summary.as_ref().map(|_| series.breached.unwrap_or(at));
+            let is_due = series
+                .breached
+                .is_some_and(|since| at - since >= definition.hold.0);
+            match (summary, series.firing.take()) {
+                (None, None) => {}
+                (None, Some(mut alert)) => {
+                    if series.silent.is_some()
+                        && rule.minds_silence()
+                        && matches!(found, Found::Nothing)
+                    {
+                        alert.summary = "no longer watched, though it has not come back".into();
+                    }
+                    self.end(alert, at);
+                }
+                (Some(summary), Some(alert)) => {
+                    series.firing = Some(Alert {
+                        value,
+                        summary,
+                        ..alert
+                    })
+                }
+                (Some(_), None) if !is_due => {}
+                (Some(_), None) if room == 0 => is_crowded = true,
+                (Some(summary), None) => {
+                    let alert = Alert::of_condition(rule, &series.labels, value, summary, at);
+                    series.firing = memory
+                        .try_grow(COPIES_OF_AN_ALERT * alert.bytes())
+                        .then_some(alert);
+                    room -= usize::from(series.firing.is_some());
+                    self.changes += u64::from(series.firing.is_some());
+                    is_full |= series.firing.is_none();
+                }
+            }
+            let is_watched = matches!(found, Found::Rows(_))
+                && !series.labels.is_empty()
+                && series.without_rows(rule, reading).1.is_some();
+            if series.breached.is_some() || is_watched {
+                match series.firing.is_some() || self.series.len() < SERIES_MAX {
+                    true => self.series.push(series),
+                    false => is_crowded = true,
+                }
+            }
+        }
+        let failure = if is_crowded {
+            Some(format!(
+                "over {firing_max} of its groups fire, or over {SERIES_MAX} must be watched. Group by less"
+            ))
+        } else if is_full {
+            Some("the node has no memory for more of its tenant's alerts. Group by less, or mend the receivers".into())
+        } else if reading.table.finds_no_number {
+            Some(format!(
+                "`{}` finds values, but no number",
+                reading.table.measure
+            ))
+        } else if reading.has_lost_rows {
+            Some(format!(
+                "records had expired before the windows up to {} were judged",
+                format_time(at)
+            ))
+        } else {
+            None
+        };
+        match failure {
+            Some(why) => self.fail(rule, &why, at),
+            None => self.end_failure(at),
+        }
+        self.changes += u64::from(!self.is_judged || self.pending().count() != pending_before);
+        (self.evaluated, self.failing) = (at, None);
+        (self.is_judged, self.is_failure_confirmed) = (true, true);
+    }
+
+    /// Takes out the series, adds those that the reading calls for, and says what it found of each. Also
+    /// returns whether any was left out for want of memory.
+    fn pair_with_rows<'t>(
+        &mut self,
+        rule: &Rule,
+        reading: &Reading<'t>,
+        at: Nanos,
+        memory: &mut Reservation,
+    ) -> (Vec<(Series, Found<'t>)>, bool) {
+        let known = std::mem::take(&mut self.series);
+        let places =
+            HashMap::<_, _>::from_iter(known.iter().map(|it| borrowed(&it.labels)).zip(0..));
+        let (mut found, mut all) = (vec![Found::Silence; known.len()], Vec::new());
+        let mut is_full = false;
+        self.has_no_data = true;
+        // A measure that has no value counts as no data.
+        for &row in reading.rows.iter().filter(|it| it.value.is_some()) {
+            self.has_no_data = false;
+            let labels = reading.labels(row);
+            if let Some(&place) = places.get(&labels) {
+                found[place] = Found::Rows(row);
+                continue;
+            }
+            let is_needed = (!labels.is_empty() && is_watched(rule, reading, row))
+                || breach_of_row(rule, reading, row).is_some();
+            if is_needed && !is_full {
+                let series = Series {
+                    labels: owned(&labels),
+                    ..Series::default()
+                };
+                is_full = !memory.try_grow(series.bytes());
+                all.extend((!is_full).then_some((series, Found::Rows(row))));
+            }
+        }
+        all.extend(known.into_iter().zip(found));
+        for (series, found) in &mut all {
+            if let Found::Rows(row) = found {
+                (series.seen, series.silent, series.is_excluded) = (at, None, false);
+                series.is_dropped_without_rows = !row.is_kept_without_rows;
+            } else if !reading.has_lost_rows && !series.is_missed(rule, at) {
+                *found = Found::Nothing;
+            }
+        }
+        all.sort_by(|a, b| a.0.labels.cmp(&b.0.labels));
+        // If nothing matches and no group is known, the rule as a whole is silent.
+        if self.has_no_data && all.iter().all(|it| matches!(it.1, Found::Nothing)) {
+            match all.first_mut().filter(|it| it.0.labels.is_empty()) {
+                Some(whole) => whole.1 = Found::Silence,
+                None => all.push((Series::default(), Found::Silence)),
+            }
+        }
+        (all, is_full)
+    }
+}
+
+impl Series {
+    /// Its value in a window in which it has no rows, and how that meets the condition.
+    fn without_rows(&self, rule: &Rule, reading: &Reading) -> (Option<f64>, Option<String>) {
+        let value = (reading.table.value_without_rows).filter(|_| !self.is_dropped_without_rows);
+        (value, breach(rule, reading, value, false))
+    }
+
+    /// It has no rows in the window that ends `at`. Returns whether any are still expected.
+    fn is_missed(&mut self, rule: &Rule, at: Nanos) -> bool {
+        let is_recent = at - *self.silent.get_or_insert(at) < rule.hold() + SILENCE_MAX;
+        let is_a_service = self.labels.keys().eq(["service"]);
+        !self.labels.is_empty() && !self.is_excluded && (is_recent || is_a_service)
+    }
+}
+
+/// Whether the row's group would meet the condition if it fell silent.
+pub fn is_watched(rule: &Rule, reading: &Reading, row: &Row) -> bool {
+    let value = reading.table.value_without_rows;
+    (row.is_kept && rule.definition.no_data)
+        || (row.is_kept_without_rows && breach(rule, reading, value, false).is_some())
+}
+
+pub fn breach_of_row(rule: &Rule, reading: &Reading, row: &Row) -> Option<String> {
+    breach(rule, reading, row.value.filter(|_| row.is_kept), true)
+}
+
+/// In words, how a group meets the rule's condition, if it does.
+fn breach(rule: &Rule, reading: &Reading, value: Option<f64>, has_rows: bool) -> Option<String> {
+    let (rule, window) = (&rule.definition, rule.definition.window);
+    let shown = |number: f64| match Duration::try_from_secs_f64(number / 1e9) {
+        Ok(duration) if reading.table.is_duration => format!("{duration:?}"),
+        _ => number.to_string(),
+    };
+    let passes = |value, side: &str, limit| {
+        let [value, limit] = [value, limit].map(shown);
+        Some(format!("{value} is {side} {limit}, over {window}"))
+    };
+    match (value, rule.above, rule.below) {
+        _ if rule.no_data && !has_rows => Some(format!("no data for {window}")),
+        (Some(value), Some(limit), _) if value > limit => passes(value, "above", limit),
+        (Some(value), _, Some(limit)) if value < limit => passes(value, "below", limit),
+        _ => None,
+    }
+}

@@ -1,0 +1,303 @@
+//! Judges past windows: those that gained rows after they were due, and those that were put off.
+//!
+//! 1. [`note_arrivals`] learns from the commits which windows have gained rows.
+//! 2. A *pass* asks each of those again. Mostly all that meets the condition there has fired already.
+//! 3. Otherwise the windows around it are replayed on an empty state, since `for` depends on them. An alert of the
+//!    replay that overlaps none of the same group is news, and the rule's state takes it over.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use itertools::Itertools;
+use stratum_model::{HOUR, Nanos, Signal, TimeRange};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    alert::{Alert, group_of},
+    judging::{breach_of_row, is_watched},
+    node::Node,
+    quota::Reservation,
+    reading::{Reading, borrowed, owned},
+    rule::Rule,
+    runner::Searcher,
+    shard::Member,
+    state::{RuleState, Series},
+    windows::Windows,
+};
+
+/// A pass is followed by a pause of three times its length, within these bounds. So a steady trickle of late rows
+/// takes only a part of the node.
+const PAUSE_MIN: Duration = Duration::from_secs(5);
+const PAUSE_MAX: Duration = Duration::from_secs(30);
+/// If it is not known which windows have gained rows, all are judged again, but only so far before the rule's last
+/// edit. A lowered limit would otherwise fire for all that the old one let pass.
+const BEFORE_EDIT_MAX: Nanos = HOUR;
+
+/// Notes the windows that have gained rows since each rule's state last looked.
+pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Member>) {
+    let mut by_snapshot = HashMap::new();
+    for member in members {
+        member.with(|state, _| {
+            let arrivals = by_snapshot.entry(state.snapshot);
+            let arrivals =
+                arrivals.or_insert_with(|| node.arrivals(state.snapshot).zip(node.now()));
+            let (rule, (arrivals, now)) = (&member.rule, arrivals.as_ref()?);
+            let key = (rule.tenant.clone(), Signal::from(rule.definition.signal));
+            let times = match &arrivals.times {
+                Some(times) => times.get(&key).map_or(&[][..], Vec::as_slice),
+                None => &[TimeRange::since(state.edited - BEFORE_EDIT_MAX)],
+            };
+            times.iter().for_each(|it| state.note_rows(rule, *it, *now));
+            state.snapshot.replace(arrivals.snapshot)
+        });
+    }
+}
+
+/// Runs until it is dropped.
+pub async fn keep_judging(searcher: &Searcher, members: watch::Receiver<Arc<[Member]>>) {
+    let (mut pause, mut last_failed) = (PAUSE_MIN, Nanos::MAX);
+    loop {
+        sleep(pause).await;
+        let members = members.borrow().clone();
+        let _place = searcher.quota.passes.acquire().await;
+        let started = Instant::now();
+        let news = find_news(searcher, &members, &mut last_failed).await;
+        replay(searcher, news).await;
+        pause = (3 * started.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX);
+    }
+}
+
+/// What a pass has found for one rule.
+struct Replay<'m> {
+    member: &'m Member,
+    /// In these, something meets the condition and has not fired.
+    news: Windows,
+    /// Those, and the ones around them.
+    needed: Windows,
+    state: RuleState,
+}
+
+/// It ends at the first window that fails. So that one which always does keeps no other waiting, windows that
+/// have just gained rows come first, and then those before the one that `last_failed`.
+async fn find_news<'m>(
+    searcher: &Searcher,
+    members: &'m [Member],
+    last_failed: &mut Nanos,
+) -> BTreeMap<&'m str, Replay<'m>> {
+    let every = members[0].rule.every();
+    let mut windows = BTreeMap::<Nanos, (bool, Vec<&Member>)>::new();
+    for member in members {
+        member.with(|state, _| {
+            let is_ready = state.failing.is_none()
+                && state
+                    .seen_by
+                    .is_some_and(|it| it.0 == member.rule.selection);
+            let is_due = |end: &Nanos| is_ready && *end <= state.evaluated;
+            for end in state.unjudged.ends(every).take_while(is_due) {
+                let (has_arrivals, members) = windows.entry(end).or_default();
+                *has_arrivals |= state.arrived.contains(end);
+                members.push(member);
+            }
+        });
+    }
+    let mut replays = BTreeMap::new();
+    let order = |it: &(Nanos, (bool, _))| (!it.1.0, it.0 >= *last_failed, Reverse(it.0));
+    for (end, (_, members)) in windows.into_iter().sorted_by_key(order) {
+        for member in &members {
+            member.with(|state, _| state.arrived.remove(end..end + every));
+        }
+        let look = |member: &'m Member, reading: &Reading| {
+            let rule = &member.rule;
+            member.with(|state, memory| {
+                if state.finds_news(rule, reading, end) {
+                    let (news, needed, empty) = Default::default();
+                    let replay = replays.entry(&*rule.name).or_insert(Replay {
+                        member,
+                        news,
+                        needed,
+                        state: empty,
+                    });
+                    replay.news.insert(end..end + every);
+                    // The window before tells whether this only prolongs a known firing.
+                    let first =
+                        (end - rule.hold() - every).max(rule.last_end(state.settled) + every);
+                    replay
+                        .needed
+                        .insert(first.min(end)..end + rule.hold() + every);
+                } else {
+                    state.finish_window(rule, end);
+                }
+                // The rows may also show that what fires now should not.
+                if end == state.evaluated {
+                    state.judge(rule, reading, end, memory);
+                }
+            });
+        };
+        if searcher.read(&members, end, look).await.len() == members.len() {
+            *last_failed = end;
+            break;
+        }
+    }
+    replays
+}
+
+async fn replay(searcher: &Searcher, mut replays: BTreeMap<&str, Replay<'_>>) {
+    let first = |it: &Replay| it.needed.ranges().next().map(|it| it.start);
+    let mut own_memory = None;
+    while let Some(end) = replays.values().filter_map(first).min() {
+        let memory = own_memory.get_or_insert_with(|| Reservation::new(searcher.quota.clone()));
+        let members = replays.values().filter(|it| first(it) == Some(end));
+        let members = Vec::from_iter(members.map(|it| it.member));
+        let judge = |member: &Member, reading: &Reading| {
+            let replay = replays.get_mut(&*member.rule.name);
+            replay
+                .expect("it was asked for")
+                .judge(reading, end, memory);
+        };
+        for (member, error) in searcher.read(&members, end, judge).await {
+            if error.is_passing() {
+                return;
+            }
+            let replay = replays.get_mut(&*member.rule.name);
+            replay.expect("it was asked for").pass_over(end);
+        }
+    }
+}
+
+impl Replay<'_> {
+    fn judge(&mut self, reading: &Reading, end: Nanos, memory: &mut Reservation) {
+        let (member, rule) = (self.member, &self.member.rule);
+        self.state.judge(rule, reading, end, memory);
+        // Knowing no groups, a replay would take a window without rows for the silence of the whole rule.
+        if reading.is_grouped() && self.state.has_no_data {
+            self.state.series.retain(|it| !it.labels.is_empty());
+        }
+        self.needed.remove(end..end + rule.every());
+        let has_caught_up = member.with(|live, memory| {
+            let has_caught_up = end >= live.evaluated;
+            if has_caught_up || !self.needed.contains(end + rule.every()) {
+                self.hand_over(live, end);
+            }
+            if end == live.evaluated {
+                live.judge(rule, reading, end, memory);
+            }
+            has_caught_up
+        });
+        if has_caught_up != Some(false) {
+            self.needed = Windows::default();
+        }
+    }
+
+    /// Leaves a window that cannot be read to a later pass.
+    fn pass_over(&mut self, end: Nanos) {
+        let (member, every) = (self.member, self.member.rule.every());
+        self.needed.remove(end..end + every);
+        self.news.remove(end..end + every);
+        member.with(|live, _| {
+            self.hand_over(live, end - every);
+            live.unjudged.insert(end..end + every);
+        });
+    }
+
+    /// Gives the `live` state what a run of windows up to `end` has shown, and starts afresh.
+    fn hand_over(&mut self, live: &mut RuleState, end: Nanos) {
+        let rule = &self.member.rule;
+        live.adopt(rule, std::mem::take(&mut self.state), end);
+        for done in self.news.ends(rule.every()).take_while(|it| *it <= end) {
+            live.finish_window(rule, done);
+        }
+        self.news.remove(Nanos::MIN..end + rule.every());
+    }
+}
+
+impl RuleState {
+    /// Rows of these `times` have just been stored.
+    fn note_rows(&mut self, rule: &Rule, times: TimeRange, now: Nanos) {
+        // The search for a window that is due may have begun already.
+        let newest = rule.last_due(now).max(rule.last_end(self.evaluated));
+        let floor = self.settled.max(newest - rule.lateness_max());
+        let first = rule.last_end(times.min.clamp(floor, floor.max(newest))) + rule.every();
+        let last = rule
+            .last_end(times.max.clamp(0, newest) + rule.definition.window.0)
+            .min(newest);
+        self.unjudged.insert(first..last + rule.every());
+        self.arrived.insert(first..last + rule.every());
+    }
+
+    /// It stays unjudged if it has gained rows again since its search began.
+    fn finish_window(&mut self, rule: &Rule, end: Nanos) {
+        if !self.arrived.contains(end) {
+            self.mark_judged(end..end + rule.every());
+        }
+    }
+
+    /// Whether a past window has a group that the state does not account for.
+    fn finds_news(&self, rule: &Rule, reading: &Reading, end: Nanos) -> bool {
+        let known = self
+            .series
+            .iter()
+            .map(|it| (borrowed(&it.labels), it.breached));
+        let known = HashMap::<_, _>::from_iter(known);
+        reading.rows.iter().any(|row| {
+            let labels = reading.labels(row);
+            let breached = known.get(&labels);
+            let has_fired = || {
+                let mut past = self.past_of(group_of(&owned(&labels)));
+                past.any(|it| (it.began - rule.hold()..it.ended).contains(&end))
+            };
+            (breached.is_none() && !labels.is_empty() && is_watched(rule, reading, row))
+                || (breach_of_row(rule, reading, row).is_some()
+                    && breached.copied().flatten().is_none_or(|since| end < since)
+                    && !has_fired())
+        })
+    }
+
+    /// Takes what is news from the state of a replay whose last window ended at `end`.
+    fn adopt(&mut self, rule: &Rule, replayed: Self, end: Nanos) {
+        let places =
+            HashMap::<_, _>::from_iter(self.series.iter().map(|it| group_of(&it.labels)).zip(0..));
+        let (mut alerts, is_current) = (replayed.ended, end == self.evaluated);
+        for mut series in replayed.series {
+            let place: Option<&usize> = places.get(&group_of(&series.labels));
+            // What still holds in the newest window fires as that is judged again.
+            let current = series.firing.take_if(|_| is_current);
+            self.past
+                .extend(current.and_then(|it| it.notice(Some(end)).as_past()));
+            let over = series.firing.take();
+            alerts.extend(over.map(|it| Alert {
+                ended: Some(end + rule.every()),
+                ..it
+            }));
+            let breached = series.breached.filter(|_| is_current);
+            match place.map(|&it| &mut self.series[it]) {
+                Some(own) => own.breached = own.breached.into_iter().chain(breached).min(),
+                None if breached.is_some() || rule.minds_silence() => {
+                    self.series.push(Series { breached, ..series })
+                }
+                None => {}
+            }
+        }
+        for alert in alerts.into_iter().chain(replayed.failure) {
+            let ended = alert.ended.unwrap_or(end);
+            let series = places.get(&alert.group).map(|&it| &self.series[it].firing);
+            let firing = series
+                .unwrap_or(&self.failure)
+                .as_ref()
+                .filter(|it| it.group == alert.group);
+            let is_known = firing.is_some_and(|it| it.began <= ended)
+                || (self.past_of(alert.group))
+                    .any(|it| it.began <= ended && alert.began < it.ended.max(it.began + 1));
+            match is_known {
+                true => self.past.extend(alert.as_past()),
+                false => self.end(alert, ended),
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! States as release 0.2 has them, and their move to the shards of feature level 2.
+//!
+//! That release keeps one cursor and one history for all rules of an object, and a queue for each receiver. It
+//! ignores the fields that it does not know. So at level 1 a state is written with both kinds of field, and one
+//! that has no stamp is read from that release's fields alone.
+
+use std::collections::{BTreeMap, HashMap};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use object_store::{ObjectStore, path::Path};
+use serde::{Deserialize, Serialize};
+use stratum_model::{Nanos, Tenant};
+use stratum_saved::id_of;
+
+use crate::{
+    alert::{Alert, Cause, group_of},
+    delivery::owed_to_webhook,
+    reading::label_value,
+    state::{RuleState, Stamp, State},
+    stored::{self, Layout, Unavailable},
+};
+
+const REQUESTS_MAX: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct OldFields {
+    /// The end of the last window that was judged.
+    evaluated: Nanos,
+    /// Oldest first.
+    history: Vec<Alert>,
+    /// For each receiver, the starts and ends that it has yet to confirm.
+    unsent: BTreeMap<String, Vec<Alert>>,
+}
+
+/// The content of the object at `path`.
+pub fn encode(state: &State, path: &Path) -> String {
+    #[derive(Serialize)]
+    struct Both<'s> {
+        #[serde(flatten)]
+        state: &'s State,
+        #[serde(flatten)]
+        old: Option<OldFields>,
+    }
+    let rules = || state.rules.values();
+    let queue = |receiver: &String| {
+        (
+            receiver.clone(),
+            rules()
+                .flat_map(|it| owed_to_webhook(it, receiver))
+                .collect_vec(),
+        )
+    };
+    let old = (Layout::of(path) == Some(Layout::BySearch)).then(|| OldFields {
+        evaluated: rules()
+            .map(|it| it.evaluated)
+            .filter(|it| *it != 0)
+            .min()
+            .unwrap_or(0),
+        history: rules().flat_map(|it| it.history.clone()).collect(),
+        unsent: state
+            .receivers
+            .keys()
+            .map(queue)
+            .filter(|it| !it.1.is_empty())
+            .collect(),
+    });
+    serde_json::to_string(&Both { state, old }).expect("its keys are texts")
+}
+
+/// If release 0.2 wrote it, this node's `receivers` are taken to have all that is not in their queues.
+pub fn decode(json: &[u8], receivers: &[String], now: Nanos) -> State {
+    let decoded = serde_json::from_slice(json).and_then(|state: State| match state.stamp {
+        Some(_) => Ok(state),
+        None => Ok(convert(
+            state,
+            serde_json::from_slice(json)?,
+            receivers,
+            now,
+        )),
+    });
+    decoded.unwrap_or(State {
+        is_damaged: true,
+        ..State::default()
+    })
+}
+
+fn convert(mut state: State, old: OldFields, receivers: &[String], now: Nanos) -> State {
+    let receivers = receivers.iter().chain(old.unsent.keys());
+    state.receivers = receivers.map(|it| (it.clone(), now)).collect();
+    let ends = old.history.iter().chain(old.unsent.values().flatten());
+    let ends = ends.filter_map(|it| Some((it, it.ended?)));
+    for (alert, ended) in ends.unique_by(|it| (&it.0.rule, it.0.key())) {
+        let group = match alert.cause {
+            Cause::Condition => group_of(&alert.labels),
+            Cause::Failure => 0,
+        };
+        let rule = state.rules.entry(alert.rule.clone()).or_default();
+        rule.end(
+            Alert {
+                group,
+                ..alert.clone()
+            },
+            ended,
+        );
+    }
+    for receiver in Vec::from_iter(state.receivers.keys().cloned()) {
+        let queue = old.unsent.get(&receiver).into_iter().flatten();
+        // The first that is queued of each alert.
+        let queued =
+            HashMap::<_, _>::from_iter(queue.rev().map(|it| ((&it.rule, it.key()), it.ended)));
+        for alert in state.alerts_mut() {
+            match queued.get(&(&alert.rule, alert.key())).copied() {
+                Some(None) => {}
+                end => {
+                    alert.confirm(&receiver, alert.began).has_end =
+                        alert.ended.is_some() && end.is_none()
+                }
+            }
+        }
+    }
+    state.unlisted_evaluated = old.evaluated;
+    for rule in state.rules.values_mut() {
+        rule.resume_at(old.evaluated);
+        for series in &mut rule.series {
+            let empty = series.labels.values_mut().filter(|it| it.is_empty());
+            empty.for_each(|it| *it = label_value("").into());
+            (series.firing.iter_mut()).for_each(|it| it.group = group_of(&series.labels));
+        }
+    }
+    state
+}
+
+impl RuleState {
+    /// Goes on after the last window that release 0.2 judged, if it judged any.
+    pub fn resume_at(&mut self, evaluated: Nanos) {
+        (self.evaluated, self.is_judged) = (evaluated, evaluated != 0);
+    }
+}
+
+/// Merges some objects of a tenant into its shards, and then deletes them. Each comes with the names of the rules
+/// whose home it was. If this is cut short, it can be done again.
+pub async fn migrate(
+    objects: &dyn ObjectStore,
+    tenant: &Tenant,
+    sources: Vec<(Path, Vec<String>)>,
+    receivers: &[String],
+    now: Nanos,
+) -> Result<(), Unavailable> {
+    let reads = stream::iter(sources)
+        .map(|(path, names)| async move { (stored::read(objects, &path).await, path, names) });
+    let (mut reads, mut shards) = (reads.buffered(REQUESTS_MAX), BTreeMap::<_, State>::new());
+    let (mut paths, mut outcome) = (Vec::new(), Ok(()));
+    while let Some((found, path, names)) = reads.next().await {
+        // One that cannot be read holds up no other.
+        let Ok(Some((_, json))) = found.map_err(|error| outcome = Err(error)) else {
+            continue;
+        };
+        paths.push(path);
+        let mut source = decode(&json, receivers, now);
+        for name in names {
+            let rule = source.rules.entry(name).or_default();
+            if rule.evaluated == 0 {
+                rule.resume_at(source.unlisted_evaluated);
+            }
+        }
+        for (name, rule) in source.rules {
+            let shard = shards.entry(Layout::ByName.home(tenant, &id_of(&name), ""));
+            let part = State {
+                rules: [(name, rule)].into(),
+                receivers: source.receivers.clone(),
+                ..State::default()
+            };
+            shard.or_default().merge(part, now);
+        }
+    }
+    let merge = |(path, mut state): (Path, State)| async move {
+        let (version, json) = stored::read(objects, &path).await?.unzip();
+        if let Some(json) = json {
+            state.merge(decode(&json, receivers, now), now);
+        }
+        state.stamp = Some(Stamp {
+            writer: 0,
+            changes: 0,
+        });
+        let written =
+            stored::write(objects, &path, encode(&state, &path), version.as_ref()).await?;
+        written.map(drop).ok_or(Unavailable)
+    };
+    stream::iter(shards)
+        .map(Ok)
+        .try_for_each_concurrent(REQUESTS_MAX, merge)
+        .await?;
+    let delete = |path| async move { stored::delete(objects, &path).await };
+    stream::iter(paths)
+        .map(Ok)
+        .try_for_each_concurrent(REQUESTS_MAX, delete)
+        .await?;
+    outcome
+}

@@ -1,0 +1,180 @@
+//! A saved rule, its windows, and the search that it may share with others.
+
+use itertools::Itertools;
+use serde_json::{Value, json};
+use stratum_model::{DAY, Nanos, Signal, Tenant};
+use stratum_saved::{AlertRule, Document, Invalid, Saved};
+use stratum_search::{OfService, Search, format_time, spell_value};
+
+use crate::node::Question;
+
+/// After an outage only the last so many windows are judged.
+const CATCH_UP_MAX: i64 = 1_000;
+
+/// One revision of a rule.
+#[derive(Debug)]
+pub struct Rule {
+    pub tenant: Tenant,
+    pub name: String,
+    pub revision: u64,
+    pub saved_at: Nanos,
+    pub definition: AlertRule,
+    /// Rules that agree in this are answered by one search.
+    pub shared_search: String,
+    /// Stands for all that decides which groups it sees.
+    pub selection: u64,
+    /// Stands for all that decides when it fires.
+    pub condition: u64,
+    pub of_service: Option<OfService>,
+}
+
+impl Rule {
+    pub fn parse(saved: &Saved) -> Result<Self, Invalid> {
+        Ok(Self {
+            name: saved.name.clone(),
+            revision: saved.revision,
+            saved_at: saved.saved_at,
+            ..Self::unsaved(saved.tenant.clone(), AlertRule::parse(saved.json.get())?)
+        })
+    }
+
+    pub fn unsaved(tenant: Tenant, definition: AlertRule) -> Self {
+        let AlertRule {
+            query,
+            filters,
+            window,
+            every,
+            services,
+            above,
+            below,
+            no_data,
+            hold,
+            ..
+        } = &definition;
+        let signal = Signal::from(definition.signal);
+        let of_service = Search::compile(signal, query)
+            .ok()
+            .and_then(|it| it.of_service());
+        let text = of_service.as_ref().map_or(query, |it| &it.shared_text);
+        // At feature level 1 this names a stored object.
+        let shared = json!([
+            signal.name(),
+            text,
+            of_service.is_some(),
+            filters,
+            window.0,
+            every.0,
+            definition.delay(),
+            services
+        ]);
+        let selection = fingerprint(&json!([signal.name(), query, filters, services]));
+        let condition = json!([selection, window.0, every.0, above, below, no_data, hold.0]);
+        Self {
+            tenant,
+            name: String::new(),
+            revision: 0,
+            saved_at: 0,
+            shared_search: blake3::hash(shared.to_string().as_bytes()).to_hex()[..32].to_owned(),
+            selection,
+            condition: fingerprint(&condition),
+            of_service,
+            definition,
+        }
+    }
+
+    pub fn every(&self) -> Nanos {
+        self.definition.every.0
+    }
+
+    /// The end of the last window that ends by `time`.
+    pub fn last_end(&self, time: Nanos) -> Nanos {
+        time.div_euclid(self.every()) * self.every()
+    }
+
+    /// The end of the last window that is due by `time`.
+    pub fn last_due(&self, time: Nanos) -> Nanos {
+        self.last_end(time - self.definition.delay())
+    }
+
+    /// From the first window that meets the condition to the one that fires.
+    pub fn hold(&self) -> Nanos {
+        self.last_end(self.definition.hold.0 + self.every() - 1)
+    }
+
+    /// How far back windows are judged after an outage.
+    pub fn catch_up_max(&self) -> Nanos {
+        self.every().saturating_mul(CATCH_UP_MAX)
+    }
+
+    /// How far back a window is judged again if it gains rows.
+    pub fn lateness_max(&self) -> Nanos {
+        self.catch_up_max().min(self.last_end(DAY) + self.every())
+    }
+
+    pub fn minds_silence(&self) -> bool {
+        self.definition.no_data || self.definition.below.is_some()
+    }
+
+    /// Whether its query names another service, or excludes this one by name.
+    pub fn excludes(&self, service: &str) -> bool {
+        let compile = |text: &str| Search::compile(self.definition.signal.into(), text).ok();
+        let exclusion = compile(&format!("-service:{}", spell_value(service)));
+        let both = compile(&self.definition.query).zip(exclusion);
+        both.is_some_and(|(own, it)| own.predicate().conjuncts().contains(it.predicate()))
+            || (self.of_service.as_ref()).is_some_and(|it| it.service != service)
+    }
+
+    /// The path and query of its search in the web UI, over the window that ends at `end`.
+    pub fn link(&self, end: Nanos) -> String {
+        let AlertRule {
+            query,
+            filters,
+            window,
+            signal,
+            ..
+        } = &self.definition;
+        let mut parameters = url::form_urlencoded::Serializer::new(String::new());
+        parameters.extend_pairs([
+            ("q", query),
+            ("from", &format_time(end - window.0)),
+            ("to", &format_time(end)),
+        ]);
+        if !filters.is_empty() {
+            parameters.append_pair("filters", &json!(filters).to_string());
+        }
+        format!("/{}?{}", Signal::from(*signal).name(), parameters.finish())
+    }
+}
+
+/// The search that some `rules` share, over the window that ends at `end`.
+pub fn question(rules: &[&Rule], end: Nanos) -> Question {
+    let Rule {
+        tenant,
+        definition,
+        of_service,
+        ..
+    } = rules[0];
+    let services = rules
+        .iter()
+        .map(|it| Some(it.of_service.as_ref()?.service.clone()));
+    Question {
+        tenant: tenant.clone(),
+        signal: definition.signal.into(),
+        query: of_service
+            .as_ref()
+            .map_or(&definition.query, |it| &it.shared_text)
+            .clone(),
+        filters: definition.filters.clone(),
+        services: services.unique().collect(),
+        limit: definition.services.clone(),
+        minds_silence: rules.iter().any(|it| it.minds_silence()),
+        from: end - definition.window.0,
+        to: end,
+    }
+}
+
+/// The same in every release, since it is stored.
+pub fn fingerprint(value: &Value) -> u64 {
+    let hash = blake3::hash(value.to_string().as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}

@@ -1,0 +1,149 @@
+//! Where states lie in the bucket, and how they are read and written.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::TryStreamExt;
+use object_store::{
+    Error::{AlreadyExists, NotFound, NotImplemented, Precondition},
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
+    path::Path,
+};
+use stratum_model::Tenant;
+use tokio::time::timeout;
+
+const ROOT: &str = "alerts";
+const SHARD_PREFIX: &str = "shard-";
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Which rules have their states in one object.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Layout {
+    /// At feature level 1: those that share a search. An edit of that moves a rule, which leaves its state behind.
+    BySearch,
+    /// Those whose names hash to the same of a tenant's sixteen shards.
+    ByName,
+}
+
+/// The bucket has failed.
+#[derive(Debug)]
+pub struct Unavailable;
+
+impl Layout {
+    /// `id` is the [`stratum_saved::id_of`] the rule's name.
+    pub fn home(self, tenant: &Tenant, id: &str, shared_search: &str) -> Path {
+        match self {
+            Self::BySearch => path(tenant, shared_search),
+            Self::ByName => path(tenant, &format!("{SHARD_PREFIX}{id:.1}")),
+        }
+    }
+
+    /// That to which an object belongs, if to either.
+    pub fn of(path: &Path) -> Option<Self> {
+        match path.filename()?.strip_suffix(".json")? {
+            name if name.starts_with(SHARD_PREFIX) => Some(Self::ByName),
+            name => name
+                .bytes()
+                .all(|it| it.is_ascii_hexdigit())
+                .then_some(Self::BySearch),
+        }
+    }
+}
+
+/// For the failure that a node raises if it cannot even list the rules.
+pub fn home_of_node(address: &str) -> Path {
+    path(
+        &Tenant::default(),
+        &format!("node-{}", stratum_saved::id_of(address)),
+    )
+}
+
+fn path(tenant: &Tenant, name: &str) -> Path {
+    format!("{ROOT}/{tenant}/{name}.json").into()
+}
+
+/// `None` if the object is no state.
+pub fn tenant_of(path: &Path) -> Option<Tenant> {
+    let (tenant, name) = path
+        .as_ref()
+        .strip_prefix(ROOT)?
+        .get(1..)?
+        .split_once('/')?;
+    tenant
+        .parse()
+        .ok()
+        .filter(|_| Layout::of(path).is_some() || name.starts_with("node-"))
+}
+
+pub async fn list(objects: &dyn ObjectStore) -> Result<BTreeMap<Path, ObjectMeta>, Unavailable> {
+    let all: Vec<_> = in_time(objects.list(Some(&ROOT.into())).try_collect()).await?;
+    let states = all
+        .into_iter()
+        .filter(|it| tenant_of(&it.location).is_some());
+    Ok(states.map(|it| (it.location.clone(), it)).collect())
+}
+
+/// `None` if there is no such object.
+pub async fn read(
+    objects: &dyn ObjectStore,
+    path: &Path,
+) -> Result<Option<(UpdateVersion, Vec<u8>)>, Unavailable> {
+    in_time(async {
+        let found = match objects.get(path).await {
+            Err(NotFound { .. }) => return Ok(None),
+            found => found?,
+        };
+        Ok(Some((version_of(&found.meta), found.bytes().await?.into())))
+    })
+    .await
+}
+
+/// Returns the new version, or `None` if the object is not as `expected`.
+pub async fn write(
+    objects: &dyn ObjectStore,
+    path: &Path,
+    json: String,
+    expected: Option<&UpdateVersion>,
+) -> Result<Option<UpdateVersion>, Unavailable> {
+    let json = PutPayload::from(json);
+    let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
+    in_time(async {
+        let written = match objects.put_opts(path, json.clone(), mode.into()).await {
+            // A folder has no conditional update. Whoever loses this race finds out at its next listing.
+            Err(NotImplemented { .. }) => match objects.head(path).await {
+                Ok(found) if Some(&version_of(&found)) == expected => objects.put(path, json).await,
+                Ok(_) => return Ok(None),
+                Err(error) => Err(error),
+            },
+            written => written,
+        };
+        match written {
+            Err(AlreadyExists { .. } | Precondition { .. } | NotFound { .. }) => Ok(None),
+            written => Ok(Some(written?.into())),
+        }
+    })
+    .await
+}
+
+pub async fn delete(objects: &dyn ObjectStore, path: &Path) -> Result<(), Unavailable> {
+    in_time(async {
+        match objects.delete(path).await {
+            Err(NotFound { .. }) => Ok(()),
+            deleted => deleted,
+        }
+    })
+    .await
+}
+
+fn version_of(object: &ObjectMeta) -> UpdateVersion {
+    UpdateVersion {
+        e_tag: object.e_tag.clone(),
+        version: object.version.clone(),
+    }
+}
+
+async fn in_time<T>(
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T, Unavailable> {
+    let answer = timeout(TIMEOUT, request).await;
+    answer.ok().and_then(Result::ok).ok_or(Unavailable)
+}

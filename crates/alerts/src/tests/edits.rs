@@ -1,0 +1,123 @@
+//! A rule's state belongs to its name.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_service_fires_on_through_an_edit_unless_that_excludes_it() {
+    let query = |filter| format!("{filter} | stats count() by service");
+    for (field, value, goes_on) in [
+        ("window", "1m".into(), true),
+        ("every", "7s".into(), true),
+        ("every", "1h".into(), true),
+        ("delay", "3s".into(), true),
+        ("query", query("-service:batch"), true),
+        ("query", query("service:pay"), true),
+        ("query", query("-service:pay"), false),
+        ("query", query("service:cart"), false),
+    ] {
+        // With a short retention, no search can find the service's last rows.
+        for retention in [None, Some(100)] {
+            let world = World::new(&[("cart", -99..900), ("pay", -99..50)]);
+            world.at(0, |it| it.retention_seconds = retention).await;
+            world.save("quiet", json!({ "below": 1 })).await;
+            let _nodes = ["a", "b", "c"].map(|it| world.start(it));
+            world.until(200).await;
+            world
+                .save("quiet", json!({ "below": 1, field: value }))
+                .await;
+            world.until(400).await;
+            let story = ["firing quiet pay", "resolved quiet pay"];
+            assert_eq!(world.heard(), story[..2 - usize::from(goes_on)], "{value}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_is_moved_to_another_service_forgets_the_first() {
+    for is_at_level_1 in [false, true] {
+        let world = World::new(&[("cart", -99..900), ("pay", -99..900)]);
+        world.at(0, |it| it.is_at_level_1 = is_at_level_1).await;
+        let _node = world.start("a");
+        for (service, until) in [("cart", 100), ("pay", 200)] {
+            let query = format!("service:{service} | stats count() by service");
+            world
+                .save("quiet", json!({ "query": query, "below": 1 }))
+                .await;
+            world.until(until).await;
+        }
+        assert_eq!(
+            (world.heard(), &world.status().await["state"]),
+            (vec![], &json!("ok"))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_labels_and_descriptions_reach_the_receivers() {
+    let world = World::new(&[("cart", -99..900)]);
+    let _node = world.start("a");
+    for (word, until) in [("ticket", 50), ("page", 70)] {
+        let rule = json!({ "above": 1, "labels": { "severity": word }, "description": word });
+        world.save("busy", rule).await;
+        world.until(until).await;
+        assert_eq!(world.managed_by("severity"), [word]);
+        assert_eq!(
+            world.notices().pop().unwrap()["annotations"]["description"],
+            word
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_is_deleted_while_no_node_runs_is_wound_up() {
+    for is_at_level_1 in [false, true] {
+        let world = World::new(&[("cart", 0..900)]);
+        world
+            .at(0, |it| {
+                (it.is_at_level_1, it.receivers_are_down) = (is_at_level_1, true)
+            })
+            .await;
+        world.save("busy", json!({ "above": 1 })).await;
+        let node = world.start("a");
+        world.until(100).await;
+        drop(node);
+        world.delete("busy").await;
+        world.at(110, |it| it.receivers_are_down = false).await;
+        let _node = world.start("b");
+        world.until(600).await;
+        assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
+        assert!(crate::stored::list(&world.bucket).await.unwrap().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_skips_no_window_that_was_missed() {
+    let world = World::new(&[("cart", 100..130)]);
+    world.save("busy", json!({ "above": 5 })).await;
+    let node = world.start("a");
+    world.until(50).await;
+    drop(node);
+    world.until(300).await;
+    world
+        .save("busy", json!({ "above": 5, "description": "new" }))
+        .await;
+    let _node = world.start("a");
+    world.until(330).await;
+    assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_joins_a_shared_search_is_new_and_then_judged_at_once() {
+    let world = World::new(&[]);
+    let _node = world.start("a");
+    for (place, name) in ["backup", "billing"].into_iter().enumerate() {
+        world.until(100 * place as u64 + 55).await;
+        let query = format!("service:{name} | stats count()");
+        world
+            .save(name, json!({ "query": query, "every": "1h", "below": 1 }))
+            .await;
+        assert_eq!(world.statuses().await[place]["state"], "new");
+        world.until(100 * place as u64 + 75).await;
+        assert_eq!(world.statuses().await[place]["state"], "firing");
+    }
+}

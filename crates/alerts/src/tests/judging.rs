@@ -1,0 +1,264 @@
+//! When rules fire, and the bounds on what they hold.
+
+use stratum_model::Tenant;
+use stratum_saved::{AlertRule, Document};
+
+use super::*;
+use crate::preview;
+
+#[tokio::test(start_paused = true)]
+async fn a_group_fires_once_its_condition_has_held_and_then_resolves() {
+    let world = World::new(&[("cart", 100..1000), ("blip", 100..130), ("calm", 100..110)]);
+    let rule = json!({ "above": 15, "for": "1m" });
+    world.save("busy", rule.clone()).await;
+    let _nodes = ["a", "b", "c"].map(|it| world.start(it));
+    world.until(175).await;
+    assert_eq!(
+        world.status().await["pending"],
+        json!([{ "service": "cart" }])
+    );
+    assert!(world.heard().is_empty());
+    world.until(990).await;
+    assert_eq!(world.managed(), ["cart"]);
+    assert_eq!(world.status().await["state"], "firing");
+    world.until(1100).await;
+    assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
+    assert!(world.managed().is_empty());
+
+    let (node, rule) = (
+        TestNode(world.clone(), "d".into()),
+        AlertRule::parse(&with_defaults(rule).to_string()),
+    );
+    let would = preview(&node, Tenant::default(), rule.unwrap(), ORIGIN, world.now())
+        .await
+        .unwrap();
+    assert_eq!(json!(would)["alerts"], world.status().await["history"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_service_that_falls_silent_fires_until_it_is_back() {
+    for rule in [json!({ "below": 5 }), json!({ "no_data": true })] {
+        let world = World::new(&[
+            ("cart", -9000..100),
+            ("cart", 300..99_000),
+            ("old", -9000..150),
+        ]);
+        world.save("quiet", rule).await;
+        let _node = world.start("a");
+        world.until(250).await;
+        assert_eq!(world.managed(), ["cart", "old"]);
+        world.until(400).await;
+        assert_eq!(world.managed(), ["old"]);
+        world.until(87_000).await;
+        assert_eq!(world.managed(), ["old"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_differ_in_their_service_share_one_search_on_each_node() {
+    let world = World::new(&[("s7", 50..200), ("s8", -9000..200)]);
+    for number in 0..100 {
+        let (query, limit) = (
+            format!("service:s{number} | stats count()"),
+            if number == 8 { 50 } else { 15 },
+        );
+        world
+            .save(
+                &format!("r{number}"),
+                json!({ "query": query, "above": limit }),
+            )
+            .await;
+    }
+    world
+        .save(
+            "gone",
+            json!({ "query": "service:gone | stats count()", "below": 1 }),
+        )
+        .await;
+    let _nodes = ["a", "b"].map(|it| world.start(it));
+    world.until(150).await;
+    assert_eq!(world.heard(), ["firing gone", "firing r7"]);
+    // In each window each node asks once, for its own rules' services.
+    let questions = world.questions.lock();
+    let services = questions
+        .iter()
+        .map(|it| (it.to, it.services.as_ref().unwrap().len()));
+    for asked in services.into_group_map().values() {
+        assert_eq!((asked.len(), asked.iter().sum()), (2, 101));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_from_logs_is_inert_in_a_chat() {
+    let world = World::new(&[("` <!channel>\n<http://a.test|b>", 0..100)]);
+    world.save("busy", json!({ "above": 15 })).await;
+    let _node = world.start("a");
+    world.until(60).await;
+    let received = world.received.lock();
+    let text = received
+        .iter()
+        .find_map(|it| it.2["text"].as_str())
+        .unwrap();
+    let start = "[FIRING] `busy service=' &lt;!channel&gt; &lt;http://a.test|b&gt;: 20 is above 15, over 30s` http://stratum.test/logs?q=";
+    assert!(text.starts_with(start), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_values_and_descriptions_make_no_huge_state() {
+    let name = |number| &*format!("{}{number}", "x".repeat(50_000)).leak();
+    let world = World::new(&Vec::from_iter((0..200).map(|it| (name(it), 0..30))));
+    world
+        .save(
+            "wide",
+            json!({ "above": 0, "description": "d".repeat(60_000) }),
+        )
+        .await;
+    let _node = world.start("a");
+    world.until(50).await;
+    let heard = world.heard();
+    assert!(heard.contains(&"firing StratumRuleFailed".into()) && heard.iter().all_unique());
+    let received = world.received.lock();
+    assert!(received.iter().all(|it| it.2.to_string().len() < 3 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_measure_that_is_never_a_number_says_so() {
+    let world = World::new(&[("cart", 0..1000)]);
+    world.conditions.lock().has_texts = true;
+    world.save("odd", json!({ "above": 100 })).await;
+    let _node = world.start("a");
+    world.until(60).await;
+    assert_eq!(world.heard(), ["firing StratumRuleFailed"]);
+    assert_eq!(world.status().await["state"], "failing");
+    world.conditions.lock().has_texts = false;
+    world.until(120).await;
+    assert_eq!(world.status().await["state"], "ok");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_find_no_memory_say_so_and_fire_once_there_is_some() {
+    let world = World::new(&[("cart", 0..100), ("shop", 50..1000)]);
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for (name, seconds) in names.iter().zip(30..) {
+        let rule = json!({ "above": 0, "window": format!("{seconds}s") });
+        world.save(name, rule).await;
+    }
+    // For about nine of the twelve alerts.
+    let _node = world.start_with("a", 18_000, &[WEBHOOK, ALERTMANAGER]);
+    world.until(100).await;
+    let firing = world.managed().into_iter().counts();
+    assert_eq!(firing["cart"], 6);
+    assert!(
+        firing["-"] > 0 && firing["-"] + firing["shop"] == 6,
+        "{firing:?}"
+    );
+    world.until(300).await;
+    assert_eq!(world.managed(), ["shop"; 6]);
+}
+
+#[global_allocator]
+static ALLOCATOR: stratum_memory::Metered<std::alloc::System> =
+    stratum_memory::Metered(std::alloc::System);
+
+#[test]
+fn rules_that_share_a_search_share_its_answer() {
+    let judge = async {
+        let name = |number: u32| &*number.to_string().leak();
+        let world = World::new(&Vec::from_iter((0..10_000).map(|it| (name(it), -99..99))));
+        for number in 0..20 {
+            world
+                .save(&format!("r{number}"), json!({ "above": 100 + number }))
+                .await;
+        }
+        let _node = world.start("a");
+        world.until(30).await;
+        assert_eq!(world.status().await["state"], "ok");
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    let meter = stratum_memory::Meter::with_limit(16 << 20);
+    meter.run(|| runtime.block_on(judge)).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_other_group_that_stays_silent_is_forgotten_after_a_day_and_says_so() {
+    let world = World::new(&[("new", -9000..99_000), ("old", -9000..150)]);
+    world
+        .save(
+            "quiet",
+            json!({ "query": "| stats count() by pod", "below": 5, "every": "1m" }),
+        )
+        .await;
+    let _node = world.start("a");
+    world.until(86_000).await;
+    assert_eq!(world.managed_by("pod"), ["old"]);
+    world.until(87_000).await;
+    assert!(world.managed().is_empty());
+    assert_eq!(
+        world.notices()[1]["annotations"]["summary"],
+        "no longer watched, though it has not come back"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_has_no_value_to_judge_shows_that() {
+    let world = World::new(&[("cart", 100..900)]);
+    world.save("busy", json!({ "above": 100 })).await;
+    let _node = world.start("a");
+    for (second, has_no_data) in [(50, true), (500, false)] {
+        world.until(second).await;
+        assert_eq!(world.status().await["no_data"], has_no_data);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_preview_judges_the_windows_between_its_samples_before_it_shows_an_alert() {
+    let blips = (1..=120).map(|it| ("blip", it * 300 - 5..it * 300));
+    let world = World::new(&blips.chain([("cart", 30_000..31_000)]).collect_vec());
+    let rule = with_defaults(json!({ "window": "1m", "every": "1m", "for": "5m", "above": 0 }));
+    let (node, rule) = (
+        TestNode(world, String::new()),
+        AlertRule::parse(&rule.to_string()).unwrap(),
+    );
+    let would = preview(
+        &node,
+        Tenant::default(),
+        rule,
+        ORIGIN,
+        ORIGIN + 10 * stratum_model::HOUR,
+    )
+    .await;
+    let would = json!(would.unwrap());
+    let services = would["alerts"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| &it["labels"]["service"]);
+    assert_eq!(services.collect_vec(), ["cart"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_preview_holds_no_more_for_a_label_with_a_long_name() {
+    let name = |number: u32| &*number.to_string().leak();
+    let world = World::new(&Vec::from_iter((0..10_000).map(|it| (name(it), -99..99))));
+    let query = format!("| stats count() by client as {}", "c".repeat(8000));
+    let rule = AlertRule::parse(&with_defaults(json!({ "query": query, "below": 1 })).to_string());
+    let node = TestNode(world, String::new());
+    let would = preview(&node, Tenant::default(), rule.unwrap(), ORIGIN, ORIGIN + 1).await;
+    assert!(
+        json!(would.unwrap())["alerts"][0]["summary"]
+            .to_string()
+            .contains("no memory")
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nobody is told")]
+async fn known_issue_a_rule_whose_field_is_misspelt_tells_nobody() {
+    let world = World::new(&[]);
+    let rule = json!({ "query": "levle:error | stats count() by service", "above": 0 });
+    world.save("errors", rule).await;
+    let _node = world.start("a");
+    world.until(900).await;
+    assert!(!world.heard().is_empty(), "nobody is told");
+}

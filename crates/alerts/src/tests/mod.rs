@@ -1,0 +1,16 @@
+//! Tests of the whole crate, each in a [`world::World`].
+
+mod delivery;
+mod edits;
+mod faults;
+mod judging;
+mod link;
+mod simulation;
+mod upgrade;
+mod windows;
+mod world;
+
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+use self::world::*;

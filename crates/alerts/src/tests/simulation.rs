@@ -1,0 +1,243 @@
+//! Random edits, late records and faults, against a plain model of the rules.
+//!
+//! At rest, each receiver has heard every firing that the model has, and no other. Its last word is the model's.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use stratum_model::SECOND;
+use tokio::time::sleep;
+
+use super::*;
+
+const SERVICES: [&str; 5] = ["a", "b", "c", "d", "e"];
+const NODES: [&str; 3] = ["x", "y", "z"];
+/// A name, and its `every` and `for` in seconds. Each fires above [`LIMIT`] lines in 30 s.
+const RULES: [(&str, i64, i64); 4] = [
+    ("busy", 10, 0),
+    ("twin", 10, 0),
+    ("held", 10, 25),
+    ("once", 30, 0),
+];
+const LIMIT: i64 = 12;
+const FAULTS_END: i64 = 1500;
+const END: i64 = 2700;
+
+/// `STRATUM_SEEDS=100..900` asks for others.
+#[test]
+fn receivers_hear_what_a_plain_model_has() {
+    let seeds = std::env::var("STRATUM_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds
+        .split("..")
+        .map(|it| it.parse().unwrap())
+        .collect_tuple()
+        .unwrap();
+    let fails = |seed: &u64| {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            runtime.block_on(simulate(*seed))
+        }))
+        .is_err()
+    };
+    let failed = (first..end).filter(fails).collect_vec();
+    assert!(failed.is_empty(), "seeds {failed:?}");
+}
+
+async fn simulate(seed: u64) {
+    let dice = &mut SmallRng::seed_from_u64(seed);
+    let world = World::new(&[
+        ("steady", -99..9999),
+        ("dead", -99..60),
+        ("last", FAULTS_END - 200..9999),
+    ]);
+    for _ in 0..25 {
+        let (start, lateness) = (
+            dice.random_range(100..FAULTS_END),
+            [-9999, 20, 70, 400].choose(dice).unwrap(),
+        );
+        let (service, seconds) = (
+            SERVICES.choose(dice).unwrap(),
+            start..start + dice.random_range(8..70),
+        );
+        world.lines.lock().push(Lines {
+            service,
+            seconds,
+            stored: start + lateness,
+        });
+    }
+    world.conditions.lock().is_at_level_1 = dice.random();
+    for rule in 0..=RULES.len() {
+        save(&world, rule, dice).await;
+    }
+    let mut nodes = NODES.map(|it| Some(world.start(it)));
+    world.until(30).await;
+    while world.second() < FAULTS_END {
+        sleep(Duration::from_millis(dice.random_range(1..25_000))).await;
+        let node = dice.random_range(0..NODES.len());
+        match dice.random_range(0..10) {
+            0 => nodes[node] = None,
+            1 if let Some(running) = nodes[node].take() => running.stop().await,
+            1..=3 => _ = nodes[node].get_or_insert_with(|| world.start(NODES[node])),
+            4 | 5 => save(&world, dice.random_range(0..=RULES.len()), dice).await,
+            _ => change_conditions(&mut world.conditions.lock(), NODES[node], dice),
+        }
+    }
+    world
+        .at(0, |it| {
+            *it = Conditions {
+                is_at_level_1: it.is_at_level_1,
+                ..Conditions::default()
+            }
+        })
+        .await;
+    for (node, address) in nodes.iter_mut().zip(NODES) {
+        node.get_or_insert_with(|| world.start(address));
+    }
+    world.until(END as u64).await;
+    check_firings(&world, seed);
+    check_last_words(&world, seed).await;
+}
+
+/// Saves one of [`RULES`], or after those a rule for silence, with changes that leave its firings as they are.
+async fn save(world: &Arc<World>, rule: usize, dice: &mut SmallRng) {
+    let (name, mut rule) = match RULES.get(rule) {
+        Some((name, every, hold)) => (
+            *name,
+            json!({ "above": LIMIT, "every": format!("{every}s"), "for": format!("{hold}s") }),
+        ),
+        None => ("quiet", json!({ "below": 1 })),
+    };
+    rule["description"] = dice.random_range(0..9).to_string().into();
+    rule["labels"] =
+        json!({ "team": if name == "twin" { dice.random_range(0..2) } else { 0 }.to_string() });
+    // At level 1, an edit of the search still leaves the state behind.
+    let variant = if world.conditions.lock().is_at_level_1 {
+        0
+    } else {
+        dice.random_range(0..3)
+    };
+    let filter = if name == "quiet" { "service:dead " } else { "" };
+    rule["query"] = format!("{filter}-service:other{variant} | stats count() by service").into();
+    rule["delay"] = format!("{}s", 10 - 3 * variant).into();
+    world.save(name, rule).await;
+}
+
+fn change_conditions(it: &mut Conditions, node: &str, dice: &mut SmallRng) {
+    match dice.random_range(0..12) {
+        0 => it.bucket_is_down = true,
+        1 => it.bucket_is_full = true,
+        2 => it.receivers_are_down = true,
+        3 => it.replies_are_lost = true,
+        4 => it.search_seconds = *[3, 30].choose(dice).unwrap(),
+        5 => _ = it.cut_off.insert(node.into()),
+        6 => _ = it.cut_from_peers.insert(node.into()),
+        7 => it.is_at_level_1 &= dice.random_ratio(3, 4),
+        _ => {
+            *it = Conditions {
+                is_at_level_1: it.is_at_level_1,
+                ..Conditions::default()
+            }
+        }
+    }
+}
+
+/// The seconds in which a rule fires for a service, if it has every line in time.
+fn model(world: &World, service: &str, every: i64, hold: i64) -> Vec<Range<i64>> {
+    let is_above = |end: &i64| world.counts(end - 30..*end, END).get(service) > Some(&LIMIT);
+    let runs = (-every..END - 60)
+        .step_by(every as usize)
+        .chunk_by(is_above);
+    let runs = runs
+        .into_iter()
+        .filter(|it| it.0)
+        .map(|it| it.1.collect_vec());
+    let firing =
+        |run: Vec<i64>| Some(*run.iter().find(|it| **it - run[0] >= hold)?..run.last()? + every);
+    runs.filter_map(firing).collect()
+}
+
+fn check_firings(world: &World, seed: u64) {
+    let (notices, managed) = (world.notices(), world.managed_periods());
+    let second = |time: &Value| (time_of(time) - ORIGIN) / SECOND;
+    for ((name, every, hold), service) in RULES.into_iter().cartesian_product(SERVICES) {
+        let is_own = |labels: &Value| labels["alertname"] == name && labels["service"] == service;
+        let own = || notices.iter().filter(|it| is_own(&it["labels"]));
+        let starts = own().filter(|it| it["status"] == "firing");
+        let starts = starts.map(|it| second(&it["startsAt"])).collect_vec();
+        let expected = model(world, service, every, hold);
+        let context = format!("seed {seed}, {name} {service}: {starts:?} for {expected:?}");
+        for firing in &expected {
+            // While a rule fails, an alert goes on firing, and so may span two of the model's.
+            let spans_it = |it: &Value| {
+                second(&it["startsAt"]) < firing.end && firing.start < second(&it["endsAt"])
+            };
+            assert!(
+                starts.iter().any(|it| firing.contains(it))
+                    || own().filter(|it| it["status"] == "resolved").any(spans_it),
+                "missed: {context}"
+            );
+            let mut periods = managed.iter().filter(|it| is_own(it.0)).flat_map(|it| it.1);
+            assert!(
+                periods.any(|it| it.end - it.start.max(ORIGIN + firing.start * SECOND) >= SECOND),
+                "not managed: {context}"
+            );
+        }
+        assert!(
+            starts
+                .iter()
+                .all(|start| expected.iter().any(|it| it.contains(start))),
+            "false: {context}"
+        );
+    }
+    let false_ends = [
+        "resolved busy steady",
+        "resolved held steady",
+        "resolved quiet dead",
+    ];
+    let false_end = world
+        .heard()
+        .into_iter()
+        .find(|it| false_ends.contains(&&**it));
+    assert_eq!(false_end, None, "seed {seed}");
+}
+
+async fn check_last_words(world: &Arc<World>, seed: u64) {
+    let lasting = RULES
+        .iter()
+        .cartesian_product(["last", "steady"])
+        .map(|it| (it.0.0, it.1));
+    let expected = lasting
+        .chain([("quiet", "dead")])
+        .map(|it| json!(it).to_string())
+        .sorted()
+        .collect_vec();
+    let name = |labels: &Value| json!([labels["alertname"], labels["service"]]).to_string();
+
+    let last_words = world
+        .notices()
+        .into_iter()
+        .rev()
+        .unique_by(|it| it["labels"].clone());
+    let firing = last_words.filter(|it| it["status"] == "firing");
+    assert_eq!(
+        firing.map(|it| name(&it["labels"])).sorted().collect_vec(),
+        expected,
+        "seed {seed}, the webhook"
+    );
+
+    let managed = world.managed_periods().into_iter();
+    let firing = managed.filter(|it| it.1.iter().any(|it| it.contains(&world.now())));
+    assert_eq!(
+        firing.map(|it| name(&it.0)).sorted().collect_vec(),
+        expected,
+        "seed {seed}, Alertmanager"
+    );
+
+    let mut shown = BTreeSet::new();
+    for rule in world.statuses().await.as_array().unwrap() {
+        let firing = rule["firing"].as_array().unwrap().iter();
+        shown.extend(firing.map(|it| json!([rule["name"], it["labels"]["service"]]).to_string()));
+    }
+    assert_eq!(Vec::from_iter(shown), expected, "seed {seed}, the API");
+}

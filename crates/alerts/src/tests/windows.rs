@@ -1,0 +1,146 @@
+//! Every window is judged with all its rows, or the rule says that it was not.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn late_records_fire_once_however_late_and_in_however_many_parts() {
+    for (hold, stored) in ["0s", "40s"]
+        .into_iter()
+        .cartesian_product([150, 175, 190, 400, 3000])
+    {
+        let world = World::new(&[]);
+        let parts = [
+            (130..160, stored),
+            (100..130, stored + 12),
+            (120..121, stored + 90),
+        ];
+        let parts = parts.map(|(seconds, stored)| Lines {
+            service: "cart",
+            seconds,
+            stored,
+        });
+        world.lines.lock().extend(parts);
+        world.save("busy", json!({ "above": 5, "for": hold })).await;
+        let _node = world.start("a");
+        world.until(stored as u64 + 300).await;
+        assert_eq!(
+            world.heard(),
+            ["firing busy cart", "resolved busy cart"],
+            "for {hold}, at {stored}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_come_late_while_no_node_runs_fire() {
+    // After ten minutes, the catalog no longer says what has arrived.
+    for restart in [400, 2000] {
+        let world = World::new(&[]);
+        world.lines.lock().push(Lines {
+            service: "cart",
+            seconds: 100..130,
+            stored: 350,
+        });
+        world.save("busy", json!({ "above": 5 })).await;
+        let node = world.start("a");
+        world.until(300).await;
+        node.stop().await;
+        world.until(restart).await;
+        let _node = world.start("b");
+        world.until(restart + 30).await;
+        assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_whose_records_all_come_late_is_watched_for_silence() {
+    let world = World::new(&[("cart", -999..9000)]);
+    world.lines.lock().push(Lines {
+        service: "job",
+        seconds: 100..130,
+        stored: 700,
+    });
+    world
+        .save(
+            "quiet",
+            json!({ "no_data": true, "window": "10m", "every": "10m" }),
+        )
+        .await;
+    let _node = world.start("a");
+    world.until(1300).await;
+    assert_eq!(world.heard(), ["firing quiet job"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_window_is_lost_however_long_searches_time_out() {
+    for overloaded_until in [330, 900, 5000] {
+        let world = World::new(&[("cart", 100..130)]);
+        world.save("busy", json!({ "above": 5 })).await;
+        let _node = world.start("a");
+        world.at(50, |it| it.search_seconds = 30).await;
+        world.at(overloaded_until, |it| it.search_seconds = 0).await;
+        world.until(overloaded_until + 100).await;
+        let expected = "firing StratumRuleFailed, resolved StratumRuleFailed, firing busy cart, resolved busy cart";
+        assert_eq!(world.heard().join(", "), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_service_with_too_many_groups_fails_its_own_rule_and_its_own_windows() {
+    let world = World::new(&[("web", 100..200), ("cart", 120..150)]);
+    world.at(0, |it| it.too_large = Some("web")).await;
+    for name in ["cart", "pay", "web"] {
+        let query = format!("service:{name} | stats count()");
+        world
+            .save(name, json!({ "query": query, "above": 5 }))
+            .await;
+    }
+    let _node = world.start("a");
+    world.until(150).await;
+    assert_eq!(world.managed_by("rule"), ["-", "web"]);
+    world.until(300).await;
+    assert!(world.managed().is_empty());
+    world.until(21_000).await;
+    let last = world.statuses().await[2]["history"][0]["summary"].take();
+    assert!(last.as_str().unwrap().contains("were skipped"), "{last}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn windows_that_are_too_old_after_an_outage_are_named() {
+    let world = World::new(&[]);
+    world.save("busy", json!({ "above": 5 })).await;
+    let node = world.start("a");
+    world.until(55).await;
+    node.stop().await;
+    world.until(10_205).await;
+    let _node = world.start("a");
+    world.until(10_300).await;
+    let summary = world.notices()[0]["annotations"]["summary"].to_string();
+    assert!(
+        summary.contains("T00:00:50") && summary.contains("T00:03:00"),
+        "{summary}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_have_expired_are_not_taken_for_silence() {
+    for (is_killed, expected) in [
+        (false, ""),
+        (true, "firing StratumRuleFailed, resolved StratumRuleFailed"),
+    ] {
+        let world = World::new(&[("cart", -99..900)]);
+        world.at(0, |it| it.retention_seconds = Some(70)).await;
+        world
+            .save("quiet", json!({ "no_data": true, "below": 25 }))
+            .await;
+        let node = world.start("a");
+        world.until(180).await;
+        match is_killed {
+            true => drop(node),
+            false => node.stop().await,
+        }
+        let _node = world.start("a");
+        world.until(300).await;
+        assert_eq!(world.heard().join(", "), expected);
+    }
+}

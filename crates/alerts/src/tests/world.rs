@@ -1,0 +1,430 @@
+//! Real schedulers on a paused clock, with a bucket in memory, made-up logs and receivers that record.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use reqwest::StatusCode;
+use serde_json::{Value, json, value::to_raw_value};
+use stratum_model::{DAY, Nanos, SECOND, Signal, Tenant, TimeRange, nanos};
+use stratum_saved::{Expected, Kind, Library};
+use stratum_search::parse_time;
+use stratum_store::faulty::FaultyStore;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use super::link::Link;
+use crate::*;
+
+/// The time at second 0.
+pub const ORIGIN: Nanos = 20_000 * DAY;
+pub const WEBHOOK: &str = "http://chat.test/hook";
+pub const ALERTMANAGER: &str = "http://manager.test/";
+
+pub struct World {
+    pub bucket: FaultyStore,
+    /// When each object was written.
+    pub modified: Mutex<HashMap<String, Nanos>>,
+    started: Instant,
+    pub lines: Mutex<Vec<Lines>>,
+    pub conditions: Mutex<Conditions>,
+    live: Mutex<BTreeMap<String, (Arc<Control>, bool)>>,
+    disks: Mutex<BTreeMap<(String, String), StateCopy>>,
+    pub questions: Mutex<Vec<Question>>,
+    /// With the path, and the time.
+    pub received: Mutex<Vec<(String, Nanos, Value)>>,
+}
+
+/// A service logs a line a second in these `seconds`. None is stored before the second `stored`.
+#[derive(Clone, Debug)]
+pub struct Lines {
+    pub service: &'static str,
+    pub seconds: Range<i64>,
+    pub stored: i64,
+}
+
+#[derive(Clone, Default)]
+pub struct Conditions {
+    pub is_at_level_1: bool,
+    pub is_stale: bool,
+    /// The measure meets only values that are no numbers.
+    pub has_texts: bool,
+    /// A search takes so much longer. From 30 on it runs out of time.
+    pub search_seconds: u64,
+    /// A search that reads lines of this service is refused.
+    pub too_large: Option<&'static str>,
+    pub retention_seconds: Option<i64>,
+    pub bucket_is_down: bool,
+    pub bucket_is_full: bool,
+    /// These nodes reach the receivers, and nothing else.
+    pub cut_off: BTreeSet<String>,
+    /// These reach the bucket too.
+    pub cut_from_peers: BTreeSet<String>,
+    pub receivers_are_down: bool,
+    pub replies_are_lost: bool,
+    pub request_bytes_max: Option<usize>,
+}
+
+pub struct TestNode(pub Arc<World>, pub String);
+
+/// Dropping it kills the node.
+pub struct Process {
+    node: TestNode,
+    stop: CancellationToken,
+    task: AbortOnDropHandle<()>,
+}
+
+impl Process {
+    pub async fn stop(mut self) {
+        self.stop.cancel();
+        _ = tokio::time::timeout(Duration::from_secs(3), &mut self.task).await;
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.node.0.live.lock().remove(&self.node.1);
+    }
+}
+
+impl Conditions {
+    fn is_alone(&self, address: &str) -> bool {
+        self.cut_off.contains(address) || self.cut_from_peers.contains(address)
+    }
+}
+
+impl TestNode {
+    /// With itself.
+    fn reachable(&self) -> BTreeMap<String, (Arc<Control>, bool)> {
+        let (mut all, conditions) = (self.0.live.lock().clone(), self.0.conditions.lock());
+        all.retain(|it, _| {
+            *it == self.1 || !(conditions.is_alone(it) || conditions.is_alone(&self.1))
+        });
+        all
+    }
+}
+
+#[async_trait]
+impl Node for TestNode {
+    fn now(&self) -> Option<Nanos> {
+        Some(self.0.now())
+    }
+
+    fn address(&self) -> &str {
+        &self.1
+    }
+
+    async fn evaluators(&self) -> Vec<String> {
+        let notifying = self.reachable().into_iter().max_set_by_key(|it| it.1.1);
+        notifying.into_iter().map(|it| it.0).collect()
+    }
+
+    /// It counts by service, under the name of the last word, and knows no filter but `-service:NAME`.
+    async fn search(&self, question: Question) -> Result<Table, SearchError> {
+        let (conditions, second) = (self.0.conditions.lock().clone(), self.0.second());
+        let [from, to] = [question.from, question.to].map(|it| (it - ORIGIN) / SECOND);
+        let from = conditions
+            .retention_seconds
+            .map_or(from, |it| from.max(second - it));
+        let mut counts = self.0.counts(from..to, second);
+        counts.retain(|service, _| {
+            !question.query.contains(&format!("-service:{service} "))
+                && (question.services.as_ref()).is_none_or(|it| it.iter().any(|it| it == service))
+        });
+        sleep(Duration::from_millis(10 + 1000 * conditions.search_seconds)).await;
+        if conditions.is_stale || conditions.bucket_is_down || conditions.is_alone(&self.1) {
+            return Err(SearchError::Unavailable("stale".into()));
+        } else if conditions.search_seconds >= 30 {
+            return Err(SearchError::TimedOut("too late".into()));
+        } else if conditions
+            .too_large
+            .is_some_and(|it| counts.contains_key(it))
+        {
+            return Err(SearchError::Refused("too many groups".into()));
+        }
+        let key = question.query.rsplit(' ').next().unwrap().to_owned();
+        self.0.questions.lock().push(question);
+        let row = |(service, count)| Row {
+            keys: [Some(label_value(service))].into(),
+            value: (!conditions.has_texts).then_some(count as f64),
+            is_kept: true,
+            is_kept_without_rows: true,
+        };
+        Ok(Table {
+            keys: vec![key],
+            measure: "count".into(),
+            is_duration: false,
+            finds_no_number: conditions.has_texts,
+            value_without_rows: Some(0.0),
+            rows: counts.into_iter().map(row).collect(),
+        })
+    }
+
+    /// There is a snapshot for each second, which can be read for ten minutes.
+    fn arrivals(&self, after: Option<u64>) -> Option<Arrivals> {
+        let second = self.0.second();
+        let since = after.map_or(second, |it| it as i64) + 1;
+        let lines = self.0.lines.lock();
+        let late = lines
+            .iter()
+            .filter(|it| (since..=second).contains(&it.stored));
+        let times = late.map(|it| TimeRange {
+            min: ORIGIN + it.seconds.start * SECOND,
+            max: ORIGIN + (it.seconds.end - 1) * SECOND,
+        });
+        let times = [((Tenant::default(), Signal::Logs), times.collect())];
+        let arrivals = Arrivals {
+            snapshot: second as u64,
+            times: (second - since < 600).then(|| times.into()),
+        };
+        (!self.0.conditions.lock().is_alone(&self.1)).then_some(arrivals)
+    }
+
+    fn expired_before(&self, _: &Tenant, _: Signal) -> Vec<Nanos> {
+        let retention = self.0.conditions.lock().retention_seconds;
+        Vec::from_iter(retention.map(|it| self.0.now() - it * SECOND))
+    }
+
+    fn keeps_states_by_name(&self) -> bool {
+        !self.0.conditions.lock().is_at_level_1
+    }
+
+    async fn copies(&self, wanted: &Stamps) -> Vec<StateCopy> {
+        let others = self.reachable().into_iter().filter(|it| it.0 != self.1);
+        others.flat_map(|it| it.1.0.copies(wanted)).collect()
+    }
+
+    async fn keep_on_disk(&self, path: &str, copy: Option<StateCopy>) {
+        let (mut disks, key) = (self.0.disks.lock(), (self.1.clone(), path.to_owned()));
+        disks.remove(&key);
+        disks.extend(copy.map(|it| (key, it)));
+    }
+
+    async fn kept_on_disk(&self) -> Vec<StateCopy> {
+        let disks = self.0.disks.lock();
+        let own = disks.iter().filter(|it| it.0.0 == self.1);
+        own.map(|it| it.1.clone()).collect()
+    }
+}
+
+impl World {
+    /// With lines that are stored on time.
+    pub fn new(lines: &[(&'static str, Range<i64>)]) -> Arc<Self> {
+        let lines = lines.iter().cloned().map(|(service, seconds)| Lines {
+            service,
+            seconds,
+            stored: -1,
+        });
+        let (bucket, modified, conditions, live, disks, questions, received) = Default::default();
+        let (started, lines) = (Instant::now(), Mutex::new(lines.collect()));
+        Arc::new(Self {
+            bucket,
+            modified,
+            started,
+            lines,
+            conditions,
+            live,
+            disks,
+            questions,
+            received,
+        })
+    }
+
+    pub fn now(&self) -> Nanos {
+        ORIGIN + nanos(self.started.elapsed())
+    }
+
+    pub fn second(&self) -> i64 {
+        self.started.elapsed().as_secs() as i64
+    }
+
+    /// Of the lines in these `seconds` that are stored by the second `at`.
+    pub fn counts(&self, seconds: Range<i64>, at: i64) -> BTreeMap<&'static str, i64> {
+        let mut counts = BTreeMap::new();
+        for it in self.lines.lock().iter().filter(|it| it.stored <= at) {
+            if let count @ 1.. =
+                it.seconds.end.min(seconds.end) - it.seconds.start.max(seconds.start)
+            {
+                *counts.entry(it.service).or_default() += count;
+            }
+        }
+        counts
+    }
+
+    /// That of a node which no fault strikes.
+    pub fn library(self: &Arc<Self>) -> Library {
+        Library::new(Arc::new(Link(self.clone(), None)))
+    }
+
+    pub async fn until(&self, second: u64) {
+        sleep_until(self.started + Duration::from_secs(second)).await;
+    }
+
+    pub async fn at(&self, second: u64, change: impl FnOnce(&mut Conditions)) {
+        self.until(second).await;
+        change(&mut self.conditions.lock());
+    }
+
+    pub async fn save(self: &Arc<Self>, name: &str, rule: Value) {
+        let (rule, tenant) = (
+            to_raw_value(&with_defaults(rule)).unwrap(),
+            Tenant::default(),
+        );
+        self.library()
+            .put(Kind::Alerts, &tenant, name, &rule, Expected::Anything)
+            .await
+            .unwrap();
+    }
+
+    pub async fn delete(self: &Arc<Self>, name: &str) {
+        self.library()
+            .delete(Kind::Alerts, &Tenant::default(), name, Expected::Anything)
+            .await
+            .unwrap();
+    }
+
+    pub fn start(self: &Arc<Self>, address: &str) -> Process {
+        self.start_with(address, 16 << 20, &[WEBHOOK, ALERTMANAGER])
+    }
+
+    pub fn start_with(self: &Arc<Self>, address: &str, bytes_max: usize, urls: &[&str]) -> Process {
+        let (control, stop) = (Arc::<Control>::default(), CancellationToken::new());
+        (self.live.lock()).insert(address.into(), (control.clone(), !urls.is_empty()));
+        let receiver = |url: &&str| Receiver {
+            kind: match *url {
+                ALERTMANAGER => ReceiverKind::Alertmanager,
+                _ => ReceiverKind::Webhook,
+            },
+            url: url.parse().unwrap(),
+        };
+        let world = self.clone();
+        let notifier = Notifier {
+            receivers: urls.iter().map(receiver).collect(),
+            site: "http://stratum.test".into(),
+            post: Arc::new(move |url, body| {
+                Box::pin(world.clone().receive(url.path().into(), body))
+            }),
+        };
+        let node = || TestNode(self.clone(), address.into());
+        let library = Library::new(Arc::new(Link(self.clone(), Some(address.into()))));
+        let running = run(
+            Arc::new(node()),
+            library.into(),
+            notifier,
+            control,
+            bytes_max,
+            stop.clone(),
+        );
+        Process {
+            node: node(),
+            stop,
+            task: AbortOnDropHandle::new(tokio::spawn(running)),
+        }
+    }
+
+    async fn receive(self: Arc<Self>, path: String, body: Value) -> Result<StatusCode, String> {
+        let conditions = self.conditions.lock().clone();
+        if conditions.receivers_are_down {
+            return Ok(StatusCode::SERVICE_UNAVAILABLE);
+        } else if conditions
+            .request_bytes_max
+            .is_some_and(|it| body.to_string().len() > it)
+        {
+            return Ok(StatusCode::PAYLOAD_TOO_LARGE);
+        }
+        self.received.lock().push((path, self.now(), body));
+        sleep(Duration::from_millis(20)).await;
+        (!conditions.replies_are_lost)
+            .then_some(StatusCode::OK)
+            .ok_or("no reply".into())
+    }
+
+    /// The alerts that webhooks have heard, in order.
+    pub fn notices(&self) -> Vec<Value> {
+        let received = self.received.lock();
+        received
+            .iter()
+            .filter_map(|it| it.2["alerts"].as_array())
+            .flatten()
+            .cloned()
+            .collect()
+    }
+
+    /// The same, as `status name service`.
+    pub fn heard(&self) -> Vec<String> {
+        let line = |it: &Value| {
+            let words = [
+                &it["status"],
+                &it["labels"]["alertname"],
+                &it["labels"]["service"],
+            ];
+            words.into_iter().filter_map(Value::as_str).join(" ")
+        };
+        self.notices().iter().map(line).collect()
+    }
+
+    /// By their labels, the periods in which an Alertmanager would hold alerts to be firing.
+    pub fn managed_periods(&self) -> HashMap<Value, Vec<Range<Nanos>>> {
+        let mut all = HashMap::<_, Vec<Range<_>>>::new();
+        for (_, at, body) in self.received.lock().iter() {
+            for alert in body.as_array().into_iter().flatten() {
+                let (periods, ends) = (
+                    all.entry(alert["labels"].clone()).or_default(),
+                    time_of(&alert["endsAt"]),
+                );
+                match periods.last_mut().filter(|it| it.end > *at) {
+                    Some(period) => period.end = ends.max(*at),
+                    None => periods.extend((ends > *at).then_some(*at..ends)),
+                }
+            }
+        }
+        all
+    }
+
+    /// The values of one label of those that it holds now.
+    pub fn managed_by(&self, label: &str) -> Vec<String> {
+        let firing = (self.managed_periods().into_iter())
+            .filter(|it| it.1.last().is_some_and(|it| it.end > self.now()));
+        firing
+            .map(|it| it.0[label].as_str().unwrap_or("-").to_owned())
+            .sorted()
+            .collect()
+    }
+
+    pub fn managed(&self) -> Vec<String> {
+        self.managed_by("service")
+    }
+
+    pub async fn statuses(self: &Arc<Self>) -> Value {
+        let node = TestNode(self.clone(), String::new());
+        json!(
+            statuses(&node, &self.library(), &Tenant::default(), |_| true)
+                .await
+                .unwrap()
+        )
+    }
+
+    pub async fn status(self: &Arc<Self>) -> Value {
+        self.statuses().await[0].take()
+    }
+}
+
+pub fn time_of(text: &Value) -> Nanos {
+    parse_time(text.as_str().unwrap(), 0).unwrap()
+}
+
+pub fn with_defaults(rule: Value) -> Value {
+    let mut whole =
+        json!({ "query": "| stats count() by service", "window": "30s", "every": "10s" });
+    whole
+        .as_object_mut()
+        .unwrap()
+        .extend(rule.as_object().unwrap().clone());
+    whole
+}

@@ -1,0 +1,23 @@
+# AL23: A restart in an outage leaves the failure alert firing
+
+- **State:** partly fixed
+- **Test:** `tests::faults::a_failure_that_the_bucket_never_took_is_ended_after_a_restart`
+
+## How it showed
+Independent testing of commit 040acfe7. A node raised `StratumRuleFailed` in an outage and was killed. Nobody ever ended that alert.
+
+## Cause
+It had been only in memory.
+
+## Fix
+A state that the bucket does not take is kept under `--cache-dir` before anything is sent, and merged at the next start. The next node in line has a copy too (AL22).
+
+A lone node without `--cache-dir`, or one that loses that folder, still leaves the alert open at a webhook. Alertmanager ends it after ten minutes. `tests::faults::known_issue_a_lone_node_that_loses_its_disk_in_an_outage_leaves_a_failure_open` shows that.
+
+Such a restart cannot be told from any other crash. Sending an end for every rule after each was turned down as noise.
+
+## Cost
+None.
+
+## Checks
+The test passes. It was written with the fix, and was not run without it. The outside script was reported broken on 040acfe7, and was seen to hold afterwards.

@@ -1,0 +1,23 @@
+# CV11: A service that stays dead resolves after a day
+
+- **State:** partly fixed
+- **Test:** `tests::judging::a_service_that_falls_silent_fires_until_it_is_back`
+
+## How it showed
+A reading of the manual against its promises. Its alert ended, though its cause had not. Without receivers, rules told nobody and did not say so.
+
+## Cause
+Every silent group was forgotten after a day, for the sake of replaced pods.
+
+## Fix
+A group by `service` alone is remembered until the query excludes it. Any other is still forgotten, and its last notification says that it has not come back. A node that runs rules without receivers logs a warning.
+
+While no query node runs, Alertmanager still resolves everything after ten minutes.
+
+The test used to assert that a service is forgotten. It now asserts that of a pod.
+
+## Cost
+A retired service must be excluded from such rules.
+
+## Checks
+The test passes. It was written with the fix, and was not run without it. There is no outside script.
