@@ -79,15 +79,16 @@ pub(super) fn planned_width(integer: &Expr, schema: &DFSchema) -> Option<i64> {
     Search::default().width(integer, &over_rows)
 }
 
-/// The same table, with the width of each `BIGINT` column that may be of another type in PostgreSQL.
+/// The same table, with the width of each `BIGINT` column that may be of another type in PostgreSQL, and of
+/// each field of a time.
 pub(super) fn annotate(mut table: LogicalPlan) -> Result<LogicalPlan> {
     let own = table.schema().clone();
     let annotated = |(at, (qualifier, field)): (usize, (Option<&_>, &Arc<Field>))| {
         let mut field = Field::clone(field);
         field.metadata_mut().remove(WIDTH);
-        if *field.data_type() == DataType::Int64
+        if let Some(bits @ (32 | 64)) = bits_of(field.data_type())
             && let width = Search::default().width_of_output(&table, at)
-            && width != Some(64)
+            && (width == Some(NUMERIC) || bits == 64 && width != Some(64))
         {
             let width = width.map_or(String::new(), |it| it.to_string());
             field.metadata_mut().insert(WIDTH.to_owned(), width);
@@ -165,6 +166,13 @@ impl Search<'_> {
                     it.name(),
                     NAMED_CAST
                         | "abs"
+                        | "array_append"
+                        | "array_concat"
+                        | "array_prepend"
+                        | "array_remove"
+                        | "array_remove_all"
+                        | "array_replace"
+                        | "array_replace_all"
                         | "coalesce"
                         | "gcd"
                         | "greatest"
@@ -176,10 +184,17 @@ impl Search<'_> {
             {
                 it.args.iter().collect()
             }
-            Expr::ScalarFunction(it) if matches!(it.name(), "array_element" | "nullif") => {
+            Expr::ScalarFunction(it)
+                if matches!(it.name(), "array_element" | "array_slice" | "nullif") =>
+            {
                 vec![it.args.first()?]
             }
             Expr::ScalarFunction(it) if it.name() == "json_get_int" => return Some(64),
+            Expr::ScalarFunction(it) if it.name() == "factorial" => return Some(NUMERIC),
+            // A field of a time is no integer there, though most are here.
+            Expr::ScalarFunction(it) if it.name() == "date_part" => {
+                return type_of(expr)?.is_integer().then_some(NUMERIC);
+            }
             Expr::AggregateFunction(it) => {
                 return self.width_over_rows(it.func.name(), &it.params.args, plan);
             }

@@ -20,6 +20,10 @@ use super::{
 
 /// A float holds every integer of so many digits.
 const EXACT_DIGITS: i32 = 15;
+/// Of a quotient of decimals.
+const PLACES: i8 = 16;
+/// A sum of nanoseconds easily has 16 digits, and a count that is divided by it must still keep as many.
+const PLACES_OVER_A_SUM: i8 = 2 * PLACES;
 
 /// Returns the whole operation, or else gives its operands the types that they need.
 pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<Expr> {
@@ -71,10 +75,37 @@ pub(super) fn plan(operation: &mut RawBinaryExpr, schema: &DFSchema) -> Option<E
         && types.1.is_integer()
         && (is_numeric(left, schema) || is_numeric(right, schema))
     {
-        // So is a sum of `BIGINT`s.
+        // So are a sum of `BIGINT`s, and a field that has come through a subquery or a function.
         types.0 = DataType::Decimal128(19, 0);
     }
-    divide_decimals(left, right, types)
+    match types {
+        (DataType::Decimal128(precision, scale @ 0..=PLACES), divisor)
+            if divisor.is_integer() && is_numeric(right, schema) =>
+        {
+            let digits = precision - scale as u8 + PLACES_OVER_A_SUM as u8;
+            let quotient = wide(left.clone(), PLACES_OVER_A_SUM) / wide(right.clone(), 0);
+            Some(cast(
+                quotient,
+                DataType::Decimal256(digits, PLACES_OVER_A_SUM),
+            ))
+        }
+        types => divide_decimals(left, right, types),
+    }
+}
+
+fn wide(number: Expr, places: i8) -> Expr {
+    cast(
+        number,
+        DataType::Decimal256(Decimal256Type::MAX_PRECISION, places),
+    )
+}
+
+/// The places to which two operands are rounded, so that 28 digits are left before the point while they are
+/// multiplied or divided.
+fn fitting_places(left: i8, right: i8) -> [i8; 2] {
+    const TOGETHER_MAX: i8 = 48;
+    let beside = |own: i8, other: i8| own.min(TOGETHER_MAX - other.clamp(0, TOGETHER_MAX / 2));
+    [beside(left, right), beside(right, left)]
 }
 
 /// A `REAL` beside an integer or a decimal is worked out as a `DOUBLE`, which does not cut those to seven digits.
@@ -131,9 +162,11 @@ fn widen_factors(left: &mut Expr, right: &mut Expr, schema: &DFSchema) {
         && let Some(of_left) = places(left)
         && of_left.saturating_add(of_right) > 20
     {
-        for (factor, scale) in [(left, of_left), (right, of_right)] {
-            let wide = DataType::Decimal256(Decimal256Type::MAX_PRECISION, scale);
-            *factor = cast(std::mem::take(factor), wide);
+        for (factor, scale) in [left, right]
+            .into_iter()
+            .zip(fitting_places(of_left, of_right))
+        {
+            *factor = wide(std::mem::take(factor), scale);
         }
     }
 }
@@ -152,8 +185,6 @@ pub(super) fn has_field(expr: &Expr) -> bool {
 /// before its point.
 fn divide_decimals(left: &Expr, right: &Expr, types: (DataType, DataType)) -> Option<Expr> {
     const DIGITS: u8 = Decimal128Type::MAX_PRECISION;
-    const WIDE_DIGITS: u8 = Decimal256Type::MAX_PRECISION;
-    const PLACES: i8 = 16;
     let shape = |data_type: &DataType| match *data_type {
         DataType::Decimal128(precision, scale @ 0..)
         | DataType::Decimal256(precision, scale @ 0..) => Some((precision as i8, scale)),
@@ -163,8 +194,8 @@ fn divide_decimals(left: &Expr, right: &Expr, types: (DataType, DataType)) -> Op
     if types.0.is_integer() && types.1.is_integer() {
         return None;
     }
-    let wide = |it: &Expr, scale| cast(it.clone(), DataType::Decimal256(WIDE_DIGITS, scale));
-    let quotient = |places| wide(left, places) / wide(right, divisor_scale);
+    let [scale, divisor_scale] = fitting_places(scale, divisor_scale);
+    let quotient = |places| wide(left.clone(), places) / wide(right.clone(), divisor_scale);
     // Arrow first multiplies the dividend by a power of ten, for which more places would leave no room.
     if scale > PLACES {
         return Some(quotient(scale));
