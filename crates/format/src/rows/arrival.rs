@@ -42,15 +42,7 @@ pub(crate) fn arrival_keys(began: Nanos, batches: &[Rows]) -> Vec<Vec<ArrivalKey
     }
     rows.sort_unstable_by_key(|row| row.time);
     for equals in rows.chunk_by_mut(|a, b| a.time == b.time) {
-        // An SDK groups a batch by logger, so its observed times can tell more than its order does.
-        equals.sort_unstable_by_key(|&RowRef { source, row, .. }| {
-            let table = batches[source as usize].table();
-            (
-                source,
-                table.integer(Fixed::ObservedTime, row as usize),
-                row,
-            )
-        });
+        sort_as_sent(equals, batches);
         let is_shared = equals.len() > 1;
         for (place, row) in (0..).zip(equals) {
             let (source, row) = (row.source as usize, row.row as usize);
@@ -63,6 +55,28 @@ pub(crate) fn arrival_keys(began: Nanos, batches: &[Rows]) -> Vec<Vec<ArrivalKey
         }
     }
     keys
+}
+
+/// An SDK groups a batch by logger, so its observed times can tell more than its order does. A log
+/// without one keeps its place.
+fn sort_as_sent(equals: &mut [RowRef], batches: &[Rows]) {
+    if equals.len() == 1 {
+        return;
+    }
+    let observed = |it: &RowRef| {
+        let table = batches[it.source as usize].table();
+        table.integer(Fixed::ObservedTime, it.row as usize)
+    };
+    equals.sort_unstable_by_key(|it| (it.source, observed(it), it.row));
+    for batch in equals.chunk_by_mut(|a, b| a.source == b.source) {
+        let unobserved = batch.partition_point(|it| observed(it).is_none());
+        if (1..batch.len()).contains(&unobserved) {
+            let in_order = batch[unobserved..].to_vec();
+            batch.sort_unstable_by_key(|it| it.row);
+            let places = batch.iter_mut().filter(|it| observed(it).is_some());
+            places.zip(in_order).for_each(|(place, row)| *place = row);
+        }
+    }
 }
 
 /// For each row, whether another request may well have a log of the same time.
@@ -84,14 +98,14 @@ mod tests {
     use super::*;
     use crate::RowsBuilder;
 
-    /// Each log is a time, an observed time and whether it is an error.
+    /// Each log is a time, an observed time or -1, and whether it is an error.
     fn check(requests: &[&[(Nanos, Nanos, bool)]], expected: &[Option<i64>]) {
         let batches = Vec::from_iter(requests.iter().map(|logs| {
             let mut builder = RowsBuilder::new(Signal::Logs);
             for &(time, observed, is_error) in *logs {
                 builder.push_log(&Log {
                     time,
-                    observed_time: Some(observed),
+                    observed_time: Some(observed).filter(|it| *it >= 0),
                     severity_number: if is_error { 17 } else { 9 },
                     ..Log::default()
                 });
@@ -110,6 +124,12 @@ mod tests {
         let (info, error) = ((5, 0, false), (5, 0, true));
         check(&[&[info, error], &[info]], &[Some(0), Some(1), Some(2)]);
         check(&[&[(5, 2, false), (5, 1, false)]], &[Some(1), Some(0)]);
+    }
+
+    #[test]
+    fn a_log_without_an_observed_time_keeps_its_place() {
+        let logs = [2, -1, 1, -1].map(|observed| (5, observed, false));
+        check(&[&logs], &[Some(2), Some(1), Some(0), Some(3)]);
     }
 
     #[test]

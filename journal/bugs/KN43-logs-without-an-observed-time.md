@@ -1,0 +1,12 @@
+# KN43: Among logs of one time, those without an observed time come first
+
+- **State:** partly fixed
+- **Test:** `rows::arrival::tests::a_log_without_an_observed_time_keeps_its_place`
+
+An independent reading of the journal and the manual listed it. A request's logs of one time are ordered by their observed times, and a missing one was taken for the earliest.
+
+**Fix.** A log without one keeps its place, and the others are sorted among the remaining places. The order is no part of a row's identity, so retries are known as before.
+
+**Left.** `stratum ingest` does not order equal times between a rotated file and the next, as the manual says.
+
+The test was not seen to fail.
