@@ -118,6 +118,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [sql-answers.md](sql-answers.md) | where DataFusion answers wrongly, and how DuckDB showed it |
 | [sql-lists.md](sql-lists.md) | closed lists of functions, casts and rules for SQL |
+| [one-value-one-order.md](one-value-one-order.md) | how filters, sorts, measures, groups and `/values` came to agree on a field |
 | [dividing-sums.md](dividing-sums.md) | how a sum divides as a decimal without changing its type |
 | [sql-workers.md](sql-workers.md) | SQL in processes that can be killed, and what that costs |
 | [shuffles.md](shuffles.md) | Large joins and groups on all nodes, and spilling on one |

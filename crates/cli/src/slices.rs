@@ -19,6 +19,7 @@ use std::{
 
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
+use stratum_model::Signal;
 use tokio::{
     sync::{RwLock, mpsc},
     task::JoinHandle,
@@ -101,7 +102,8 @@ impl SlicedSearch {
         first: &Page,
     ) -> Option<Self> {
         // How far `in_trace:` and `under:` look depends on the range.
-        (first.next.is_some() && first.related.is_none()).then_some(())?;
+        (first.next.is_some() && first.related.is_none() && !is_judged_by_its_range(request))
+            .then_some(())?;
         let mut search = Search {
             client: client.clone(),
             request: request.clone(),
@@ -167,6 +169,16 @@ impl SlicedSearch {
             }
         }
     }
+}
+
+/// A term such as `-ports:80,443` is refused in a range where no row has that very value.
+fn is_judged_by_its_range(request: &Value) -> bool {
+    let signal = Signal::ALL
+        .into_iter()
+        .find(|it| request["signal"] == it.name());
+    let query = request["query"].as_str().unwrap_or_default();
+    stratum_search::Search::compile(signal.unwrap_or(Signal::Logs), query)
+        .is_ok_and(|it| !it.possible_lists()[0].is_empty())
 }
 
 impl Search {

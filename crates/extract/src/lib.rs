@@ -13,6 +13,7 @@ mod logfmt;
 mod members;
 mod number;
 mod pike;
+mod quantity;
 mod quoted;
 mod regexes;
 mod subnet;
@@ -31,8 +32,9 @@ use stratum_patterns::{LINE_BREAK, PatternList};
 pub use self::{
     duration::as_duration,
     logfmt::fields as logfmt_fields,
-    members::{EVERY_KEY, Member, for_each_leaf, members_of_line, members_of_value},
+    members::{EVERY_KEY, Member, for_each_leaf, members_of_line, members_of_value, union_of},
     number::{EXACT_FLOAT_MAX, Number, as_number},
+    quantity::{NAMED_UNITS, Quantity, unit_of},
     regexes::{CompiledRegex, RegexBudget, RegexError, RegexUse, UNINTERRUPTED_STEPS_MAX},
     subnet::Subnet,
 };

@@ -2,7 +2,7 @@
 //!
 //! A *path* is keys joined by dots, and a key may have dots of its own. A list on the way, or at the
 //! end, stands for each of its items, unless the next key is the number of one. A last key of `*`
-//! stands for every value below.
+//! stands for every value below. A string that is itself a list or a map in JSON counts as one too.
 //!
 //! ```text
 //! {"items": [{"sku": "a"}, {"sku": "b"}], "user.roles": ["x", "y"]}
@@ -16,9 +16,9 @@
 use std::borrow::Cow;
 
 use serde_json::{Deserializer, value::RawValue};
-use stratum_model::{NestedKeys, Value};
+use stratum_model::{Nanos, NestedKeys, Value};
 
-use crate::{json, quoted::unquote};
+use crate::{json, quantity::unit_at_end, quoted::unquote};
 
 /// The key that stands for every value below.
 pub const EVERY_KEY: &str = "*";
@@ -27,30 +27,97 @@ pub const EVERY_KEY: &str = "*";
 /// deepest value that can be sent in three more levels.
 const DEPTH_MAX: usize = Value::DEPTH_MAX + 4;
 
-/// One member, as JSON. It is no list, and not `null`.
-#[derive(Clone, Copy, Debug)]
-pub struct Member<'a>(&'a str);
+/// One member. It is no list, and not `null`.
+#[derive(Clone, Debug)]
+pub struct Member<'a> {
+    json: Cow<'a, str>,
+    /// The last on the way to it, if there is any.
+    key: Option<Cow<'a, str>>,
+}
 
 impl<'a> Member<'a> {
+    fn new(json: &'a str, key: Option<&Cow<'a, str>>) -> Self {
+        Self {
+            json: json.into(),
+            key: key.cloned(),
+        }
+    }
+
     /// A string loses its quotes, and anything else stays as it was written.
     pub fn text(self) -> Cow<'a, str> {
-        match self.0.strip_prefix('"') {
-            None => self.0.into(),
-            Some(rest) if !rest.contains('\\') => rest[..rest.len() - 1].into(),
-            Some(_) => unquote(self.0).unwrap_or_default().into(),
+        match self.json {
+            Cow::Borrowed(json) => text_of(json),
+            Cow::Owned(json) => text_of(&json).into_owned().into(),
         }
+    }
+
+    /// The unit that its key ends in. Without a key, that of the `whole` value.
+    pub fn unit(&self, whole: impl Fn() -> Option<Nanos>) -> Option<Nanos> {
+        self.key.as_deref().map_or_else(whole, unit_at_end)
+    }
+
+    /// Those of the list that it is the text of, if it is one.
+    pub fn items(&self) -> Vec<Self> {
+        match self
+            .json
+            .trim_end_matches(['"', ' ', '\\', 'n', 'r', 't'])
+            .ends_with(']')
+        {
+            true => self.members_of_string("", 0),
+            false => Vec::new(),
+        }
+    }
+
+    fn members_of_string(&self, path: &str, depth: usize) -> Vec<Self> {
+        let may_nest = |rest: &str| rest.trim_ascii_start().starts_with(['[', '{', '\\']);
+        if !self.json.strip_prefix('"').is_some_and(may_nest) {
+            return Vec::new();
+        }
+        let (text, mut found) = (text_of(&self.json), Vec::new());
+        if let Some(json) = as_nested(&text) {
+            collect(json, self.key.as_ref(), path, depth + 1, &mut found);
+        }
+        let owned = |it: Member| Self {
+            json: it.json.into_owned().into(),
+            key: it.key.map(|key| key.into_owned().into()),
+        };
+        found.into_iter().map(owned).collect()
     }
 
     /// What some members are as one value: the only one, or else a list of them.
     pub fn joined(members: &[Self]) -> Option<Cow<'a, str>> {
-        match members {
-            [] => None,
-            [only] => Some(only.text()),
-            _ => {
-                let items = Vec::from_iter(members.iter().map(|it| it.0));
-                Some(format!("[{}]", items.join(",")).into())
-            }
+        let mut flat = Vec::new();
+        for member in members {
+            let items = member.items();
+            flat.extend(items.is_empty().then(|| member.clone()));
+            flat.extend(items);
         }
+        if flat.len() < 2 {
+            return flat.pop().map(Self::text);
+        }
+        let items = Vec::from_iter(flat.iter().map(|it| &*it.json));
+        Some(format!("[{}]", items.join(",")).into())
+    }
+}
+
+fn text_of(json: &str) -> Cow<'_, str> {
+    match json.strip_prefix('"') {
+        None => json.into(),
+        Some(rest) if !rest.contains('\\') => rest[..rest.len() - 1].into(),
+        Some(_) => unquote(json).unwrap_or_default().into(),
+    }
+}
+
+/// Two values as one: either, if they are equal, and otherwise a list with the members of both.
+pub fn union_of<'a>(first: &'a str, second: &str) -> Cow<'a, str> {
+    let as_item = |text: &str| match text.starts_with('[') && !members_of_value(text, "").is_empty()
+    {
+        true => text.to_owned(),
+        false => serde_json::Value::from(text).to_string(),
+    };
+    match first == second {
+        true => first.into(),
+        false => format!("[{},{}]", as_item(first), as_item(second)).into(),
     }
 }
 
@@ -58,7 +125,7 @@ impl<'a> Member<'a> {
 pub fn members_of_value<'a>(value: &'a str, path: &str) -> Vec<Member<'a>> {
     let mut found = Vec::new();
     if let Some(json) = as_nested(value) {
-        collect(json, path, 0, &mut found);
+        collect(json, None, path, 0, &mut found);
     }
     found
 }
@@ -75,7 +142,7 @@ pub fn members_of_line<'a>(line: &'a str, path: &str) -> Vec<Member<'a>> {
     }
     let mut found = Vec::new();
     json::objects(line).any(|object| {
-        collect(object.get(), path, 0, &mut found);
+        collect(object.get(), None, path, 0, &mut found);
         !found.is_empty()
     });
     found
@@ -91,7 +158,7 @@ pub fn for_each_leaf(name: &str, value: &str, visit: &mut impl FnMut(&str, Membe
             b'{' => entries(json).for_each(|(key, value)| {
                 descend(&format!("{path}.{key}"), value, depth + 1, visit)
             }),
-            _ => visit(path, Member(json)),
+            _ => visit(path, Member::new(json, None)),
         }
     }
     if let Some(json) = as_nested(value) {
@@ -105,30 +172,40 @@ fn as_nested(text: &str) -> Option<&str> {
 }
 
 /// `json` is valid. An empty `path` has been followed to its end.
-fn collect<'a>(json: &'a str, path: &str, depth: usize, found: &mut Vec<Member<'a>>) {
-    let mut descend = |json, path| collect(json, path, depth + 1, found);
+fn collect<'a>(
+    json: &'a str,
+    key: Option<&Cow<'a, str>>,
+    path: &str,
+    depth: usize,
+    found: &mut Vec<Member<'a>>,
+) {
+    let mut descend = |json, key: Option<&_>, path| collect(json, key, path, depth + 1, found);
     match json.as_bytes()[0] {
         _ if depth > DEPTH_MAX => {}
         b'n' => {}
         b'[' => {
-            let (key, rest) = path.split_once('.').unwrap_or((path, ""));
-            match key.parse().ok().and_then(|at| children(json).nth(at)) {
-                Some(item) => descend(item, rest),
-                None => children(json).for_each(|item| descend(item, path)),
+            let (first, rest) = path.split_once('.').unwrap_or((path, ""));
+            match first.parse().ok().and_then(|at| children(json).nth(at)) {
+                Some(item) => descend(item, key, rest),
+                None => children(json).for_each(|item| descend(item, key, path)),
             }
         }
         b'{' if !path.is_empty() => {
             for (key, value) in entries(json) {
                 match path.strip_prefix(&*key) {
-                    _ if path == EVERY_KEY => descend(value, path),
-                    Some("") => descend(value, ""),
-                    Some(rest) if rest.starts_with('.') => descend(value, &rest[1..]),
+                    _ if path == EVERY_KEY => descend(value, Some(&key), path),
+                    Some("") => descend(value, Some(&key), ""),
+                    Some(rest) if rest.starts_with('.') => descend(value, Some(&key), &rest[1..]),
                     _ => {}
                 }
             }
         }
-        _ if path.is_empty() || path == EVERY_KEY => found.push(Member(json)),
-        _ => {}
+        _ if path.is_empty() => found.push(Member::new(json, key)),
+        _ => {
+            let leaf = Member::new(json, key);
+            found.extend(leaf.members_of_string(path, depth));
+            found.extend((path == EVERY_KEY).then_some(leaf));
+        }
     }
 }
 
@@ -146,7 +223,7 @@ fn children(json: &str) -> impl Iterator<Item = &str> {
 
 fn entries(map: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
     let mut children = children(map);
-    std::iter::from_fn(move || Some((Member(children.next()?).text(), children.next()?)))
+    std::iter::from_fn(move || Some((text_of(children.next()?), children.next()?)))
 }
 
 #[cfg(test)]

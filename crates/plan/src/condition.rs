@@ -79,7 +79,7 @@ impl Condition {
                             | Column::Attribute(AttributeMap::Attributes, _)),
                         ),
                         MemberTest::Equals(value),
-                    ) => Self::holds(column, value),
+                    ) => Self::holds(column, never_escaped(value)),
                     (column, _) => column.map_or(Self::UNKNOWN, Self::not_null),
                 };
                 Self::Any(members.roots().iter().map(in_root).collect())
@@ -226,6 +226,31 @@ impl Condition {
     }
 }
 
+/// The longest part of a member's text that the index is sure to have as whole tokens. In JSON within a
+/// JSON string an escape is escaped again, and the index decodes only once. What is left of `\n` or
+/// `\u003c` then runs into the token after it, and cuts short the one that it was in.
+fn never_escaped(text: &str) -> &str {
+    let may_be_escaped = |it: char| !it.is_ascii() || it.is_control() || "<>&='+`".contains(it);
+    let is_in_token = |it: char| it.is_ascii_alphanumeric() || matches!(it, '[' | ';');
+    let parts = text
+        .split_inclusive(may_be_escaped)
+        .enumerate()
+        .map(|(at, part)| {
+            let part = if at > 0 {
+                part.trim_start_matches(is_in_token)
+            } else {
+                part
+            };
+            match part.strip_suffix(may_be_escaped) {
+                Some(start) if !part.is_ascii() => start.trim_end_matches(is_in_token),
+                start => start.unwrap_or(part),
+            }
+        });
+    parts
+        .max_by_key(|it| (Key::of_needle(it).is_some(), it.len()))
+        .unwrap_or_default()
+}
+
 /// The parts of a `LIKE` pattern that any match holds as whole tokens: not those that touch a
 /// wildcard.
 fn whole_tokens(pattern: &str) -> impl Iterator<Item = &str> {
@@ -294,5 +319,24 @@ impl Predicate {
         value
             .is(Fixed::TraceId)
             .then(|| texts.filter_map(TraceId::from_hex).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::never_escaped;
+
+    #[test]
+    fn a_member_is_not_looked_up_by_a_token_that_an_escape_may_touch() {
+        for (text, part) in [
+            ("/pay/8f3a77c1d2", "/pay/8f3a77c1d2"),
+            ("8f3a77c1d2\nat Pay", "8f3a77c1d2"),
+            ("order\n8f3a77c1d2", "order"),
+            ("order <8f3a77c1d2>", "order "),
+            ("to 8f3a77c1d2é", "to "),
+            ("café 8f3a77c1d2", " 8f3a77c1d2"),
+        ] {
+            assert_eq!(never_escaped(text), part);
+        }
     }
 }

@@ -33,14 +33,15 @@ pub use condition::{Condition, Fact};
 pub use estimate::SELECTIVITY_DEFAULT;
 pub use members::{MemberTest, Members};
 pub use postings::Postings;
-pub use predicate::{Comparison, Literal, Pattern, Predicate, looks_like_id};
+pub use predicate::{Comparison, Literal, Pattern, Predicate, like, looks_like_id};
 pub use request::{InvalidRequest, Measure, Output, ScanRequest, SortKey};
 pub use scalar::Scalar;
 pub use slices::TimeCuts;
 pub use sources::{Counter, RollupPlan, Share, Sources};
 pub use stratum_extract::{
-    CompiledRegex, EVERY_KEY, EXACT_FLOAT_MAX, Extraction, Extractor, LOTS, Member, Number,
-    RegexBudget, RegexError, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX, as_duration, as_number,
-    for_each_leaf, lot_of, members_of_line, members_of_value,
+    CompiledRegex, EVERY_KEY, EXACT_FLOAT_MAX, Extraction, Extractor, LOTS, Member, NAMED_UNITS,
+    Number, Quantity, RegexBudget, RegexError, RegexUse, Subnet, UNINTERRUPTED_STEPS_MAX,
+    as_duration, as_number, for_each_leaf, lot_of, members_of_line, members_of_value, union_of,
+    unit_of,
 };
 pub use stratum_format::{AttributeMap, Column, Fixed, SERVICE_BYTES_MAX};

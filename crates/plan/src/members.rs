@@ -9,7 +9,8 @@
 
 use std::collections::HashMap;
 
-use stratum_extract::{EVERY_KEY, Number, as_duration};
+use itertools::Itertools;
+use stratum_extract::{EVERY_KEY, Number, Quantity, as_duration};
 use stratum_format::{AttributeMap, Column};
 use stratum_model::Nanos;
 
@@ -42,6 +43,9 @@ pub enum MemberTest {
     Number(Comparison, String),
     /// It is a length of time with its unit, such as `1.5s`, and compares so.
     Duration(Comparison, Nanos),
+    /// It passes several of those two. In all three, a member that a `*` leads to has the unit that its key
+    /// ends in, by which a number is also a length of time.
+    Range(Vec<MemberTest>),
 }
 
 impl Members {
@@ -118,6 +122,38 @@ fn key_of(root: &Scalar) -> Option<&str> {
 }
 
 impl MemberTest {
+    /// Passes a member that is within all the `bounds`.
+    pub fn within(bounds: impl IntoIterator<Item = (Comparison, Quantity)>) -> Self {
+        let test = |(comparison, bound)| match bound {
+            Quantity::Length(nanos) => Self::Duration(comparison, nanos),
+            Quantity::Number(number) => match number.large_integer() {
+                Some(integer) => Self::Number(comparison, integer.to_string()),
+                None => Self::Number(comparison, number.to_string()),
+            },
+        };
+        match <[_; 1]>::try_from(Vec::from_iter(bounds.into_iter().map(test))) {
+            Ok([only]) => only,
+            Err(all) => Self::Range(all),
+        }
+    }
+
+    /// The inverse of that.
+    pub fn bounds(&self) -> Option<Vec<(Comparison, Quantity)>> {
+        let bound = |test: &Self| match test {
+            Self::Number(is, text) => Some((*is, Quantity::Number(Number::typed(text)?))),
+            Self::Duration(is, nanos) => Some((*is, Quantity::Length(*nanos))),
+            _ => None,
+        };
+        match self {
+            Self::Range(tests) => tests.iter().map(bound).collect(),
+            one => Some(vec![bound(one)?]),
+        }
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        !matches!(self, Self::Number(..) | Self::Range(_)) || self.bounds().is_some()
+    }
+
     /// From the last two arguments of SQL's `has_member`.
     pub fn named(operator: &str, operand: &str) -> Option<Self> {
         use Comparison::*;
@@ -129,6 +165,14 @@ impl MemberTest {
             "ilike" => Self::Matches(Pattern::LikeInAnyCase(text)),
             "~" => Self::Matches(Pattern::Regex(text)),
             "in_subnet" => Self::Matches(Pattern::Subnet(text)),
+            "range" => {
+                let bound = |text: &str| {
+                    let operand = text.trim_start_matches(['<', '>', '=']);
+                    Self::named(&text[..text.len() - operand.len()], operand)
+                };
+                let bounds = operand.split_whitespace().map(bound);
+                Some(Self::Range(bounds.collect::<Option<_>>()?)).filter(Self::is_valid)?
+            }
             _ => {
                 let mut all = [Equal, NotEqual, Below, AtMost, Above, AtLeast].into_iter();
                 let comparison = all.find(|&it| numeric_symbol(it) == operator)?;
@@ -154,6 +198,13 @@ impl MemberTest {
             Self::Matches(Pattern::Subnet(text)) => ("in_subnet", text),
             Self::Number(comparison, text) => (numeric_symbol(comparison), text),
             Self::Duration(comparison, nanos) => (numeric_symbol(comparison), format!("{nanos}ns")),
+            Self::Range(bounds) => {
+                let bounds = bounds.iter().filter_map(Self::arguments);
+                (
+                    "range",
+                    bounds.map(|(is, bound)| format!("{is}{bound}")).join(" "),
+                )
+            }
         })
     }
 }
@@ -222,7 +273,7 @@ impl Scalar {
     fn drop_members(&mut self, are_absent: AreAbsent) {
         match self {
             Self::Column(_) | Self::TimeBucket { .. } | Self::Member(_) => {}
-            Self::Coalesce(choices) => {
+            Self::Coalesce(choices) | Self::Union(choices) => {
                 // One must stay, to give the type.
                 let last = choices.pop();
                 choices.retain(|it| !matches!(it, Self::Member(members) if are_absent(members)));

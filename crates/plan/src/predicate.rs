@@ -7,10 +7,11 @@
 use std::cmp::Ordering;
 
 use arrow::datatypes::DataType;
+use itertools::Itertools;
 use stratum_format::Column;
 use stratum_model::Signal;
 
-use crate::{InvalidRequest, MemberTest, Members, Number, Scalar, request::require};
+use crate::{InvalidRequest, MemberTest, Members, Scalar, request::require};
 
 /// Which rows a request is about.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +52,17 @@ pub enum Pattern {
     Regex(String),
     /// A range of IP addresses in CIDR notation, of which the whole text is one.
     Subnet(String),
+}
+
+/// A pattern for `LIKE` that matches `pieces` in order, with any text between them.
+pub fn like<'a>(pieces: impl IntoIterator<Item = &'a str>) -> String {
+    let escaped = |piece: &str| {
+        piece
+            .replace('\\', r"\\")
+            .replace('%', r"\%")
+            .replace('_', r"\_")
+    };
+    pieces.into_iter().map(escaped).join("%")
 }
 
 /// A constant. A time is its nanoseconds.
@@ -188,7 +200,7 @@ impl Predicate {
             Self::Matches(value, _) => type_of(value)? == DataType::Utf8View,
             Self::HasMember(members, test) => {
                 (members.map().is_some() || type_of(members.within())? == DataType::Utf8View)
-                    && !matches!(test, MemberTest::Number(_, it) if Number::typed(it).is_none())
+                    && test.is_valid()
             }
             Self::Sampled { by, .. } => by
                 .iter()

@@ -16,13 +16,15 @@ pub enum Scalar {
     Column(Column),
     /// The first of these that is not NULL. They are of one type.
     Coalesce(Vec<Scalar>),
+    /// The text that all of these have that are not NULL, or else a JSON list of them. SQL has no such function.
+    Union(Vec<Scalar>),
     /// A text or an integer as an integer. NULL if it is not one.
     Integer(Box<Scalar>),
     /// A text or an integer as a float. NULL if it is not a number.
     Float(Box<Scalar>),
     /// A text as [`crate::as_number`] reads it: never NaN or infinite.
     Number(Box<Scalar>),
-    /// An integer, or one of the row's times, as text.
+    /// An integer, or one of the row's times, as text. A time has nine decimals, so that its texts are in order.
     Text(Box<Scalar>),
     /// A text in lower case.
     Lower(Box<Scalar>),
@@ -42,6 +44,9 @@ pub enum Scalar {
 }
 
 impl Scalar {
+    /// Of a time's [`Self::Text`], for `strftime`.
+    pub const TIME_FORMAT: &str = "%Y-%m-%dT%H:%M:%S%.9fZ";
+
     /// `attributes[key]` or `resource[key]`.
     pub fn attribute(map: AttributeMap, key: &str) -> Self {
         Self::Column(Column::attribute(map, key))
@@ -123,6 +128,7 @@ impl Scalar {
             | Self::Lower(_)
             | Self::Extract(..)
             | Self::Member(_)
+            | Self::Union(_)
             | Self::Concat(..) => DataType::Utf8View,
             Self::TimeBucket { .. } => Self::from(Fixed::Time).data_type(),
             Self::Test(_) => DataType::Boolean,
@@ -133,7 +139,9 @@ impl Scalar {
     pub fn leaves(&self) -> Vec<&Scalar> {
         match self {
             Self::Column(_) | Self::TimeBucket { .. } => vec![self],
-            Self::Coalesce(choices) => choices.iter().flat_map(Self::leaves).collect(),
+            Self::Coalesce(choices) | Self::Union(choices) => {
+                choices.iter().flat_map(Self::leaves).collect()
+            }
             Self::Integer(of)
             | Self::Float(of)
             | Self::Number(of)
@@ -169,7 +177,7 @@ impl Scalar {
         let is_valid = match self {
             Self::Column(Column::Fixed(column)) => Fixed::of(signal).contains(column),
             Self::Column(_) => true,
-            Self::Coalesce(choices) => {
+            Self::Coalesce(choices) | Self::Union(choices) => {
                 let data_type = self.data_type();
                 choices.iter().try_fold(
                     !choices.is_empty() && !data_type.is_nested(),

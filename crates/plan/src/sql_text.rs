@@ -64,6 +64,10 @@ impl Display for Scalar {
             Self::Float(of) => write!(out, "TRY_CAST({of} AS DOUBLE)"),
             Self::Number(of) if of.data_type().is_integer() => Self::Float(of.clone()).fmt(out),
             Self::Number(of) => write!(out, "as_number({of})"),
+            Self::Union(texts) => write!(out, "union({})", texts.iter().format(", ")),
+            Self::Text(of) if of.data_type().is_temporal() => {
+                write!(out, "to_char({of}, '{}')", Self::TIME_FORMAT)
+            }
             Self::Text(of) => write!(out, "CAST({of} AS VARCHAR)"),
             Self::Lower(of) => write!(out, "lower({of})"),
             Self::TimeBucket { width, origin } => {

@@ -41,6 +41,7 @@ oneof!(Scalar {
     12 RoundedDown(of),
     13 Number(of),
     14 Member(members),
+    15 Union(texts),
 });
 oneof!(Predicate {
     1 And(parts),
@@ -60,6 +61,7 @@ oneof!(MemberTest {
     3 Matches(pattern),
     4 Number(comparison, text),
     5 Duration(comparison, nanos),
+    6 Range(bounds),
 });
 oneof!(Pattern {
     1 Tokens(text),

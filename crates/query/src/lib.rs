@@ -26,7 +26,7 @@ pub use session::{SCAN_ADVICE, Scanner, Table};
 pub use stratum_plan::table::schema as table_schema;
 pub use stratum_scan::{
     Batches, Coverage, FairPool, FairSemaphore, Holding, Interrupt, Owner, Pick, QueryError,
-    SUM_OVERFLOW, Stats, bytes_of, equal_rows_at_end, passing, row_digest,
+    SUM_OVERFLOW, Stats, bytes_of, equal_rows_at_end, evaluate_alone, passing, row_digest,
 };
 pub use stratum_tier::Config as TierConfig;
 pub use traces::{

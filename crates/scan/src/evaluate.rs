@@ -12,11 +12,12 @@ use arrow::{
     },
     buffer::BooleanBuffer,
     compute::{
-        and_kleene, cast, filter, is_not_null,
+        CastOptions, and_kleene, cast, cast_with_options, filter, is_not_null,
         kernels::{cmp, zip::zip},
         not, or_kleene, prep_null_mask_filter, take,
     },
     datatypes::{DataType, Float64Type, Int32Type, Int64Type, TimestampNanosecondType},
+    util::display::FormatOptions,
 };
 use itertools::Itertools;
 use md5::{Digest, Md5};
@@ -33,7 +34,7 @@ use crate::{
     buckets::Buckets,
     error::{QueryError, Result},
     interrupt::Interrupt,
-    members::{MemberMatcher, finder, member_texts, values_of_key},
+    members::{MemberMatcher, finder, member_texts, unions, values_of_key},
     search::Search,
 };
 
@@ -98,6 +99,7 @@ enum Node {
     And(Vec<Node>),
     Or(Vec<Node>),
     Coalesce(Vec<Node>),
+    Union(Vec<Node>),
     Concat(Box<Node>, Box<Node>),
     Sampled(Vec<Node>, u32),
 }
@@ -165,6 +167,15 @@ impl Compiler {
         Ok(match scalar {
             Scalar::Column(column) => Node::Column(column.clone()),
             Scalar::Coalesce(choices) => Node::Coalesce(self.values(choices)?),
+            Scalar::Union(texts) => Node::Union(self.values(texts)?),
+            Scalar::Text(of) if of.data_type().is_temporal() => self.value(of)?.map(|times, _| {
+                let format = Some(Scalar::TIME_FORMAT);
+                let options = CastOptions {
+                    safe: true,
+                    format_options: FormatOptions::new().with_timestamp_tz_format(format),
+                };
+                Ok(cast_with_options(times, &DataType::Utf8View, &options)?)
+            }),
             // Floats are compared and grouped by their bits, so `-0` and `-NaN` lose their sign.
             Scalar::Float(of) if of.data_type().is_string() => self.value(of)?.map(|texts, _| {
                 let floats = cast(texts, &DataType::Float64)?;
@@ -460,6 +471,13 @@ impl Node {
                     }
                 }
                 values
+            }
+            Self::Union(parts) => {
+                let mut all = as_text(&evaluate(&parts[0])?)?;
+                for part in &parts[1..] {
+                    all = unions(all, as_text(&evaluate(part)?)?);
+                }
+                Arc::new(all)
             }
             Self::Concat(first, second) => {
                 let (first, second) = (as_text(&evaluate(first)?)?, as_text(&evaluate(second)?)?);

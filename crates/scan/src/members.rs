@@ -10,8 +10,8 @@ use arrow::{
 };
 use stratum_model::Nanos;
 use stratum_plan::{
-    Comparison, EVERY_KEY, Member, MemberTest, Members, Number, RegexBudget, as_duration,
-    members_of_line, members_of_value,
+    Comparison, EVERY_KEY, Member, MemberTest, Members, Quantity, RegexBudget, members_of_line,
+    members_of_value, union_of, unit_of,
 };
 
 use crate::{Interrupt, Result, search::Search};
@@ -31,8 +31,7 @@ pub(crate) enum MemberMatcher {
     Exists,
     Equals(String),
     Matches(Search),
-    Number(Comparison, Number),
-    Duration(Comparison, Nanos),
+    Within(Vec<(Comparison, Quantity)>),
 }
 
 impl MemberMatcher {
@@ -41,10 +40,9 @@ impl MemberMatcher {
             MemberTest::Exists => Self::Exists,
             MemberTest::Equals(text) => Self::Equals(text),
             MemberTest::Matches(pattern) => Self::Matches(Search::new(&pattern, regexes)?),
-            MemberTest::Number(comparison, text) => {
-                Self::Number(comparison, Number::typed(&text).expect("it was checked"))
+            MemberTest::Number(..) | MemberTest::Duration(..) | MemberTest::Range(_) => {
+                Self::Within(test.bounds().expect("it was checked"))
             }
-            MemberTest::Duration(comparison, nanos) => Self::Duration(comparison, nanos),
         })
     }
 
@@ -55,6 +53,17 @@ impl MemberMatcher {
         (find, path): (Finder, &str),
         interrupt: &Interrupt,
     ) -> Result<BooleanArray> {
+        if let Self::Within(bounds) = self
+            && path.ends_with(EVERY_KEY)
+        {
+            let passes = |text: Option<&str>| {
+                interrupt.check()?;
+                Ok(Some(text.is_some_and(|it| {
+                    any_is_within(bounds, find(it, path), "")
+                })))
+            };
+            return texts.iter().map(passes).collect();
+        }
         // Without escapes, a text that has a member has it as it is. That spares parsing most.
         let may_pass = |text: &&str| match self {
             Self::Equals(value) => text.contains(value.as_str()) || text.contains('\\'),
@@ -63,7 +72,8 @@ impl MemberMatcher {
         let (mut members, mut offsets) = (StringViewBuilder::new(), vec![0]);
         for text in texts {
             let found = text.filter(may_pass).map(|text| find(text, path));
-            let found = found.unwrap_or_default();
+            let mut found = found.unwrap_or_default();
+            found.extend(Vec::from_iter(found.iter().flat_map(Member::items)));
             if !found.is_empty() {
                 interrupt.check()?;
             }
@@ -83,7 +93,25 @@ impl MemberMatcher {
     /// For each map, whether any of its values does so.
     pub fn in_maps(&self, maps: &MapArray, interrupt: &Interrupt) -> Result<BooleanArray> {
         let values = cast(maps.values(), &DataType::Utf8View)?;
-        let verdicts = self.in_values(values.as_string_view(), interrupt)?;
+        let values = values.as_string_view();
+        let verdicts = if let Self::Within(bounds) = self {
+            let keys = cast(maps.keys(), &DataType::Utf8View)?;
+            let passes = |(key, value): (Option<&str>, Option<&str>)| -> Result<_> {
+                let (key, value) = (key.unwrap_or_default(), value.unwrap_or_default());
+                let members = members_of_value(value, EVERY_KEY);
+                if !members.is_empty() {
+                    interrupt.check()?;
+                }
+                Ok(Some(
+                    is_within(bounds, value, || unit_of(key))
+                        || any_is_within(bounds, members, key),
+                ))
+            };
+            let entries = keys.as_string_view().iter().zip(values);
+            entries.map(passes).collect::<Result<_>>()?
+        } else {
+            self.in_values(values, interrupt)?
+        };
         Ok(any_in_each(&verdicts, maps.value_offsets()))
     }
 
@@ -96,6 +124,10 @@ impl MemberMatcher {
         mut any_value: impl FnMut(&mut dyn FnMut(&str) -> bool) -> Result<Option<BooleanArray>>,
         interrupt: &Interrupt,
     ) -> Result<Option<BooleanArray>> {
+        // A value's unit is in its key, which is not shown here.
+        if matches!(self, Self::Within(_)) {
+            return Ok(None);
+        }
         let mut values = StringViewBuilder::new();
         let none = any_value(&mut |value| {
             values.append_value(value);
@@ -117,13 +149,39 @@ impl MemberMatcher {
             Self::Exists => each(&|_| true),
             Self::Equals(value) => each(&|text| text == value),
             Self::Matches(search) => search.in_each(texts, interrupt),
-            Self::Number(comparison, bound) => each(&|text| {
-                Number::stored(text).is_some_and(|it| comparison.holds(it.order(*bound)))
-            }),
-            Self::Duration(comparison, bound) => {
-                each(&|text| as_duration(text).is_some_and(|it| comparison.holds(it.cmp(bound))))
-            }
+            Self::Within(bounds) => each(&|text| is_within(bounds, text, || None)),
         }
+    }
+}
+
+fn is_within(
+    bounds: &[(Comparison, Quantity)],
+    text: &str,
+    unit: impl Fn() -> Option<Nanos>,
+) -> bool {
+    Quantity::stored(text).is_some_and(|value| {
+        bounds
+            .iter()
+            .all(|&(is, bound)| value.order(bound, &unit).is_some_and(|it| is.holds(it)))
+    })
+}
+
+/// `key` is that of the value that they are in.
+fn any_is_within(bounds: &[(Comparison, Quantity)], members: Vec<Member>, key: &str) -> bool {
+    members
+        .iter()
+        .any(|it| is_within(bounds, &it.clone().text(), || it.unit(|| unit_of(key))))
+}
+
+/// What `Scalar::Union` gives for each pair of texts.
+pub(crate) fn unions(first: StringViewArray, second: StringViewArray) -> StringViewArray {
+    match [&first, &second].map(|it| it.null_count() == it.len()) {
+        [_, true] => first,
+        [true, _] => second,
+        _ => StringViewArray::from_iter(first.iter().zip(&second).map(|pair| match pair {
+            (Some(first), Some(second)) => Some(union_of(first, second)),
+            (first, second) => first.or(second).map(Into::into),
+        })),
     }
 }
 

@@ -1,8 +1,10 @@
 //! From a [`Query`] to a [`Predicate`], in the plain forms that scans can prune by.
 
+mod bounds;
 mod fields;
 mod lists;
 mod notation;
+mod sql_words;
 mod text;
 
 use std::{ops::Range, sync::Arc};
@@ -12,9 +14,10 @@ use stratum_plan::{CompiledRegex, EVERY_KEY, Predicate, RegexBudget, RegexError,
 
 pub use self::lists::PossibleList;
 pub(crate) use self::{
+    bounds::{of_field as within_bounds, split_range},
     fields::of_field,
     lists::items_of,
-    text::{bare_trace_id, like},
+    text::bare_trace_id,
 };
 use crate::{
     field::Names,
@@ -51,6 +54,7 @@ impl<'a> Compiler<'a> {
 
     /// The filter of a `count_if`. A count of 0 gets no hints, so its lists are judged as negated ones are.
     pub fn condition(&mut self, names: &Names, query: &Query) -> Result<Predicate> {
+        self.possible_lists.extend(sql_words::doubts(names, query)?);
         self.is_counted = true;
         let condition = self.filter(names, query);
         self.is_counted = false;
@@ -67,6 +71,10 @@ impl<'a> Compiler<'a> {
                 .collect::<Result<Vec<_>>>()
         };
         Ok(match query {
+            Query::All(parts) if let Some((range, others)) = bounds::range_among(names, parts) => {
+                let others = others.into_iter().map(|it| self.filter(names, it));
+                Predicate::all([vec![range], others.collect::<Result<_>>()?].concat())
+            }
             Query::All(parts) => Predicate::all(each(parts)?),
             Query::Any(parts) => {
                 let readings = each(parts)?;

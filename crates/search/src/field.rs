@@ -1,10 +1,16 @@
 //! What a name in a query stands for.
+//!
+//! A row may have a name in several places, such as its attributes and its resource. A filter tests
+//! each ([`Field::any_place`], [`Field::any_member`]), and `/values` lists each ([`Field::all_values`]).
+//! A step that needs one value takes the first ([`Field::value`]). For all three alike, a key that
+//! `parse` finds in the text hides the stored places.
 
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::{Nanos, Signal};
 use stratum_plan::{
-    AttributeMap, EVERY_KEY, Extraction, Fixed, Members, Scalar, table::SCOPE_ATTRIBUTES,
+    AttributeMap, EVERY_KEY, Extraction, Fixed, MemberTest, Members, Predicate, Scalar,
+    table::SCOPE_ATTRIBUTES,
 };
 
 use crate::{parser::is_plain_name, quantity, spell::quote};
@@ -78,6 +84,19 @@ impl Formats<'_> {
     fn choices(self, key: &str) -> Vec<Scalar> {
         let items = self.items(key).map(Scalar::Member);
         items.into_iter().chain(self.places(key)).collect()
+    }
+
+    /// Those, and then what the path leads to through lists.
+    fn all_choices(self, path: &str) -> Vec<Scalar> {
+        let in_lists = self.members(path).map(Scalar::Member);
+        self.choices(path).into_iter().chain(in_lists).collect()
+    }
+
+    /// Passes the rows for which one of [`Self::all_choices`] is not NULL.
+    fn has(self, path: &str) -> Predicate {
+        let in_lists = (self.members(path)).map(|it| Predicate::HasMember(it, MemberTest::Exists));
+        let own = Predicate::Exists(self.value(path));
+        Predicate::any([own].into_iter().chain(in_lists))
     }
 }
 
@@ -245,6 +264,13 @@ pub(crate) fn minor_column(signal: Signal, name: &str) -> Option<Scalar> {
     (stored.map(Scalar::from)).or_else(|| (name == SCOPE_ATTRIBUTES).then(Scalar::scope_attributes))
 }
 
+fn minor_column_as_text(signal: Signal, name: &str) -> Option<Scalar> {
+    minor_column(signal, name).map(|it| match it {
+        text if text.data_type().is_string() => text,
+        other => Scalar::Text(other.into()),
+    })
+}
+
 /// Where a name leads into a column of JSON.
 fn members_of_columns(signal: Signal, name: &str) -> Vec<Members> {
     let within = |column: Fixed, path: &str| Members::new(column.into(), path);
@@ -286,33 +312,57 @@ impl<'a> Field<'a> {
             .unwrap_or(Self::Either(signal, name))
     }
 
-    /// Each place where its value may be.
-    pub fn places(self) -> Vec<Scalar> {
+    /// Passes the rows in which any value of its own passes the `test`.
+    pub fn any_place(self, test: &dyn Fn(Scalar) -> Predicate) -> Predicate {
+        let stored = self.unless_hidden(|stored| stored.any_place(test));
+        Predicate::any(self.places().into_iter().map(test).chain(stored))
+    }
+
+    /// Passes those in which any of its members does.
+    pub fn any_member(self, test: &MemberTest) -> Predicate {
+        let has = |members| Predicate::HasMember(members, test.clone());
+        let stored = self.unless_hidden(|stored| stored.any_member(test));
+        Predicate::any(self.members().into_iter().map(has).chain(stored))
+    }
+
+    pub fn may_be_list(self) -> bool {
+        self.any_member(&MemberTest::Exists) != Predicate::FALSE
+    }
+
+    /// Of a key that may be in the text: the `test` of the stored field, in the rows whose text lacks it.
+    pub fn unless_hidden(self, test: impl FnOnce(Field) -> Predicate) -> Option<Predicate> {
+        let Self::Anywhere(prefix, key, formats) = self else {
+            return None;
+        };
+        let (path, stored) = prefix.readings(formats.signal, key);
+        let test = Some(test(stored)).filter(|it| *it != Predicate::FALSE)?;
+        let is_shown = Predicate::NotTrue(formats.has(&path).into());
+        Some(Predicate::all([test, is_shown]))
+    }
+
+    /// Each place where its value may be, but for those that the text may hide.
+    fn places(self) -> Vec<Scalar> {
         match self {
             Self::Column(column) | Self::Masked(column) => vec![column.into()],
             Self::Attribute(key) => vec![Scalar::attribute(AttributeMap::Attributes, key)],
             Self::Resource("service.name") => vec![Fixed::Service.into()],
             Self::Resource(key) => vec![Scalar::attribute(AttributeMap::Resource, key)],
             Self::Either(signal, key) => {
-                let column = minor_column(signal, key).map(|it| match it {
-                    text if text.data_type().is_string() => text,
-                    other => Scalar::Text(other.into()),
-                });
+                let column = minor_column_as_text(signal, key);
                 let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::places);
                 column.into_iter().chain(maps.concat()).collect()
             }
             Self::Pattern(column) => vec![Scalar::from(column).extract(Extraction::Pattern)],
             Self::Parsed(_, value) | Self::Grouped(_, value) => vec![value.clone()],
             Self::Anywhere(prefix, key, formats) => {
-                let (path, stored) = prefix.readings(formats.signal, key);
-                [formats.places(&path), stored.places()].concat()
+                formats.places(&prefix.readings(formats.signal, key).0)
             }
             Self::Shadowed(..) => vec![self.value()],
         }
     }
 
-    /// Each place within a list or a map where it may have values.
-    pub fn members(self) -> Vec<Members> {
+    /// Likewise, each place within a list or a map where it may have values.
+    fn members(self) -> Vec<Members> {
         match self {
             // As a path, that key would stand for all.
             _ if self.key() == EVERY_KEY => Vec::new(),
@@ -325,13 +375,9 @@ impl<'a> Field<'a> {
             }
             Self::Grouped(_, value) => vec![Members::new(value.clone(), "")],
             Self::Anywhere(prefix, key, formats) => {
-                let (path, stored) = prefix.readings(formats.signal, key);
+                let (path, _) = prefix.readings(formats.signal, key);
                 let parsed = [formats.members(&path), formats.items(&path)];
-                parsed
-                    .into_iter()
-                    .flatten()
-                    .chain(stored.members())
-                    .collect()
+                parsed.into_iter().flatten().collect()
             }
             Self::Shadowed(_, key, formats) => Vec::from_iter(formats.items(key)),
             Self::Column(_) | Self::Pattern(_) | Self::Masked(_) | Self::Parsed(..) => Vec::new(),
@@ -343,26 +389,39 @@ impl<'a> Field<'a> {
         first_of(self.choices())
     }
 
-    fn choices(self) -> Vec<Scalar> {
-        let members = |all: Vec<Members>| Vec::from_iter(all.into_iter().map(Scalar::Member));
+    /// What it has in all its places: one value if they agree, and otherwise a list.
+    pub fn all_values(self) -> Scalar {
         match self {
             Self::Either(signal, key) => {
-                let column = self
-                    .places()
-                    .into_iter()
-                    .take(minor_column(signal, key).iter().len());
-                let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::choices);
-                [
-                    column.collect(),
-                    maps.concat(),
-                    members(members_of_columns(signal, key)),
-                ]
-                .concat()
+                Scalar::Union(Self::sources(signal, key).map(first_of).collect())
             }
             Self::Anywhere(prefix, key, formats) => {
                 let (path, stored) = prefix.readings(formats.signal, key);
-                let in_lists = members(Vec::from_iter(formats.members(&path)));
-                [formats.choices(&path), in_lists, stored.choices()].concat()
+                first_of([formats.all_choices(&path), vec![stored.all_values()]].concat())
+            }
+            _ => self.value(),
+        }
+    }
+
+    /// The choices of each map or column that may have a plain name. What a program has named itself
+    /// comes before a column that happens to have that name, as `flags` does.
+    fn sources(signal: Signal, key: &'a str) -> impl Iterator<Item = Vec<Scalar>> {
+        let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::choices);
+        let in_columns = members_of_columns(signal, key)
+            .into_iter()
+            .map(Scalar::Member);
+        let columns = minor_column_as_text(signal, key)
+            .into_iter()
+            .chain(in_columns);
+        maps.into_iter().chain(columns.map(|it| vec![it]))
+    }
+
+    fn choices(self) -> Vec<Scalar> {
+        match self {
+            Self::Either(signal, key) => Self::sources(signal, key).flatten().collect(),
+            Self::Anywhere(prefix, key, formats) => {
+                let (path, stored) = prefix.readings(formats.signal, key);
+                [formats.all_choices(&path), stored.choices()].concat()
             }
             // A text that spells no level, such as pino's `50`, may have been understood as it was stored.
             Self::Shadowed(Fixed::Level, key, formats) => {
@@ -378,7 +437,11 @@ impl<'a> Field<'a> {
             }
             _ => {
                 let own = self.places().into_iter().flat_map(|it| self.stored_in(it));
-                members(self.members()).into_iter().chain(own).collect()
+                self.members()
+                    .into_iter()
+                    .map(Scalar::Member)
+                    .chain(own)
+                    .collect()
             }
         }
     }

@@ -10,6 +10,7 @@ mod field;
 
 mod hints;
 mod mistake;
+mod order;
 mod parsed;
 mod parser;
 mod pasted;
@@ -35,7 +36,7 @@ pub use each_service::OfService;
 pub use field::Source;
 pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;
-pub use relation::{Link, Relation, RelationKind, in_traces, in_traces_by_reading, under};
+pub use relation::{Link, Relation, RelationKind, SpanKey, Under, in_traces, in_traces_by_reading};
 pub use removal::{format_retention, is_ambiguous_retention, parse_retention};
 pub use search::Search;
 pub use spell::{spell_pattern, spell_pattern_start, spell_value};

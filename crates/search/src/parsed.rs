@@ -12,6 +12,9 @@ use crate::{
     syntax::Name,
 };
 
+/// Without the CR of a CRLF.
+const REST_OF_LINE: &str = r"(?:.*[^\r\n])?";
+
 /// A `*` takes as little as it can, except at the end, where it takes the rest of the line.
 pub(crate) fn of_pattern(pattern: &Name, names: &[Name]) -> Result<Vec<(String, String)>> {
     let pieces = pattern.text.split('*').map(regex::escape).collect_vec();
@@ -26,7 +29,7 @@ pub(crate) fn of_pattern(pattern: &Name, names: &[Name]) -> Result<Vec<(String, 
     let regex_for = |wanted: usize| {
         let star = |star: usize| {
             let any = if star + 1 == stars && pieces[stars].is_empty() {
-                ".*"
+                REST_OF_LINE
             } else {
                 ".*?"
             };

@@ -12,10 +12,11 @@ use crate::{
     compile::{Compiler, PossibleList},
     field::Names,
     mistake::{Mistake, Result},
+    order::SortForm,
     parsed,
     relation::Relation,
     stats::Stats,
-    syntax::{Statement, StepKind},
+    syntax::{Name, Statement, StepKind},
 };
 
 /// A whole query, with its names looked up.
@@ -29,8 +30,8 @@ pub(crate) struct Pipeline {
     pub negates_a_relation: bool,
     /// Those of the text, and then those of the added filters.
     pub possible_lists: [Vec<PossibleList>; 2],
-    /// Of the rows, and whether it descends. If empty, they are by time.
-    pub order: Vec<(Scalar, bool)>,
+    /// Of the rows. If empty, they are by time.
+    pub order: Vec<SortForm>,
     pub limit: Option<usize>,
     /// What a row shows, if not the usual.
     pub fields: Option<Vec<(String, Scalar)>>,
@@ -78,7 +79,9 @@ impl Pipeline {
                 StepKind::Sort(keys) => {
                     order = keys
                         .iter()
-                        .map(|(name, descends)| (names.value(&name.text), *descends))
+                        .flat_map(|(Name { text, .. }, descends)| {
+                            SortForm::all_of(names.value(text), names.unit(text), *descends)
+                        })
                         .collect();
                 }
                 StepKind::Limit(rows) => limit = Some(limit.unwrap_or(usize::MAX).min(*rows)),

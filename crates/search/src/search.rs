@@ -1,11 +1,11 @@
 //! A compiled query, and the request for each question about the rows that match it.
 
 use itertools::Itertools;
-use stratum_model::{Level, Signal, TimeRange, TraceId};
+use stratum_model::{Signal, TimeRange, TraceId};
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
-    AttributeMap, Column, Extraction, Fixed, Literal, Measure, MemberTest, Members, Output,
-    Pattern, Predicate, Scalar, ScanRequest, SortKey,
+    AttributeMap, Column, Condition, Extraction, Fixed, Literal, Measure, MemberTest, Members,
+    Output, Pattern, Predicate, Scalar, ScanRequest, SortKey, like, looks_like_id,
 };
 
 use crate::{
@@ -14,14 +14,14 @@ use crate::{
     field::{self, Field, text_column},
     hints::{self, Guess, Vocabulary},
     mistake::Result,
+    order::SortForm,
     parser::{parse, parse_filters},
     pipeline::Pipeline,
-    quantity::stated_nanoseconds,
     relation::Relation,
     spell::identifier,
     spell::without_quotes,
     stats::Stats,
-    syntax::{Form, Query, Statement, StepKind, Term},
+    syntax::{Form, Query, Statement, Step, StepKind, Term},
     time::Steps,
 };
 
@@ -126,13 +126,28 @@ impl Search {
     /// order. A cursor counts rows, so under another version it would repeat or skip some.
     ///
     /// Version 1 reaches members, events, subnets and the minor columns, and has parsed keys hide
-    /// columns. Only plain tests of the main columns are as they were.
+    /// columns. Only plain tests of the main columns are as they were. Version 2 changes steps, relations,
+    /// comparisons, and what is found in a column of JSON.
     pub fn language_version(&self) -> u32 {
         let mut statements = [&self.statement].into_iter().chain(&self.added);
-        let is_plain = statements.all(|it| it.steps.is_empty())
-            && !self.has_relations()
-            && is_plain_test(self.predicate(), field::columns(self.signal));
-        u32::from(!is_plain)
+        if statements.any(|it| !it.steps.is_empty())
+            || self.has_relations()
+            || compares_or_enters_json(self.predicate())
+        {
+            return 2;
+        }
+        u32::from(!is_plain_test(
+            self.predicate(),
+            field::columns(self.signal),
+        ))
+    }
+
+    /// Whether it looks for an id, in whichever field or relation.
+    pub fn names_an_id(&self) -> bool {
+        let mut statements = [&self.statement].into_iter().chain(&self.added);
+        let in_step = |it: &Step| matches!(&it.kind, StepKind::Where(it) if looks_for_an_id(it));
+        statements.any(|it| looks_for_an_id(&it.filter) || it.steps.iter().any(in_step))
+            || Condition::of(self.predicate()).names_ids()
     }
 
     /// Whether a row can match because no span does. Spans that were not read would then add rows.
@@ -273,13 +288,34 @@ impl Search {
             true => "*".to_owned(),
             false => self.shown().into_iter().map(named).unique().join(", "),
         };
-        let keys = order.iter().flat_map(|(value, descends)| {
-            let direction = if *descends { " DESC" } else { "" };
-            let forms = sorted_forms(value).into_iter();
-            forms.map(move |form| format!("{form}{direction} NULLS LAST, "))
-        });
+        let keys = order.iter().map(|form| form.sql() + ", ");
         let (keys, limit) = (String::from_iter(keys), limit.unwrap_or(100));
         format!("SELECT {columns} FROM {matches} ORDER BY {keys}time DESC LIMIT {limit}")
+    }
+
+    /// The SQL that `show` makes of it, with each relation as a subquery of the spans in `reach`, in place of
+    /// a list of ids.
+    pub fn with_subqueries(&self, reach: TimeRange, show: impl Fn(&Self) -> String) -> String {
+        let pipeline =
+            |answers: &[_]| Pipeline::new(self.signal, &self.statement, &self.added, answers);
+        let pipeline = |answers: &[_]| pipeline(answers).expect("answers cannot make a mistake");
+        let (mut stand_ins, mut subqueries) = (Vec::new(), Vec::new());
+        while let Some(relation) = pipeline(&stand_ins).unresolved {
+            // No search has this test, since an id is hexadecimal.
+            let number = stand_ins.len() + 1;
+            stand_ins.push(Predicate::equals(
+                Fixed::TraceId,
+                format!("relation {number}"),
+            ));
+            subqueries.push(relation.sql(reach, number));
+        }
+        let mut search = self.clone();
+        search.pipeline.predicate = pipeline(&stand_ins).predicate;
+        // An outer relation comes later, and has the stand-ins of its inner ones.
+        let replacements = stand_ins.iter().zip(subqueries).rev();
+        replacements.fold(show(&search), |sql, (old, new)| {
+            sql.replace(&old.to_string(), &new)
+        })
     }
 
     /// The time of the newest row that may match.
@@ -340,11 +376,7 @@ impl Search {
             .into_iter()
             .map(|(name, value)| (name, place_of(value)))
             .collect();
-        let keys = self
-            .pipeline
-            .order
-            .iter()
-            .flat_map(|(value, descends)| sort_keys(value, *descends));
+        let keys = self.pipeline.order.iter().flat_map(SortForm::scan_keys);
         let mut keys: Vec<_> = keys
             .map(|(value, descending)| SortKey {
                 column: place_of(value),
@@ -487,10 +519,10 @@ impl Search {
         };
         let value = match names.value(&name) {
             time if time.is(Fixed::Time) => names.value("attributes.time"),
-            value => value,
+            _ => names.field(&name).all_values(),
         };
-        let starts_so = || Pattern::LikeInAnyCase(compile::like([prefix, ""]));
-        let may_be_list = !names.field(&name).members().is_empty();
+        let starts_so = || Pattern::LikeInAnyCase(like([prefix, ""]));
+        let may_be_list = names.field(&name).may_be_list();
         let is_list = may_be_list.then(|| {
             Predicate::all([
                 Predicate::Matches(value.clone(), Pattern::Like("[%".into())),
@@ -592,52 +624,24 @@ fn is_plain_test(test: &Predicate, columns: &[Fixed]) -> bool {
     }
 }
 
-/// Rows without a value come last in either direction.
-fn sort_keys(value: &Scalar, descends: bool) -> Vec<(Scalar, bool)> {
-    if value.is(Fixed::Time) || value.is(Fixed::Duration) {
-        return vec![(value.clone(), descends)];
+fn compares_or_enters_json(test: &Predicate) -> bool {
+    match test {
+        Predicate::And(parts) | Predicate::Or(parts) => parts.iter().any(compares_or_enters_json),
+        Predicate::Not(part) | Predicate::NotTrue(part) => compares_or_enters_json(part),
+        Predicate::HasMember(members, test) => members.map().is_none() || test.bounds().is_some(),
+        _ => false,
     }
-    let is_there = |value: &Scalar| Scalar::Test(Predicate::Exists(value.clone()).into());
-    let forms = sorted_forms(value).into_iter();
-    if field::is_level(value) {
-        let forms = forms.map(|form| (form, descends));
-        return [(is_there(value), true)].into_iter().chain(forms).collect();
-    }
-    forms
-        .flat_map(|form| [(is_there(&form), true), (form, descends)])
-        .collect()
 }
 
-/// An attribute is text, so it is sorted as a number first: 9 before 10. Then come the integers that
-/// are too large for floats to tell apart, and lengths of time: 900ms before 3s. Levels go by severity.
-fn sorted_forms(value: &Scalar) -> Vec<Scalar> {
-    let of = || Box::new(value.clone());
-    match value.as_column() {
-        _ if field::is_level(value) => {
-            let is =
-                |level: &Level| Scalar::Test(Predicate::equals(value.clone(), level.name()).into());
-            Level::ALL.iter().rev().map(is).collect()
-        }
-        Some(Column::Fixed(_)) => vec![value.clone()],
-        _ => {
-            // Floats tie around 2⁶³ and 10¹⁹. Of integers of one length, the texts are in order.
-            let has_digits = |count| {
-                let digits = Pattern::Regex(format!("^[0-9]{{{count}}}$"));
-                Scalar::Test(Predicate::Matches(value.clone(), digits).into())
-            };
-            let is_integer = Predicate::Exists(Scalar::Integer(of()));
-            let is_too_large = Predicate::all([
-                Predicate::NotTrue(is_integer.into()),
-                Predicate::Matches(value.clone(), Pattern::Regex("^[0-9]{19,}$".into())),
-            ]);
-            vec![
-                Scalar::Number(of()),
-                Scalar::Test(is_too_large.into()),
-                has_digits(20),
-                Scalar::Integer(of()),
-                stated_nanoseconds(value.clone()),
-                value.clone(),
-            ]
-        }
+fn looks_for_an_id(query: &Query) -> bool {
+    match query {
+        Query::All(parts) | Query::Any(parts) => parts.iter().any(looks_for_an_id),
+        Query::Related(_, spans) => looks_for_an_id(spans),
+        Query::Not(_) => false,
+        Query::Term(term) => match term.field.as_deref() {
+            Some("service" | "host") => false,
+            Some("trace_id" | "span_id" | "parent_span_id") => term.value != "*",
+            _ => looks_like_id(&term.value),
+        },
     }
 }

@@ -15,7 +15,7 @@ mod sql;
 use std::{cmp::Ordering, collections::BTreeMap};
 
 use itertools::Itertools;
-use stratum_model::{Level, Nanos, SECOND, Signal};
+use stratum_model::{Nanos, SECOND, Signal};
 use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 
 pub use self::columns::Role;
@@ -26,8 +26,9 @@ use self::{
 };
 use crate::{
     compile::Compiler,
-    field::{Names, is_level},
+    field::{Field, Names},
     mistake::{Mistake, Result},
+    order::SortForm,
     quantity::{self, Number},
     syntax::{Call, Measurement, Name, Step, StepKind},
     time::Steps,
@@ -217,24 +218,53 @@ impl Stats {
         (may_cut && order.iter().all(|it| self.is_count(it.column))).then_some((order, limit))
     }
 
+    /// How a key that is text is sorted. Their only column stands for it.
+    fn forms_of(&self, key: SortKey) -> Option<Vec<SortForm>> {
+        let text = self.texts.get(key.column)?.as_ref()?.stand_in();
+        Some(SortForm::all_of(
+            text.into(),
+            self.units[key.column],
+            key.descending,
+        ))
+    }
+
+    /// By its place in the scan's answer, those forms of each such key that a step sorts by.
+    pub fn sorted_forms(&self) -> BTreeMap<usize, Vec<Scalar>> {
+        let keys = self.steps.iter().flat_map(|step| match step {
+            GroupStep::Sort(keys) => &keys[..],
+            _ => &[],
+        });
+        let forms = keys.filter_map(|&key| Some((key.column, self.forms_of(key)?.into_iter())));
+        forms
+            .map(|(column, all)| (column, all.map(|it| it.value).collect()))
+            .collect()
+    }
+
     /// The groups that are left after the steps, in their order. `columns` are the scan's answer,
-    /// and `verdicts` say which of its rows pass each of the [`Self::text_tests`].
-    pub fn finish(&self, columns: &[Vec<Cell>], verdicts: &[Vec<bool>]) -> Vec<usize> {
+    /// `verdicts` say which of its rows pass each of the [`Self::text_tests`], and `forms` are the values
+    /// of the [`Self::sorted_forms`].
+    pub fn finish(
+        &self,
+        columns: &[Vec<Cell>],
+        verdicts: &[Vec<bool>],
+        forms: &BTreeMap<usize, Vec<Vec<Cell>>>,
+    ) -> Vec<usize> {
         let mut rows = (0..columns[0].len()).collect_vec();
         let sort = |rows: &mut Vec<usize>, order: &[SortKey]| {
+            let by = Vec::from_iter(order.iter().flat_map(|&key| {
+                match self.forms_of(key) {
+                    Some(all) => forms[&key.column]
+                        .iter()
+                        .zip(all.iter().map(|it| it.descending))
+                        .collect(),
+                    None => vec![(&columns[key.column], key.descending)],
+                }
+            }));
             rows.sort_by(|&a, &b| {
-                let by = |key: &SortKey| {
-                    let [a, b] = [a, b].map(|row| &columns[key.column][row]);
-                    match self.is_level(key.column) {
-                        true => a.severity().order(&b.severity(), key.descending),
-                        false => a.order(b, key.descending),
-                    }
-                };
-                order
+                let mut each = by
                     .iter()
-                    .map(by)
-                    .find(|it| it.is_ne())
-                    .unwrap_or(Ordering::Equal)
+                    .map(|(it, descending)| it[a].order(&it[b], *descending));
+                each.find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
             });
         };
         // Ties are in the order in which a scan with a limit breaks them.
@@ -250,10 +280,6 @@ impl Stats {
             }
         }
         rows
-    }
-
-    fn is_level(&self, column: usize) -> bool {
-        matches!(self.keys.get(column), Some(Key::Value(value)) if is_level(value))
     }
 
     /// A scan sorts only these as the steps do. It puts NULL first in a descending order, and texts in
@@ -355,6 +381,11 @@ fn measure(names: &Names, call: &Call) -> Result<Measure> {
             .ok_or_else(needs_field);
     };
     let is_time = value.is(Fixed::Time);
+    let observed_time = Field::Either(Signal::Logs, Fixed::ObservedTime.name());
+    let is_observed = call
+        .argument
+        .iter()
+        .any(|it| names.field(&it.text) == observed_time);
     let float = match value.is(Fixed::Duration) {
         true => Scalar::Float(value.clone().into()),
         false => Scalar::Number(value.clone().into()),
@@ -367,6 +398,8 @@ fn measure(names: &Names, call: &Call) -> Result<Measure> {
     Ok(match function {
         "count" => Measure::Count(value),
         "distinct" => Measure::CountDistinct(value),
+        "min" if is_observed => Measure::Min(Fixed::ObservedTime.into()),
+        "max" if is_observed => Measure::Max(Fixed::ObservedTime.into()),
         "min" => Measure::Min(number),
         "max" => Measure::Max(number),
         _ if is_time => return Err(wrong("a time has only a count, a min and a max")),
@@ -387,12 +420,6 @@ impl Cell<'_> {
         }
     }
 
-    /// Of a level.
-    fn severity(&self) -> Self {
-        let level = Level::from_text(self.as_stored().2);
-        level.map_or(Self::Null, |it| Self::Integer(it as i64))
-    }
-
     /// Of a key: texts by their bytes, and NULL last.
     fn as_stored(&self) -> (bool, i64, &str) {
         match *self {
@@ -402,23 +429,13 @@ impl Cell<'_> {
         }
     }
 
-    /// Numbers, even in a text, then lengths of time, then other texts. NULL is last in either direction.
-    fn order(&self, other: &Self, descending: bool) -> Ordering {
+    /// As SQL has it, with NULL last in either direction.
+    fn order(&self, other: &Cell, descending: bool) -> Ordering {
         let by_value = match (self, other) {
-            (Self::Null, _) | (_, Self::Null) => {
-                return (*self == Self::Null).cmp(&(*other == Self::Null));
-            }
-            (Self::Integer(a), Self::Integer(b)) => a.cmp(b),
-            _ => match (self.number(), other.number(), self, other) {
-                (Some(a), Some(b), ..) => a.order(b).then(self.as_stored().cmp(&other.as_stored())),
-                (None, None, Self::Text(a), Self::Text(b)) => {
-                    let [a, b] = [a, b].map(|text| {
-                        let nanos = quantity::duration(text);
-                        (nanos.is_none(), nanos, text)
-                    });
-                    a.cmp(&b)
-                }
-                (a, b, ..) => a.is_none().cmp(&b.is_none()),
+            (Cell::Text(a), Cell::Text(b)) => a.cmp(b),
+            _ => match (self.number(), other.number()) {
+                (Some(a), Some(b)) => a.order(b),
+                (a, b) => return a.is_none().cmp(&b.is_none()),
             },
         };
         if descending {

@@ -157,7 +157,7 @@ fn steps_fold_into_one_scan() {
     );
     check(
         r#"| parse "a.* *" as x, y | where x:b | stats distinct(y)"#,
-        r"SELECT count(DISTINCT regexp_match(name, '(?-s)a\..*? (.*)')[1]) FROM spans WHERE regexp_match(name, '(?-s)a\.(.*?) .*')[1] = 'b' LIMIT 100001",
+        r"SELECT count(DISTINCT regexp_match(name, '(?-s)a\..*? ((?:.*[^\r\n])?)')[1]) FROM spans WHERE regexp_match(name, '(?-s)a\.(.*?) (?:.*[^\r\n])?')[1] = 'b' LIMIT 100001",
     );
     check(
         r"| parse /(a)(?<x>b(?P<y>c))/ | stats count by x",
@@ -597,7 +597,7 @@ proptest! {
         static LITERAL: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| Regex::new("'[^']*'").unwrap());
         const OUR_WORDS: &str = "SELECT FROM WHERE GROUP ORDER BY DESC LIMIT AND OR IS NOT NULL TRUE IN LIKE ILIKE CAST \
             TRY_CAST AS DOUBLE BIGINT VARCHAR true false count coalesce as_number exceptions events values_text nanoseconds_text log_pattern \
-            has_member member_text in_subnet level_name flags event_name status_message scope_attributes links \
+            has_member member_text union in_subnet level_name flags event_name status_message scope_attributes links \
             json_field logfmt_field regexp_match has_token regexp_like logs spans attributes resource \
             service host level body name kind status duration_ns trace_id span_id parent_span_id";
         match Search::compile(if is_logs { Logs } else { Spans }, &query) {
@@ -682,4 +682,23 @@ fn a_conditional_count_is_the_plain_count_of_a_narrower_search() {
         counted.limited_to(crate::GROUPS_MAX + 1),
         plain.groups(plain.stats().unwrap(), times, steps)
     );
+}
+
+#[test]
+fn an_id_is_named_in_any_field_or_relation() {
+    let names_an_id = |query| Search::compile(Logs, query).unwrap().names_an_id();
+    for query in [
+        "pay_8f3a77c1",
+        "service:pay order:pay_8f3a77c1",
+        "order=pay_8f3a77c1",
+        "*:pay_8f3a77c1",
+        "in_trace:(order:pay_8f3a77c1)",
+        "span_id:2a",
+        "| parse json | where order:pay_8f3a77c1",
+    ] {
+        assert!(names_an_id(query), "{query}");
+    }
+    for query in ["", "timeout code:503", "-order:pay_8f3a77c1", "trace_id:*"] {
+        assert!(!names_an_id(query), "{query}");
+    }
 }

@@ -34,7 +34,8 @@ use super::{
 };
 use crate::{Queries, access::policy::Delivery, failure::Failure, reply_budget::JsonReply, sql};
 
-/// Of the SQL that an answer shows. A relation appears in it as the list of its traces.
+/// Up to this length, the SQL that an answer shows has a relation as the list of its ids, which the index
+/// can look up. Beyond it, as a subquery.
 const SQL_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Serialize, JsonSchema)]
@@ -51,6 +52,9 @@ pub struct SearchReply<T> {
     stats: RunStats,
     from: Option<String>,
     to: Option<String>,
+    /// Only if rounding has ended the range before now, and so left out the newest records.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ends_early: Option<bool>,
     /// Only if the query has `in_trace:` or `under:`. They saw no span that starts outside these times.
     #[serde(skip_serializing_if = "Option::is_none")]
     related: Option<Related>,
@@ -117,6 +121,7 @@ pub struct SearchContext {
     pub times: TimeRange,
     /// The request allowed round bounds, and `times` has them.
     pub is_rounded: bool,
+    ends_early: bool,
     /// Set by the first scan, if not before.
     pub snapshot: Option<SnapshotNumber>,
     /// Leaves out the rows that were stored by this version.
@@ -147,6 +152,7 @@ pub struct Start {
     pub search: Search,
     pub times: TimeRange,
     pub is_rounded: bool,
+    pub ends_early: bool,
     pub snapshot: Option<SnapshotNumber>,
     pub allow_partial: bool,
     pub deadline: Instant,
@@ -164,6 +170,7 @@ impl SearchContext {
             search: start.search,
             times: start.times,
             is_rounded: start.is_rounded,
+            ends_early: start.ends_early,
             snapshot: start.snapshot,
             arrived_after: None,
             is_preliminary: false,
@@ -457,12 +464,15 @@ impl SearchContext {
     }
 
     pub fn respond(&self, particulars: impl Serialize) -> Result<JsonReply, Failure> {
-        let short =
-            |sql: String| match sql.len() > SQL_BYTES_MAX || self.search.unresolved().is_some() {
-                true => "/* This search's relations concern too many traces to list. */".to_owned(),
-                false => sql,
-            };
-        let sql = self.search.sql(self.times, self.steps(TIME_STEPS_MAX));
+        let short = |show: &dyn Fn(&Search) -> String| {
+            let listed = self
+                .search
+                .unresolved()
+                .is_none()
+                .then(|| show(&self.search));
+            let listed = listed.filter(|it| it.len() <= SQL_BYTES_MAX);
+            listed.unwrap_or_else(|| self.search.with_subqueries(self.reach, show))
+        };
         self.queries.replies.write(&SearchReply {
             particulars,
             snapshot: self.snapshot,
@@ -475,12 +485,13 @@ impl SearchContext {
             },
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
             to: self.times.max.checked_add(1).map(format_time),
+            ends_early: self.ends_early.then_some(true),
             related: self.search.has_relations().then(|| Related {
                 from: format_time(self.reach.min.max(0)),
                 to: self.reach.max.checked_add(1).map(format_time),
             }),
-            predicate: short(self.search.predicate().to_string()),
-            sql: short(sql),
+            predicate: short(&|it| it.predicate().to_string()),
+            sql: short(&|it| it.sql(self.times, self.steps(TIME_STEPS_MAX))),
             trace_id: self.search.trace_id().map(|id| id.to_string()),
         })
     }

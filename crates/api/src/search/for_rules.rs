@@ -6,7 +6,7 @@ use stratum_search::Cell;
 
 use super::{
     context::{SearchContext, on_own_thread},
-    table::{all_cells, measured},
+    table::{all_cells, kept_groups, measured},
 };
 use crate::failure::Failure;
 
@@ -37,7 +37,7 @@ pub async fn table_for_rules(
         let verdicts = verdicts.collect::<Result<Vec<_>, _>>()?;
         stats.check_lists(&verdicts)?;
         let (cells, keys) = (all_cells(&columns), stats.key_names());
-        let kept = stats.finish(&cells, &verdicts);
+        let kept = kept_groups(&stats, &columns, &verdicts, &until)?;
         let mut is_kept = vec![false; batch.num_rows()];
         kept.iter().for_each(|&row| is_kept[row] = true);
         let kept_without_rows = stats.kept_without_rows(&cells, &verdicts, &is_kept);

@@ -3,7 +3,8 @@
 //! 1. Find the traces that have a matching span, starting from the rarer side. The first try reads
 //!    the matching spans, and gives up at [`FEW_ROWS`]. The second reads the rows that the rest of
 //!    the search matches, gives up likewise, and looks for matching spans in their traces alone.
-//! 2. For `under:`, read the shapes of those traces, and walk down from the matching spans.
+//! 2. For `under:`, read the shapes of those traces, and walk down from the matching spans. If the first
+//!    try finds too many below them, the second is made as well.
 //! 3. If both sides are large, do that for one piece of the range after another. A piece ends where
 //!    the rest of the search has matched as many rows as a list may have. The pieces' partial results
 //!    add up to the answer, so it is progressive, and a page of rows stops at the first few.
@@ -22,10 +23,10 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use stratum_model::{MINUTE, Nanos, Signal, TimeRange};
+use stratum_model::{MINUTE, Nanos, Signal, SpanKind, TimeRange};
 use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 use stratum_query::{QueryError, Scanner};
-use stratum_search::{Link, Relation, RelationKind, Search, in_traces, under};
+use stratum_search::{Link, Relation, RelationKind, Search, Under, in_traces};
 
 /// How far outside the searched range the other spans of a row's trace are looked for.
 const REACH: Nanos = 15 * MINUTE;
@@ -133,15 +134,7 @@ impl Piece {
     /// Whether all could be resolved.
     async fn resolve_within(&mut self, scans: &mut impl Scans, budget: Budget) -> Result<bool> {
         while let Some(relation) = self.search.unresolved().cloned() {
-            let answer = match self.traces_with(scans, &relation.filter, budget).await? {
-                Some(traces)
-                    if relation.kind == RelationKind::Under && traces != Predicate::FALSE =>
-                {
-                    self.below(scans, relation, traces).await?
-                }
-                traces => traces,
-            };
-            match answer {
+            match self.answer(scans, &relation, budget).await? {
                 Some(answer) => self.search.resolve(answer),
                 None => return Ok(false),
             }
@@ -153,27 +146,53 @@ impl Piece {
         ScanRequest::new(Signal::Spans, self.reach, predicate, output)
     }
 
-    /// It may leave out the traces in which the search can match nothing.
-    async fn traces_with(
+    /// Passes the rows of which the relation holds. It may leave out those that the search cannot match.
+    async fn answer(
         &mut self,
         scans: &mut impl Scans,
-        filter: &Predicate,
+        relation: &Relation,
+        budget: Budget,
+    ) -> Result<Option<Predicate>> {
+        let matching = self.spans(
+            relation.filter.clone(),
+            Output::Rows(vec![Fixed::TraceId.into()]),
+        );
+        let spans = scans.scan(matching.limited_to(budget.rows + 1)).await?;
+        // Few spans may still have too many below them.
+        if spans.num_rows() <= budget.rows
+            && let Some(answer) = self
+                .within(scans, relation, traces_of(&spans), None)
+                .await?
+        {
+            return Ok(Some(answer));
+        }
+        let Some(rows) = self.own_rows(scans, budget).await? else {
+            return Ok(None);
+        };
+        let output = Output::Groups {
+            keys: vec![Fixed::TraceId.into()],
+            measures: vec![Measure::CountRows],
+        };
+        let among = Predicate::all([relation.filter.clone(), traces_of(&rows)]);
+        let traces = traces_of(&scans.scan(self.spans(among, output)).await?);
+        self.within(scans, relation, traces, Some(&rows)).await
+    }
+
+    /// All of [`Self::first_rows`], once the piece is cut down to as many as the budget allows.
+    async fn own_rows(
+        &mut self,
+        scans: &mut impl Scans,
         Budget {
             mut rows,
             keeps_newest,
         }: Budget,
-    ) -> Result<Option<Predicate>> {
-        let among = loop {
-            let matching = self.spans(filter.clone(), Output::Rows(vec![Fixed::TraceId.into()]));
-            let spans = scans.scan(matching.limited_to(rows + 1)).await?;
-            if spans.num_rows() <= rows {
-                return Ok(Some(traces_of(&spans)));
-            }
+    ) -> Result<Option<RecordBatch>> {
+        loop {
             let others = self.first_rows(keeps_newest != Some(false));
             let others = scans.scan(others.limited_to(rows + 1)).await?;
             let times = others.column(1).as_primitive::<TimestampNanosecondType>();
             let Some(&beyond) = times.values().get(rows) else {
-                break traces_of(&others);
+                return Ok(Some(others));
             };
             let Some(keeps_newest) = keeps_newest else {
                 return Ok(None);
@@ -182,23 +201,21 @@ impl Piece {
             let kept = self.times.without(TimeRange::at(beyond))[usize::from(keeps_newest)];
             if !kept.is_empty() {
                 self.times = kept;
-                break traces_of(&others);
+                return Ok(Some(others));
             } else if rows >= IDS_MAX {
                 return Err(too_many());
             }
             rows = IDS_MAX;
-        };
-        let output = Output::Groups {
-            keys: vec![Fixed::TraceId.into()],
-            measures: vec![Measure::CountRows],
-        };
-        let request = self.spans(Predicate::all([filter.clone(), among]), output);
-        Ok(Some(traces_of(&scans.scan(request).await?)))
+        }
     }
 
-    /// The trace and the time of each row that the search may match, by time.
+    /// The trace, the time and the span of each row that the search may match, by time.
     fn first_rows(&self, descending: bool) -> ScanRequest {
-        let columns = Output::Rows(vec![Fixed::TraceId.into(), Fixed::Time.into()]);
+        let columns = Output::Rows(
+            [Fixed::TraceId, Fixed::Time, Fixed::SpanId]
+                .map(Scalar::from)
+                .into(),
+        );
         let mut rows = self.search.request(self.times, columns);
         rows.predicate = Predicate::all([rows.predicate, Predicate::Exists(Fixed::TraceId.into())]);
         rows.ordered_by([SortKey {
@@ -207,31 +224,50 @@ impl Piece {
         }])
     }
 
-    async fn below(
+    /// The answer, given the `traces` that have a matching span. If it has too many spans, only those of the
+    /// search's `own_rows` are kept. `None` if it is too large all the same.
+    async fn within(
         &self,
         scans: &mut impl Scans,
-        relation: Relation,
+        relation: &Relation,
         traces: Predicate,
+        own_rows: Option<&RecordBatch>,
     ) -> Result<Option<Predicate>> {
-        let ids = [Fixed::TraceId, Fixed::SpanId, Fixed::ParentSpanId].map(Scalar::from);
-        let columns = ids
+        use Fixed::{Kind, ParentSpanId, Service, SpanId, TraceId};
+        if relation.kind == RelationKind::InTrace || traces == Predicate::FALSE {
+            return Ok(Some(traces));
+        }
+        let columns = [TraceId, SpanId, ParentSpanId, Kind, Service].map(Scalar::from);
+        let columns = columns
             .into_iter()
-            .chain([Scalar::Test(relation.filter.into())]);
+            .chain([Scalar::Test(relation.filter.clone().into())]);
         let request = self.spans(traces, Output::Rows(columns.collect()));
         let spans = scans.scan(request.limited_to(SPANS_MAX + 1)).await?;
         if spans.num_rows() > SPANS_MAX {
             return Ok(None);
         }
-        let [traces, ids, parents] = [0, 1, 2].map(|column| spans.column(column).as_string_view());
+        let [traces, ids, parents, kinds, services] =
+            std::array::from_fn(|column| spans.column(column).as_string_view());
         let link = |(row, matches): (usize, Option<bool>)| Link {
             trace_id: traces.value(row),
             span_id: ids.value(row),
             parent_span_id: parents.is_valid(row).then(|| parents.value(row)),
+            kind: SpanKind::from_name(kinds.value(row)).unwrap_or_default(),
+            service: services.value(row),
             matches: matches == Some(true),
         };
-        let matches = spans.column(3).as_boolean();
+        let matches = spans.column(5).as_boolean();
         let links: Vec<_> = matches.iter().enumerate().map(link).collect();
-        Ok(under(&links, relation.tests == Signal::Logs, IDS_MAX))
+        let mut under = Under::new(&links, relation.tests);
+        if under.spans.len() > IDS_MAX {
+            let Some(rows) = own_rows else {
+                return Ok(None);
+            };
+            let [traces, ids] = [0, 2].map(|column| rows.column(column).as_string_view());
+            let own = traces.iter().zip(ids).filter_map(|it| it.0.zip(it.1));
+            under.spans = own.filter(|it| under.spans.contains(it)).collect();
+        }
+        Ok(Some(under.predicate()))
     }
 }
 

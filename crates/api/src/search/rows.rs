@@ -82,6 +82,10 @@ impl Route for PageRequest {
     const EXAMPLE: &str = r#"{"query": "timeout", "limit": 20}"#;
     const RESOLVES_ITSELF: bool = true;
 
+    fn carries_on(&self) -> bool {
+        self.cursor.is_some()
+    }
+
     async fn answer(self, mut context: SearchContext) -> Result<JsonReply, Failure> {
         let (cursor, mut history) = history::read_cursor(self.cursor.as_deref())?;
         if context.search.stats().is_some() {

@@ -11,7 +11,6 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use stratum_catalog::Catalog;
 use stratum_model::{HOUR, Signal, SnapshotNumber, Tenant, TimeRange};
-use stratum_plan::Condition;
 use stratum_query::{Engine, QueryError, Watch};
 use stratum_search::{
     Mistake, Search, WholeLine, ending_early, is_round, parse_time, round_outward,
@@ -98,10 +97,12 @@ pub async fn run_with<
         async move |queries| {
             let (search, line) = request.compile()?;
             let started = Instant::now();
-            let (now, times, stale) = request
+            let (now, asked, stale) = request
                 .range(&search, &queries.engine, &catalog, &queries.tenant)
                 .await?;
+            let times = request.rounded(asked, now, &search, &queries.engine, &queries.tenant);
             let start = Start {
+                ends_early: times.max < asked.max.min(now.time - 1),
                 search,
                 times,
                 is_rounded: request.round == Some(true),
@@ -202,20 +203,32 @@ impl<T: Route> Request<T> {
         } else {
             (end - HOUR, false)
         };
-        let mut times = read_range(&self.from, &self.to, TimeRange::since(from.max(0)), now)?;
-        if self.round == Some(true) && !(self.snapshot.is_some() && is_round(times)) {
-            // Whoever pastes an id may have just seen it, and the index finds it at any age.
-            let may_end_early = end == now.end
-                && self.snapshot.is_none()
-                && !Condition::of(search.predicate()).names_ids();
-            let cheap = engine.cheap_end(tenant, search.signal(), now.time);
-            let cheap = watch.map_or(cheap, |watch| watch.end(cheap));
-            times = round_outward(ending_now_unless_told(times, now));
-            if let Some(cheap) = cheap.filter(|_| may_end_early) {
-                times = ending_early(times, cheap);
-            }
-        }
+        let times = read_range(&self.from, &self.to, TimeRange::since(from.max(0)), now)?;
         Ok((now, times, stale))
+    }
+
+    /// The times that were `asked` for, with round bounds if it allows those.
+    fn rounded(
+        &self,
+        asked: TimeRange,
+        now: Now,
+        search: &Search,
+        engine: &Engine,
+        tenant: &Tenant,
+    ) -> TimeRange {
+        if self.round != Some(true) || self.snapshot.is_some() && is_round(asked) {
+            return asked;
+        }
+        let end = self.to.as_ref().and_then(|to| parse_time(to, now.time));
+        // Whoever pastes an id may have just seen it, and the index finds it at any age.
+        let may_end_early =
+            end.unwrap_or(now.time) == now.end && self.snapshot.is_none() && !search.names_an_id();
+        let cheap = engine.cheap_end(tenant, search.signal(), now.time);
+        let cheap = self.watch.as_ref().map_or(cheap, |watch| watch.end(cheap));
+        let times = round_outward(ending_now_unless_told(asked, now));
+        cheap
+            .filter(|_| may_end_early)
+            .map_or(times, |it| ending_early(times, it))
     }
 }
 

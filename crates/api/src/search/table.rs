@@ -12,7 +12,8 @@ use arrow::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use stratum_query::{Interrupt, SCAN_ADVICE, SUM_OVERFLOW, passing};
+use stratum_plan::Scalar;
+use stratum_query::{Interrupt, SCAN_ADVICE, SUM_OVERFLOW, evaluate_alone, passing};
 use stratum_search::{Cell, GROUPS_MAX, Order, Role, Search, Stats, TIME_STEPS_MAX};
 
 use super::{
@@ -149,14 +150,36 @@ async fn groups(
         if is_final {
             steps.check_lists(&verdicts)?;
         }
-        let columns = all_cells(&columns);
-        let rows = steps.finish(&columns, &verdicts);
-        Ok((steps.skipped(&columns, &rows), rows))
+        let rows = kept_groups(&steps, &columns, &verdicts, &until)?;
+        Ok((steps.skipped(&all_cells(&columns), &rows), rows))
     };
     let (skipped, rows) = on_own_thread(finish).await??;
     let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
     let table = take_record_batch(&table, &rows).map_err(unreadable)?;
     Ok((shown(&table, stats.columns())?, skipped))
+}
+
+/// What [`Stats::finish`] gives, once the forms that it sorts by are evaluated.
+pub(super) fn kept_groups(
+    stats: &Stats,
+    columns: &[ArrayRef],
+    verdicts: &[Vec<bool>],
+    until: &Interrupt,
+) -> Result<Vec<usize>, Failure> {
+    let of_key = |(column, forms): (usize, Vec<Scalar>)| {
+        let values = |form| match evaluate_alone(form, &columns[column], until)? {
+            truths if truths.as_boolean_opt().is_some() => cast_to(&truths, DataType::Int64),
+            others => Ok(others),
+        };
+        Ok((
+            column,
+            forms.iter().map(values).collect::<Result<_, Failure>>()?,
+        ))
+    };
+    let forms = stats.sorted_forms().into_iter().map(of_key);
+    let forms: Vec<(_, Vec<_>)> = forms.collect::<Result<_, Failure>>()?;
+    let forms = forms.iter().map(|(column, all)| (*column, all_cells(all)));
+    Ok(stats.finish(&all_cells(columns), verdicts, &forms.collect()))
 }
 
 /// The step for a second scan, if a measure is to take durations. `columns` are those of the first.

@@ -6,8 +6,8 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use stratum_model::{Signal, StoredSpan, TimeRange, TraceId, Value, attribute};
 use stratum_plan::{
-    AttributeMap, Comparison, Fixed, MemberTest, Members, Output, Predicate, Scalar, ScanRequest,
-    SortKey,
+    AttributeMap, Comparison, Fixed, MemberTest, Members, Output, Pattern, Predicate, Scalar,
+    ScanRequest, SortKey, like, members_of_value,
 };
 use stratum_scan::Result;
 
@@ -172,5 +172,25 @@ fn has_tag((key, value): &(String, String)) -> Predicate {
     let of_events = (texts.clone()).map(|text| in_event(&format!("attributes.{key}"), text));
     let of_maps = texts.cartesian_product([AttributeMap::Attributes, AttributeMap::Resource]);
     let of_maps = of_maps.map(|(text, map)| Predicate::equals(Scalar::attribute(map, key), text));
-    Predicate::any(of_field.into_iter().chain(of_maps).chain(of_events))
+    let of_lists = (value.starts_with('[') && !members_of_value(value, "").is_empty())
+        .then(|| has_list_in_event(key, value));
+    Predicate::any(
+        of_field
+            .into_iter()
+            .chain(of_maps)
+            .chain(of_events)
+            .chain(of_lists),
+    )
+}
+
+/// A list is shown as the JSON that the column has, and is no member of itself.
+fn has_list_in_event(key: &str, list: &str) -> Predicate {
+    let in_brackets = Value::Array(vec![key.into()]).to_text();
+    let entry = format!("{}:{list}", &in_brackets[1..in_brackets.len() - 1]);
+    let members = Members::new(Fixed::Events.into(), &format!("attributes.{key}"));
+    let before = |end| Pattern::Like(like(["", &format!("{entry}{end}"), ""]));
+    Predicate::all([
+        Predicate::any([',', '}'].map(|end| Predicate::Matches(Fixed::Events.into(), before(end)))),
+        Predicate::HasMember(members, MemberTest::Exists),
+    ])
 }

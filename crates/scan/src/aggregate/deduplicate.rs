@@ -14,7 +14,10 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array},
+    array::{
+        Array, ArrayRef, AsArray, Int64Array, ListArray, RecordBatch, UInt32Array, new_null_array,
+    },
+    buffer::OffsetBuffer,
     compute::{cast, is_not_null, take},
     datatypes::{DataType, Field, SchemaRef},
 };
@@ -150,10 +153,16 @@ impl Layout {
 
 /// A column of states that add nothing to their groups.
 pub(super) fn empty_states(field: &Field, count: usize) -> ArrayRef {
-    match field.is_nullable() {
-        true => new_null_array(field.data_type(), count),
-        // Only a count is never NULL.
-        false => zeros(count),
+    match field.data_type() {
+        other if field.is_nullable() => new_null_array(other, count),
+        DataType::Int64 => zeros(count),
+        DataType::List(item) => Arc::new(ListArray::new(
+            item.clone(),
+            OffsetBuffer::new_zeroed(count),
+            new_null_array(item.data_type(), 0),
+            None,
+        )),
+        other => unreachable!("only counts and lists of values are never NULL, not {other}"),
     }
 }
 
@@ -163,10 +172,7 @@ fn zeros(count: usize) -> ArrayRef {
 
 #[cfg(test)]
 mod tests {
-    use arrow::{
-        array::{ListArray, StringViewArray},
-        datatypes::Int64Type,
-    };
+    use arrow::{array::StringViewArray, datatypes::Int64Type};
 
     use super::*;
     use crate::bytes_of;

@@ -53,4 +53,4 @@ pub use self::{
 
 /// Nodes work on one query together only if they agree in this. Raise it when a partial state
 /// changes, or what a function of SQL gives.
-pub const STATES_VERSION: u32 = 5;
+pub const STATES_VERSION: u32 = 6;

@@ -2,20 +2,17 @@
 
 use itertools::Itertools;
 use stratum_model::{Level, Signal, SpanKind, SpanStatus, UNKNOWN_SERVICE};
-use stratum_plan::{Fixed, Literal, MemberTest, Pattern, Predicate, SERVICE_BYTES_MAX, Scalar};
+use stratum_plan::{Fixed, MemberTest, Pattern, Predicate, SERVICE_BYTES_MAX, Scalar, like};
 
 use super::{
+    bounds::{self, NO_BOUND},
     lists,
-    text::{
-        NO_BOUND, has_pattern, has_text, has_wildcard, is_of_pattern, is_only_wildcard, like,
-        text_pattern,
-    },
+    text::{has_pattern, has_text, has_wildcard, is_of_pattern, is_only_wildcard, text_pattern},
 };
 use crate::{
     field::{Field, Formats, Names, Prefix, minor_column, text_column, whole_service_name},
     mistake::{Mistake, Result},
-    pasted,
-    quantity::{self, Number},
+    pasted, quantity,
     syntax::{Comparison, Form, Term},
     time::parse_date,
 };
@@ -48,19 +45,13 @@ pub(super) fn field_or_text(names: &Names, name: &str, term: &Term) -> Result<Pr
     Ok(Predicate::any([as_field].into_iter().chain(as_text)))
 }
 
-fn in_any_place(field: Field, test: impl Fn(Scalar) -> Predicate) -> Predicate {
-    Predicate::any(field.places().into_iter().map(test))
-}
-
 /// The test of the field's `own` values, or that of its members.
-fn or_member(field: Field, own: Predicate, test: MemberTest) -> Predicate {
-    let members = field.members().into_iter();
-    let members = members.map(|members| Predicate::HasMember(members, test.clone()));
-    Predicate::any([own].into_iter().chain(members))
+pub(super) fn or_member(field: Field, own: Predicate, test: MemberTest) -> Predicate {
+    Predicate::any([own, field.any_member(&test)])
 }
 
 fn matches(field: Field, pattern: Pattern) -> Predicate {
-    let own = in_any_place(field, |place| {
+    let own = field.any_place(&|place| {
         let value = field.stored_in(place).into_iter().exactly_one();
         let value = value.unwrap_or_else(|all| Scalar::Coalesce(all.collect()));
         Predicate::Matches(value, pattern.clone())
@@ -75,7 +66,7 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
     match field {
         _ if is_match && is_only_wildcard(term) => Ok(or_member(
             field,
-            in_any_place(field, Predicate::Exists),
+            field.any_place(&Predicate::Exists),
             MemberTest::Exists,
         )),
         Field::Shadowed(column, key, formats) => shadowed(column, key, formats, term),
@@ -111,8 +102,9 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
         Field::Pattern(column) if is_match && !is_pattern => Ok(has_pattern(column, &term.value)),
         Field::Anywhere(Prefix::None, "pattern", formats) if is_match && !is_pattern => {
             let column = text_column(formats.signal);
-            let as_key = in_any_place(field, |place| Predicate::equals(place, &*term.value));
-            Ok(Predicate::any([as_key, has_pattern(column, &term.value)]))
+            let as_key = field.any_place(&|place| Predicate::equals(place, &*term.value));
+            let as_pattern = field.unless_hidden(|_| has_pattern(column, &term.value));
+            Ok(Predicate::any([as_key].into_iter().chain(as_pattern)))
         }
         Field::Masked(column) if is_match && !is_pattern => {
             Ok(is_of_pattern(column.into(), &term.value))
@@ -146,19 +138,20 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
                 format!("{:0>digits$}", term.value.to_ascii_lowercase()),
             ))
         }
-        _ if !is_match => {
-            (ordered(field, term).or_else(|| at_time(field, term))).ok_or_else(|| wrong(NO_BOUND))
-        }
+        _ if !is_match => (bounds::of_field(field, &[term]).or_else(|| at_time(field, term)))
+            .ok_or_else(|| wrong(NO_BOUND)),
         _ if term.form == Form::Regex => Ok(matches(field, Pattern::Regex(term.value.clone()))),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
         _ => {
-            let as_text = in_any_place(field, |place| has_value(field, place, &term.value));
+            let as_text = field.any_place(&|place| has_value(field, place, &term.value));
             let is_length = quantity::unit_of(field.key()).is_some() || field.key() == "duration";
-            let as_length = lasting(field, term).filter(|_| is_length && term.form == Form::Word);
+            let as_length = bounds::of_field(field, &[term]).filter(|_| {
+                is_length && term.form == Form::Word && quantity::duration(&term.value).is_some()
+            });
             let as_text = or_member(field, as_text, MemberTest::Equals(term.value.clone()));
             let as_subnet = term.subnet().map(|subnet| matches(field, subnet));
             // Several members are shown as one list, which must find their rows.
-            let is_list = term.value.starts_with('[') && !field.members().is_empty();
+            let is_list = term.value.starts_with('[') && field.may_be_list();
             let as_list = is_list.then(|| Predicate::equals(field.value(), &*term.value));
             let as_time = at_time(field, term).filter(|_| field.key() != "time");
             let others = [as_length, as_subnet, as_list, as_time]
@@ -291,101 +284,4 @@ fn one_of(
             Mistake::new(term.at.clone(), message)
         })?;
     Ok(Predicate::equals(column, name))
-}
-
-/// A value that is not a number does not match.
-fn ordered(field: Field, term: &Term) -> Option<Predicate> {
-    match Number::typed(&term.value) {
-        Some(bound) => Some(compared(field, term.comparison, bound)),
-        None => lasting(field, term),
-    }
-}
-
-/// A value may have its unit, as `1.5s` does. Of a bare number only the key can tell it, so
-/// `latency>1s` also looks at `latency_ms` and its like.
-fn lasting(field: Field, term: &Term) -> Option<Predicate> {
-    let nanos = quantity::duration(&term.value)?;
-    let in_unit =
-        |field: Field, unit| compared(field, term.comparison, Number::of_units(nanos, unit));
-    let with_unit = |(name, unit)| {
-        Some(in_unit(
-            field.with_key(&format!("{}_{name}", field.key()))?,
-            unit,
-        ))
-    };
-    let bare = match quantity::unit_of(field.key()) {
-        Some(unit) => vec![in_unit(field, unit)],
-        None => Vec::from_iter(quantity::NAMED_UNITS.into_iter().filter_map(with_unit)),
-    };
-    let stated = in_any_place(field, |place| {
-        let (stated, bound) = (quantity::stated_nanoseconds(place), nanos as f64);
-        Predicate::Compare(stated, term.comparison.typed(), Literal::Float(bound))
-    });
-    let stated = or_member(
-        field,
-        stated,
-        MemberTest::Duration(term.comparison.typed(), nanos),
-    );
-    Some(Predicate::any(bare.into_iter().chain([stated])))
-}
-
-/// Floats compare all but the integers that are near a large bound.
-fn compared(field: Field, comparison: Comparison, bound: Number) -> Predicate {
-    let own = in_any_place(field, |place| {
-        let compare = |value, literal| Predicate::Compare(value, comparison.typed(), literal);
-        let as_float = compare(
-            Scalar::Number(place.clone().into()),
-            Literal::Float(bound.float),
-        );
-        let Some(integer) = bound.large_integer() else {
-            return as_float;
-        };
-        // Each has the values that it is for, and its test of them.
-        let mut cases = Vec::new();
-        match i64::try_from(integer) {
-            Ok(integer) if bound.float < i64::MAX as f64 => {
-                let value = Scalar::Integer(place.into());
-                cases.push([
-                    Predicate::Exists(value.clone()),
-                    compare(value, integer.into()),
-                ]);
-            }
-            // From around 2⁶³ on, integers are in the order of their lengths, and then of their texts.
-            _ if integer > 0 => {
-                let length = integer.ilog10() + 1;
-                let has = |count: u32| {
-                    // Zeros before a number make it no larger.
-                    let digits = match count > length {
-                        true => format!("^[1-9][0-9]{{{length}}}$"),
-                        false => format!("^[0-9]{{{count}}}$"),
-                    };
-                    Predicate::Matches(place.clone(), Pattern::Regex(digits))
-                };
-                cases.push([
-                    has(length),
-                    compare(place.clone(), integer.to_string().into()),
-                ]);
-                for other in [length - 1, length + 1] {
-                    let edge = 10_i128.checked_pow(other.min(length));
-                    if edge.is_some_and(|it| it as f64 == bound.float) {
-                        let holds = comparison.typed().holds(other.cmp(&length));
-                        cases.push([
-                            has(other),
-                            if holds {
-                                Predicate::TRUE
-                            } else {
-                                Predicate::FALSE
-                            },
-                        ]);
-                    }
-                }
-            }
-            _ => return as_float,
-        }
-        let is_exact = Predicate::any(cases.iter().map(|it| it[0].clone()));
-        cases.push([Predicate::NotTrue(is_exact.into()), as_float]);
-        Predicate::any(cases.into_iter().map(Predicate::all))
-    });
-    let bound = (bound.large_integer()).map_or(bound.to_string(), |it| it.to_string());
-    or_member(field, own, MemberTest::Number(comparison.typed(), bound))
 }

@@ -42,6 +42,20 @@ impl Forms {
                 meant: NUMERIC.to_owned(),
             });
         }
+        // As in `eu/us`. A path or a URL has an empty item.
+        let items = Vec::from_iter(value.split(['/', '&']));
+        let is_name = |it: &&str| {
+            !it.is_empty()
+                && it
+                    .chars()
+                    .all(|it| it.is_alphanumeric() || "-_.".contains(it))
+        };
+        if items.len() > 1 && items.iter().all(is_name) {
+            return Some(Self {
+                literal: "[/&]".to_owned(),
+                meant: format!("^({})$", items.into_iter().map(escape).join("|")),
+            });
+        }
         let signs = OPERATORS.find_iter(value);
         let signs = signs.filter_map(|it| it.as_str().chars().next());
         let literal = signs.unique().map(|it| escape(&it.to_string())).join("|");

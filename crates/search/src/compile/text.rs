@@ -1,18 +1,17 @@
 //! Terms that name no field: a word, a phrase or a regular expression, alone or after `*:`.
 
-use itertools::Itertools;
 use stratum_model::{Signal, TraceId, token::Needle};
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
     AttributeMap, Column, EVERY_KEY, Extraction, Fixed, MemberTest, Members, Pattern, Predicate,
-    Scalar, looks_like_id,
+    Scalar, like, looks_like_id,
 };
 
+use super::bounds::{self, NO_BOUND};
 use crate::{
     field::text_column,
     mistake::{Mistake, Result},
     pasted,
-    quantity::{self, Number},
     syntax::{Comparison, Form, Term},
 };
 
@@ -25,17 +24,6 @@ pub(crate) fn bare_trace_id(term: &Term) -> Option<TraceId> {
 fn short_trace_id(term: &Term) -> Option<TraceId> {
     let is_bare = term.form == Form::Word && term.value.len() == 16;
     TraceId::from_hex(&is_bare.then(|| format!("{:0>32}", term.value))?)
-}
-
-/// A pattern for `LIKE` that matches `pieces` in order, with any text between them.
-pub(crate) fn like<'a>(pieces: impl IntoIterator<Item = &'a str>) -> String {
-    let escaped = |piece: &str| {
-        piece
-            .replace('\\', r"\\")
-            .replace('%', r"\%")
-            .replace('_', r"\_")
-    };
-    pieces.into_iter().map(escaped).join("%")
 }
 
 pub(super) fn has_wildcard(term: &Term) -> bool {
@@ -119,8 +107,8 @@ pub(super) fn text_pattern(term: &Term) -> Pattern {
     }
 }
 
-/// `*:term` finds what the term finds alone, and the rows that have it in any one other value.
-pub(super) fn in_any_value(signal: Signal, term: &Term) -> Result<Predicate> {
+/// Where `*:` looks, beside a row's text.
+pub(super) fn every_value(signal: Signal) -> Vec<Members> {
     let mut values = Vec::from(
         [AttributeMap::Attributes, AttributeMap::Resource]
             .map(|map| Members::of_map(map, EVERY_KEY)),
@@ -134,6 +122,12 @@ pub(super) fn in_any_value(signal: Signal, term: &Term) -> Result<Predicate> {
         ];
         values.extend(paths.map(|(column, path)| Members::new(column.into(), path)));
     }
+    values
+}
+
+/// `*:term` finds what the term finds alone, and the rows that have it in any one other value.
+pub(super) fn in_any_value(signal: Signal, term: &Term) -> Result<Predicate> {
+    let values = every_value(signal);
     let in_values = |tests: Vec<MemberTest>| {
         Predicate::any(values.iter().map(|members| {
             Predicate::all(
@@ -142,15 +136,8 @@ pub(super) fn in_any_value(signal: Signal, term: &Term) -> Result<Predicate> {
         }))
     };
     if term.comparison != Comparison::Is {
-        let comparison = term.comparison.typed();
-        let as_number =
-            Number::typed(&term.value).map(|_| MemberTest::Number(comparison, term.value.clone()));
-        let as_duration =
-            quantity::duration(&term.value).map(|it| MemberTest::Duration(comparison, it));
-        let test = as_number
-            .or(as_duration)
-            .ok_or_else(|| Mistake::new(term.at.clone(), NO_BOUND))?;
-        return Ok(in_values(vec![test]));
+        let test = bounds::of_any_value(signal, &[term]);
+        return test.ok_or_else(|| Mistake::new(term.at.clone(), NO_BOUND));
     }
     if is_only_wildcard(term) {
         return Ok(Predicate::TRUE);
@@ -174,6 +161,3 @@ pub(super) fn in_any_value(signal: Signal, term: &Term) -> Result<Predicate> {
         .map(|it| in_values(vec![MemberTest::Matches(it)]));
     Ok(Predicate::any(found.into_iter().chain(as_subnet)))
 }
-
-/// Of a term with `<` or `>`.
-pub(super) const NO_BOUND: &str = "compare with a number, or with a duration such as 200ms";

@@ -1,5 +1,10 @@
 //! Where one text has two readings, and what stands around it must tell which was meant.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
+use regex_syntax::ast;
+
 use super::{Parser, Scope, continues_name, ends_word, starts_name};
 use crate::{
     mistake::{Mistake, Result},
@@ -43,6 +48,7 @@ impl Parser<'_> {
         };
         let before = self.text[..start].last().copied();
         let are_two_terms = match self.ends_in_quoted_term(start) {
+            _ if leaves_its_filter(&pattern, scope) => Some(true),
             true => is_path(pattern.split(char::is_whitespace).next()).then_some(true),
             false => is_two_terms(&pattern, scope.field, before),
         };
@@ -81,6 +87,24 @@ impl Parser<'_> {
             }
         }
     }
+}
+
+/// Whether the text between two slashes runs out of the filter that the first is in: into the measures
+/// of a `stats`, or past the bracket that closes the filter. The second slash may then divide.
+fn leaves_its_filter(between: &str, scope: Scope) -> bool {
+    static MEASURES: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?s)(^|[^\\])\|\s*stats[\s(].*(\w\(|\bcount\s)").expect("it is valid")
+    });
+    let mut depths = between.chars().scan(0, |depth, it| {
+        *depth += i32::from(it == '(') - i32::from(it == ')');
+        Some(*depth)
+    });
+    let mut words = between.split(|it: char| it.is_whitespace() || it == ')');
+    MEASURES.is_match(between)
+        || scope.depth > 0
+            && is_path(words.next())
+            && depths.any(|it| it < 0)
+            && ast::parse::Parser::new().parse(between).is_err()
 }
 
 /// Of what follows a value's first slash: whether nothing in it is special to a regular expression,

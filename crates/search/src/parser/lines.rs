@@ -269,6 +269,8 @@ impl Parser<'_> {
             _ if typed.starts_with('"') => is_plain_name(name),
             Some('=') => ends_clause || LOGGED_KEYS.contains(&name.as_str()),
             Some(':') if ends_clause => true,
+            // As in `{host:a, service:b}`.
+            Some(':') if word.ends_with(['}', ']']) && !word.contains(['{', '[']) => true,
             // Quotes ask for only the field. And a column's filter must go on ruling out files.
             Some(':') if word.is_empty() || word == "*" || name == "*" || is_column(name) => false,
             // As in `SHA256:Kl8k`, `ERROR:root:failed` and `C:\Users`.

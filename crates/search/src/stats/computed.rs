@@ -175,7 +175,7 @@ impl Stats {
             Some(Computed::CountIf(it)) => {
                 format!("count(*) FILTER (WHERE {})", self.conditions[*it])
             }
-            Some(Computed::Formula(formula)) => self.formula_sql(formula),
+            Some(Computed::Formula(formula)) => self.finite_sql(formula),
         }
     }
 
@@ -184,12 +184,20 @@ impl Stats {
             Formula::Column(column) => format!("CAST({} AS DOUBLE)", self.measure_sql(*column)),
             Formula::Number(number) => format!("CAST({number:?} AS DOUBLE)"),
             Formula::Arithmetic(left, operator, right) => {
-                let [left, right] = [left, right].map(|it| self.formula_sql(it));
+                let left = self.formula_sql(left);
                 match operator {
-                    '/' => format!("({left} / nullif({right}, 0))"),
-                    _ => format!("({left} {operator} {right})"),
+                    '/' => format!("({left} / nullif({}, 0))", self.finite_sql(right)),
+                    _ => format!("({left} {operator} {})", self.formula_sql(right)),
                 }
             }
+        }
+    }
+
+    /// NULL after an overflow. Only a divisor could hide one from the operations that follow.
+    fn finite_sql(&self, formula: &Formula) -> String {
+        match (formula, self.formula_sql(formula)) {
+            (Formula::Arithmetic(..), sql) => format!("as_number(CAST({sql} AS VARCHAR))"),
+            (_, sql) => sql,
         }
     }
 }

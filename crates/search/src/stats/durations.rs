@@ -16,7 +16,7 @@ use stratum_plan::{Extraction, Measure, Output, Scalar};
 use super::{Cell, Computed, Stats};
 use crate::{
     mistake::{Mistake, Result},
-    quantity::{NAMED_UNITS, stated_nanoseconds},
+    quantity::{in_unit, stated_nanoseconds},
 };
 
 /// The counts of a field's values, of its numbers and of its durations.
@@ -26,8 +26,8 @@ const COUNTS_EACH: usize = 3;
 #[derive(Clone, Debug)]
 pub(super) struct Measured {
     text: Scalar,
-    /// The name of the unit that its key ends in.
-    unit: Option<&'static str>,
+    /// The length of the unit that its key ends in.
+    unit: Option<Nanos>,
     /// Those of its measures.
     columns: Vec<usize>,
     /// Whether those take its durations.
@@ -48,8 +48,7 @@ impl Measured {
                 Some(field) => field.columns.push(column),
                 None => fields.push(Self {
                     text: (**text).clone(),
-                    unit: (NAMED_UNITS.into_iter())
-                        .find_map(|(name, unit)| (Some(unit) == units[column]).then_some(name)),
+                    unit: units[column],
                     columns: vec![column],
                     as_durations: false,
                     needs_durations: None,
@@ -61,14 +60,10 @@ impl Measured {
 
     /// What its measures take once they take durations.
     fn durations(&self) -> Scalar {
-        let Some(unit) = self.unit else {
-            return stated_nanoseconds(self.text.clone());
-        };
-        let in_unit = self
-            .text
-            .clone()
-            .extract(Extraction::Duration(unit.to_owned()));
-        Scalar::Number(Scalar::Coalesce(vec![in_unit, self.text.clone()]).into())
+        match self.unit {
+            None => stated_nanoseconds(self.text.clone()),
+            unit => in_unit(self.text.clone(), unit),
+        }
     }
 }
 

@@ -53,7 +53,7 @@ impl TextKey {
             Field::Pattern(_) | Field::Anywhere(Prefix::None, "pattern", _) => {
                 Self::Pattern(text_column(names.signal))
             }
-            field if field.members().is_empty() => Self::Keyed(field.key().to_owned()),
+            field if !field.may_be_list() => Self::Keyed(field.key().to_owned()),
             field => Self::Listed(field.key().to_owned()),
         })
     }
@@ -91,7 +91,11 @@ impl Stats {
                 .try_collect()
         };
         Ok(match filter {
-            Query::All(parts) => Test::All(each(parts)?),
+            Query::All(parts) => {
+                let mut tests: Vec<_> = each(parts)?;
+                tests.extend(self.range_test(parts));
+                Test::All(tests)
+            }
             Query::Any(parts) => Test::Any(each(parts)?),
             Query::Not(part) => Test::Not(self.test(part, step, !is_negated)?.into()),
             Query::Term(term) if let Some(name) = &term.field => {
@@ -123,6 +127,19 @@ impl Stats {
                 return Err(Mistake::new(step.at.clone(), message));
             }
         })
+    }
+
+    /// Of a key that may be a list, one member must pass all the bounds of a range.
+    fn range_test(&mut self, parts: &[Query]) -> Option<Test> {
+        let (bounds, _) = compile::split_range(parts)?;
+        let (text, at) = (bounds[0].field.clone()?, bounds[0].whole());
+        let column = self.column(&Name { text, at }).ok()?;
+        let key @ TextKey::Listed(name) = self.texts.get(column)?.as_ref()? else {
+            return None;
+        };
+        let range = compile::within_bounds(Field::Grouped(name, &key.stand_in().into()), &bounds)?;
+        self.text_tests.push((column, range));
+        Some(Test::Text(self.text_tests.len() - 1))
     }
 
     fn number_test(&mut self, column: usize, term: &Term) -> Result<Test> {

@@ -137,7 +137,7 @@ mod tests {
             ("| sort count | limit 1", [true, true]),
         ] {
             let stats = stats(&format!("count() by host {steps}"));
-            let kept = stats.finish(&columns, &[]);
+            let kept = stats.finish(&columns, &[], &Default::default());
             let is_kept = [0, 1].map(|row| kept.contains(&row));
             let found = stats.kept_without_rows(&columns, &[], &is_kept);
             assert_eq!(found, expected, "{steps}");

@@ -3,19 +3,16 @@
 //! Invariant: it gives the rows of [`Stats::finish`], in their order.
 
 use itertools::Itertools;
-use stratum_model::Level;
 use stratum_plan::{Measure, Scalar, SortKey};
 
 use super::{GroupStep, Stats, Test};
-use crate::{spell::identifier, time::Steps};
+use crate::{order::SortForm, spell::identifier, time::Steps};
 
 /// A column of the groups.
 struct Named {
     /// In quotes.
     name: String,
-    is_text: bool,
     is_time: bool,
-    is_level: bool,
 }
 
 /// One `SELECT` from the groups.
@@ -46,9 +43,7 @@ impl Stats {
                     true => identifier(&format!("{name} {}", column + 1)),
                     false => identifier(name),
                 },
-                is_text: data_type.is_string(),
                 is_time: data_type.is_temporal(),
-                is_level: self.is_level(column),
             }
         }));
         let values = values
@@ -57,10 +52,13 @@ impl Stats {
         let mut from = format!("SELECT {} FROM {matches}", values.format(", "));
         if !keys.is_empty() {
             from += &format!(" GROUP BY {}", (1..=keys.len()).format(", "));
+        } else if (0..self.names.len()).all(|column| self.is_formula(column)) {
+            // Constants alone would make no group.
+            from += " HAVING count(*) >= 0";
         }
         let sorted = |keys: &[SortKey]| {
             keys.iter()
-                .map(|it| columns[it.column].sorted(it.descending))
+                .map(|&it| self.order_sql(it, &columns[it.column].name))
                 .collect_vec()
         };
         let ties = columns[..keys.len()].iter().map(|it| it.name.clone());
@@ -108,28 +106,6 @@ impl Select {
 }
 
 impl Named {
-    /// As `Cell::order` has it.
-    fn sorted(&self, descending: bool) -> String {
-        let name = &self.name;
-        if self.is_level {
-            let direction = if descending { " DESC" } else { "" };
-            let is = |level: &Level| format!("{name} = '{}'{direction} NULLS LAST", level.name());
-            return Level::ALL.iter().rev().map(is).join(", ");
-        }
-        let forms = [
-            format!("as_number({name})"),
-            format!("TRY_CAST({name} AS BIGINT)"),
-            format!("CAST(nanoseconds_text({name}) AS BIGINT)"),
-            name.clone(),
-        ];
-        match (self.is_text, descending) {
-            (false, false) => name.clone(),
-            (false, true) => format!("{name} DESC NULLS LAST"),
-            (true, false) => forms.join(", "),
-            (true, true) => format!("{name} IS NULL, {} DESC", forms.join(" DESC, ")),
-        }
-    }
-
     /// A time is its nanoseconds.
     fn value(&self) -> String {
         match self.is_time {
@@ -140,6 +116,18 @@ impl Named {
 }
 
 impl Stats {
+    fn order_sql(&self, key: SortKey, name: &str) -> String {
+        match (self.texts.get(key.column), self.forms_of(key)) {
+            (Some(Some(text)), Some(forms)) => renamed(
+                &forms.iter().map(SortForm::sql).join(", "),
+                text.stand_in().name(),
+                name,
+            ),
+            _ if key.descending => format!("{name} DESC NULLS LAST"),
+            _ => name.to_owned(),
+        }
+    }
+
     fn test_sql(&self, test: &Test, columns: &[Named]) -> String {
         let sql = |part| self.test_sql(part, columns);
         match test {

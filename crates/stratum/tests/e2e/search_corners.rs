@@ -52,6 +52,8 @@ async fn a_pasted_line_finds_itself() {
         r#"{"user":"bob","tries":3,"tags":{"a":["b"]}}"#,
         "pam_unix(sudo:session): session opened for user root",
         "ERROR:root:boom",
+        "INFO {host:a, service:b}",
+        "sent [to service:cart]",
         "accepted key SHA256:Kl8kPGZr",
         r"C:\Users\bob is missing",
         r#"level=warn msg="db down" host=db-1"#,
@@ -549,4 +551,48 @@ async fn parse_reads_the_whole_of_a_long_line() {
     assert_eq!(table(&bed, "logs", query).await, json!([[1234.0]]));
     let wide = "| parse /(?<end>[a-z]{1000}) took/ | stats count(end)";
     assert_eq!(table(&bed, "logs", wide).await, json!([[1]]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "izmir")]
+async fn known_issue_a_word_misses_a_dotted_capital_i() {
+    check_bodies(&bed_with(&[("İZMİR", "", "")]).await, "izmir", &["İZMİR"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "| limit 3 | fields body: SELECT")]
+async fn known_issue_the_sql_keeps_other_logs_of_one_time() {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    bed.store(&logs_of(
+        "app",
+        (0..50).map(|it| log(time, &format!("line {it}"))),
+    ))
+    .await;
+    table(&bed, "logs", "| limit 3 | fields body").await;
+}
+
+#[tokio::test]
+async fn a_rounded_search_says_if_it_ends_early_and_never_does_so_for_an_id() {
+    // Without a compactor no row gets a summary.
+    let bed = Bed::start([crate::bed::node("ingest,query,catalog")]).await;
+    let rounded = async |query| ask(&bed, "", json!({ "query": query, "round": true })).await;
+    assert_eq!(rounded("declined").await.get("ends_early"), None);
+    let after_more_rows = async || {
+        let time = now();
+        bed.store(&logs_of("busy", (0..50_000).map(|it| log(time + it, "x"))))
+            .await;
+        rounded("declined").await
+    };
+    crate::bed::eventually("it ends early", after_more_rows, |it| {
+        it["ends_early"] == true
+    })
+    .await;
+    bed.store(&logs_of(
+        "pay",
+        [line(now(), "", "declined", &[("order", "pay_8f3a77c1")])],
+    ))
+    .await;
+    let answer = rounded("order:pay_8f3a77c1").await;
+    assert_eq!(cells(&answer, "/body"), ["declined"]);
+    assert_eq!(answer.get("ends_early"), None);
 }

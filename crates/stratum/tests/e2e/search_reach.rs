@@ -44,7 +44,8 @@ async fn pages_do_not_go_on_from_a_release_that_finds_other_rows() {
         let second = ask(&bed, "", request(Some(next))).await;
         assert_ne!(cells(&first, "/body"), cells(&second, "/body"), "{query}");
 
-        let (status, _) = post(&bed, 0, "", request(Some(&next.replace("v1", "")))).await;
+        let unversioned = next.replace("v1", "").replace("v2", "");
+        let (status, _) = post(&bed, 0, "", request(Some(&unversioned))).await;
         assert_eq!(status, if is_changed { 410 } else { 200 }, "{query}");
     }
 }
