@@ -81,6 +81,8 @@ pub struct Queries {
     reruns: Arc<Reruns>,
     /// See `forwarding::affinity`.
     pub(crate) kept_searches: Arc<tokio::sync::Semaphore>,
+    /// Jaeger's dependencies may be estimated, unless a request says otherwise.
+    pub(crate) samples_dependencies: bool,
     runtime: Handle,
 }
 
@@ -96,7 +98,15 @@ impl Queries {
             replies: ReplyBudget::new(reply_bytes),
             large_streams: FairPool::new(LARGE_STREAMS_MAX),
             bodies: FairPool::new(BODY_BYTES_MIN.max(reply_bytes / 2)),
+            samples_dependencies: false,
             runtime,
+        }
+    }
+
+    pub fn with_sampled_dependencies(self, samples_dependencies: bool) -> Self {
+        Self {
+            samples_dependencies,
+            ..self
         }
     }
 }

@@ -116,6 +116,10 @@ pub struct Flags {
         default_value_t = 2_000_000
     )]
     pub shuffle_above: u64,
+    /// Jaeger's `/api/dependencies` estimates its counts beyond 500,000 spans, so that Jaeger's UI can show its
+    /// graph of a busy store. That UI cannot say that they are estimates, so it is off by default.
+    #[arg(long, env = "STRATUM_SAMPLE_DEPENDENCIES")]
+    pub sample_dependencies: bool,
     /// For tests: each operator of a large statement spills, however little it holds.
     #[arg(long, env = "STRATUM_ALWAYS_SPILL", hide = true, default_value_t = false, action = clap::ArgAction::Set)]
     pub always_spill: bool,

@@ -262,11 +262,14 @@ impl Server {
                 advertise,
                 engine.clone(),
             ));
-            queries = Some(Queries::new(
-                engine,
-                self.background.queries.clone(),
-                shares.replies as usize,
-            ));
+            queries = Some(
+                Queries::new(
+                    engine,
+                    self.background.queries.clone(),
+                    shares.replies as usize,
+                )
+                .with_sampled_dependencies(self.flags.sample_dependencies),
+            );
         }
         // Until the process ends, since a leader that is leaving still has peers to answer.
         let handshakes_max = access::anonymous_connections_max(self.memory_bytes);

@@ -28,7 +28,7 @@ pub async fn services(
         respond(
             &queries,
             &answer,
-            &Envelope::new(&answer.value, answer.value.len()),
+            &Envelope::listing(&answer.value, answer.value.len(), &answer),
         )
     };
     Ok(node.query(&principal, query).await?)
@@ -44,7 +44,11 @@ pub async fn operation_names(
     let query = async move |queries: Queries| {
         let answer = queries.engine.operations(&queries.tenant, &service).await?;
         let names: BTreeSet<_> = answer.value.iter().map(|(name, _)| name).collect();
-        respond(&queries, &answer, &Envelope::new(&names, names.len()))
+        respond(
+            &queries,
+            &answer,
+            &Envelope::listing(&names, names.len(), &answer),
+        )
     };
     Ok(node.query(&principal, query).await?)
 }
@@ -61,7 +65,7 @@ pub async fn operations(
         respond(
             &queries,
             &answer,
-            &Envelope::new(&operations, operations.len()),
+            &Envelope::listing(&operations, operations.len(), &answer),
         )
     };
     Ok(node.query(&principal, query).await?)
@@ -135,9 +139,16 @@ fn respond_with_traces(
     answer: &Answer<Vec<Trace>>,
     asked: &[TraceId],
 ) -> Result<Response, Failure> {
+    if answer.stale && answer.value.is_empty() {
+        return Ok(not_found(answer));
+    }
     let is_unknown = |id: &TraceId| answer.value.iter().all(|trace| trace.id != *id);
     let unknown = asked.iter().copied().filter(is_unknown);
     let as_json = |trace| trace_json::trace(trace, warnings::of_trace(trace, answer.stale));
     let traces = Seq(|| answer.value.iter().map(as_json));
-    respond(queries, answer, &Envelope::new(traces, 0).lacking(unknown))
+    respond(
+        queries,
+        answer,
+        &Envelope::new(traces, 0).lacking(unknown, answer.stale),
+    )
 }

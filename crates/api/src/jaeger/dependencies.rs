@@ -2,7 +2,7 @@
 //!
 //! With `sample=true`, only a sample of many spans is joined (`call_graph`). The answer's `Stratum-Sampled`
 //! header then has the share of the spans that was read. Jaeger's clients would not show that, so they
-//! get exact counts or a refusal.
+//! get exact counts or a refusal, unless the node's operator has chosen the estimate.
 
 use axum::extract::{RawQuery, State};
 use http::{HeaderValue, StatusCode};
@@ -48,7 +48,7 @@ pub async fn dependencies(
                 times,
                 it.take("service")?,
                 it.flag("details")?,
-                it.flag("sample")?,
+                it.flag_or("sample", queries.samples_dependencies)?,
             ))
         })?;
         let now = queries.engine.end_of_present(&queries.tenant, now).await?;
@@ -68,7 +68,7 @@ pub async fn dependencies(
             (service.as_deref()).is_none_or(|name| [one.parent, one.child].contains(&name))
         };
         let found = Vec::from_iter(rows(&answer.value, has_details).filter(is_wanted));
-        let mut response = respond(&queries, &answer, &Envelope::new(found, 0))?;
+        let mut response = respond(&queries, &answer, &Envelope::listing(found, 0, &answer))?;
         let header = HeaderValue::try_from(format!("{share:.3e}"))
             .ok()
             .filter(|_| share < 1.0);

@@ -73,9 +73,14 @@ impl Parameters {
 
     /// False unless it is given. The spellings are Go's.
     pub fn flag(&mut self, name: &'static str) -> Result<bool, Failure> {
+        self.flag_or(name, false)
+    }
+
+    pub fn flag_or(&mut self, name: &'static str, default: bool) -> Result<bool, Failure> {
         match self.take(name)?.map(|it| it.to_lowercase()).as_deref() {
             Some("true" | "t" | "1") => Ok(true),
-            Some("false" | "f" | "0") | None => Ok(false),
+            Some("false" | "f" | "0") => Ok(false),
+            None => Ok(default),
             Some(_) => Err(malformed(name, "expecting true or false")),
         }
     }

@@ -17,6 +17,9 @@ use crate::{
 };
 
 const NOT_FOUND: &str = "trace not found";
+const NOT_KNOWN: &str = "the node could not confirm that its snapshot is the newest, and cannot tell whether there is such a trace: try again, or ask another node";
+const MAY_LACK: &str =
+    "the newest entries may be missing: the node could not confirm that its snapshot is the newest";
 
 pub type JaegerResult = Result<Response, JaegerFailure>;
 
@@ -51,10 +54,23 @@ impl<T> Envelope<T> {
         }
     }
 
-    pub fn lacking(self, unknown: impl Iterator<Item = TraceId>) -> Self {
+    /// For a list, which has no span to carry a warning.
+    pub fn listing<A>(data: T, total: usize, answer: &Answer<A>) -> Self {
+        let error = JaegerError {
+            code: None,
+            msg: MAY_LACK.to_owned(),
+            trace_id: None,
+        };
+        Self {
+            errors: answer.stale.then(|| vec![error]),
+            ..Self::new(data, total)
+        }
+    }
+
+    pub fn lacking(self, unknown: impl Iterator<Item = TraceId>, is_stale: bool) -> Self {
         let error = |id| JaegerError {
             code: None,
-            msg: NOT_FOUND.to_owned(),
+            msg: if is_stale { NOT_KNOWN } else { NOT_FOUND }.to_owned(),
             trace_id: Some(short_hex(id)),
         };
         Self {
@@ -129,11 +145,13 @@ pub fn shortened_to_fit(
     }
 }
 
+/// A stale node cannot say that there is no such trace.
 pub fn not_found<T>(answer: &Answer<T>) -> Response {
-    with_costs(
-        answer,
-        JaegerFailure(Failure::new(StatusCode::NOT_FOUND, NOT_FOUND)).into_response(),
-    )
+    let failure = match answer.stale {
+        true => Failure::unavailable(NOT_KNOWN),
+        false => Failure::new(StatusCode::NOT_FOUND, NOT_FOUND),
+    };
+    with_costs(answer, JaegerFailure(failure).into_response())
 }
 
 fn with_costs<T>(answer: &Answer<T>, mut response: Response) -> Response {

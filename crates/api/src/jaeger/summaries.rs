@@ -7,7 +7,7 @@ use stratum_query::{SpanCounts, TraceSummary};
 
 use super::{
     parameters::Parameters,
-    reply::{JaegerResult, respond},
+    reply::{JaegerResult, not_found, respond},
 };
 use crate::{AppState, Queries, access::Principal};
 
@@ -63,6 +63,9 @@ pub async fn summaries(
             .engine
             .summarize_traces(&queries.tenant, search)
             .await?;
+        if answer.stale && answer.value.is_empty() {
+            return Ok(not_found(&answer));
+        }
         respond(
             &queries,
             &answer,

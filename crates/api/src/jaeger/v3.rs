@@ -111,8 +111,8 @@ fn respond_with_traces(
         if !is_raw {
             trace.spans.iter_mut().for_each(adjust);
         }
-        // Here a warning is an attribute, so a trace that is only stale gets none: it stays as it was sent.
-        let warnings = warnings::of_trace(trace, false);
+        // Here a warning is an attribute, so a raw trace that is only stale gets none: it stays as it was sent.
+        let warnings = warnings::of_trace(trace, answer.stale && !is_raw);
         warned.push(with_warnings(&trace.spans[0], warnings));
     }
     let traces = warned.iter().zip(&answer.value);

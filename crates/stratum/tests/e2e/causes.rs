@@ -537,7 +537,9 @@ async fn a_slow_dependency_is_the_suspect_and_its_evidence_shows_it() {
 /// With the parameters that Jaeger's UI sends.
 #[tokio::test]
 async fn jaegers_ui_can_search_and_dependencies_are_estimated_only_if_asked() {
-    let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
+    let sampling = crate::bed::node("query").env("STRATUM_SAMPLE_DEPENDENCIES", "true");
+    let bed = Bed::start([crate::bed::node("all"), sampling]).await;
+    let time = now() - 60 * SECOND;
     let failed = Some(Status {
         code: 2,
         ..Status::default()
@@ -615,6 +617,14 @@ async fn jaegers_ui_can_search_and_dependencies_are_estimated_only_if_asked() {
         is_sampled && (297_000..303_000).contains(&calls),
         "{estimate}"
     );
+    for (path, is_sampled) in [
+        ("/api/dependencies", true),
+        ("/api/dependencies?sample=false", false),
+    ] {
+        let reply = bed.client(1).get(path).send().await.unwrap();
+        assert_eq!(reply.status(), 200);
+        assert_eq!(reply.headers().contains_key("stratum-sampled"), is_sampled);
+    }
 
     // Of 600,000 spans, suspects read a fifth. Half traces would make nearly twice as many.
 

@@ -66,8 +66,9 @@ async fn every_command_and_route_says_that_it_is_stale() {
     for (path, count) in [
         ("/api/traces/1", 2),
         ("/api/traces?traceID=1", 2),
+        ("/api/v3/traces/1", 1),
         // There it would be an attribute that nobody sent.
-        ("/api/v3/traces/1", 0),
+        ("/api/v3/traces/1?raw_traces=true", 0),
     ] {
         let trace = shell.bed.client(0).get(path).send().await.unwrap();
         assert_eq!(trace.headers()["stratum-stale"], "true");
@@ -78,6 +79,41 @@ async fn every_command_and_route_says_that_it_is_stale() {
             "{trace}"
         );
     }
+    for (path, status) in [
+        ("/api/traces/2", 503),
+        ("/api/v3/traces/2", 503),
+        ("/api/traces?service=bank", 503),
+        ("/api/traces?traceID=1&traceID=2", 200),
+        ("/api/services", 200),
+        ("/api/dependencies", 200),
+    ] {
+        let reply = shell.bed.client(0).get(path).send().await.unwrap();
+        assert_eq!(reply.status(), status, "{path}");
+        let body = reply.text().await.unwrap();
+        assert!(
+            body.contains("could not confirm") && !body.contains("not found"),
+            "{body}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_looks_like_a_list_is_judged_by_the_whole_range() {
+    let (shell, start) = (Shell::new().await, now() - 1800 * SECOND);
+    let ports = |number| if number == 0 { "80,443" } else { "80" };
+    let logs = (0..=22_000).map(|it| {
+        crate::search::line(
+            start + it * SECOND / 20,
+            "",
+            "open",
+            &[("ports", ports(it))],
+        )
+    });
+    shell.bed.store(&logs_of("web", logs)).await;
+    let outcome = shell
+        .run(&["search", "open -ports:80,443", "--timeout=4m"])
+        .await;
+    assert_eq!(outcome.out.lines().count(), 22_000, "{}", outcome.err);
 }
 
 /// Thin times, a burst that no histogram divides, and rows ahead of the clock.
