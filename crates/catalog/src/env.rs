@@ -76,6 +76,20 @@ pub trait Bucket: Send + Sync {
     /// caused.
     async fn write_if(&self, path: &str, bytes: Bytes, condition: Condition)
     -> Result<Option<Tag>>;
+    /// Overwrites an object unless it has changed since it was read with this `tag`. A folder has no such
+    /// condition, but there a writer that is paused keeps its lock.
+    async fn replace(&self, path: &str, bytes: Bytes, tag: Tag) -> Result<()> {
+        if self.folder().is_some() {
+            return self.write(path, bytes).await;
+        }
+        let written = self.write_if(path, bytes.clone(), Condition::Unchanged(tag));
+        if written.await?.is_some() || self.read(path).await?.is_some_and(|it| it.0 == bytes) {
+            return Ok(());
+        }
+        Err(CatalogError::unavailable(format!(
+            "{path} was changed meanwhile"
+        )))
+    }
     /// Uploads a data file. To do so again, with the same bytes, is harmless.
     async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()>;
     async fn has(&self, object: &ObjectName) -> Result<bool>;
@@ -101,6 +115,8 @@ pub trait Bucket: Send + Sync {
     async fn newest_data_file(&self) -> Result<Option<ObjectName>>;
     /// The paths in a folder of a few control objects, in order.
     async fn list(&self, folder: &str) -> Result<Vec<String>>;
+    /// The same objects, in any order, with all that a listing tells.
+    async fn list_in_full(&self, folder: &str) -> Result<Vec<Listed>>;
     /// Those that sort `after` a path, however many come before it.
     async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>>;
     /// Deletes a control object, if it is there.
@@ -156,6 +172,14 @@ pub trait Bucket: Send + Sync {
 pub trait Permit: Send + Sync {
     /// Returns once nobody else can have led, and fails once that will never be sure again.
     async fn wait(&self) -> Result<()>;
+}
+
+/// A control object, as a listing shows it.
+pub struct Listed {
+    pub path: String,
+    pub bytes: u64,
+    /// By the bucket's clock.
+    pub modified: Nanos,
 }
 
 /// Changes whenever an object's content does.

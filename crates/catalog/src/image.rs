@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use stratum_dedup::{Ids, Manifest, NextPack, Pack};
-use stratum_model::Entry;
+use stratum_model::{Entry, Nanos};
 use stratum_wire::message;
 
 use crate::{
@@ -36,8 +37,20 @@ pub struct Image {
     pub packs: Vec<Pack>,
     /// Whether a backup made this version. The store may give its number to another.
     pub is_ahead: bool,
+    /// Of a backup: what the store had beside its catalog.
+    pub side_objects: Vec<SideObject>,
 }
-message!(Image { 1 head, 2 records, 3 history, 4 segments, 5 packs, 6 is_ahead });
+message!(Image { 1 head, 2 records, 3 history, 4 segments, 5 packs, 6 is_ahead, 7 side_objects });
+
+/// A saved document, an alert rule's state or a sign-out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SideObject {
+    pub path: String,
+    pub content: Bytes,
+    /// When it was written, by the bucket's clock.
+    pub modified: Nanos,
+}
+message!(SideObject { 1 path, 2 content, 3 modified });
 
 impl Image {
     /// With no ids.

@@ -72,7 +72,9 @@ mod strain;
 mod system;
 mod watched;
 
-pub use backup::{Backup, BackupProgress, FileCopier, back_up, check_backup_is_outside};
+pub use backup::{
+    Backup, BackupProgress, FileCopier, back_up, check_backup_is_outside, verify_unlisted,
+};
 pub use catalog::{
     Catalog, Claim, Clock, CommitOutcome, Committed, ExpiredOnArrival, Holder, Now, Status,
     SwapOutcome, Tentative,

@@ -125,7 +125,29 @@ pub struct ValidIds {
 }
 message!(ValidIds { 1 epochs, 2 losses });
 
-/// What the recovery that began a catalog had seen. It is empty if none did, or one of format 3.
+/// The data files that unfinished runs had copied into the backup from which a store was restored. They are
+/// foreign files, with later records of the original. But they cast no doubt on what this store has acknowledged.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Leftovers {
+    /// Those that the restore found, by their `unique`, in order.
+    pub files: Vec<u64>,
+    /// The versions that it skipped, for those that land later.
+    pub skipped: Vec<Epoch>,
+}
+message!(Leftovers { 1 files, 2 skipped });
+
+impl Leftovers {
+    /// Whether a foreign `file` is one.
+    pub fn has(&self, file: &ObjectName) -> bool {
+        self.were_found_with(file) || has_file(&self.skipped, file)
+    }
+
+    fn were_found_with(&self, file: &ObjectName) -> bool {
+        self.files.binary_search(&file.unique).is_ok()
+    }
+}
+
+/// What the recovery or the restore that began a catalog had seen. It is empty if none did, or one of format 3.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Baseline {
     pub version: Version,
@@ -143,8 +165,9 @@ pub struct Baseline {
     pub doubted_epochs: Vec<Epoch>,
     /// Of the files whose ids it or an earlier one may have forgotten.
     pub times_of_lost_ids: Option<TimeRange>,
+    pub leftovers: Leftovers,
 }
-message!(Baseline { 1 version, 2 seen, 3 file_epochs, 4 files, 5 compared, 6 ids, 8 doubted_epochs, 9 times_of_lost_ids });
+message!(Baseline { 1 version, 2 seen, 3 file_epochs, 4 files, 5 compared, 6 ids, 8 doubted_epochs, 9 times_of_lost_ids, 10 leftovers });
 
 impl Baseline {
     /// Whether a `revision` from before the recovery is of a history that it knew nothing of, or that
@@ -173,10 +196,25 @@ impl Provenance {
     pub fn accounts(&self) -> impl Fn(&ObjectName) -> bool + Send + Sync {
         let files: HashSet<_> = self.baseline.files.iter().collect();
         move |file| {
-            files.contains(&file.unique)
+            let is_own = files.contains(&file.unique)
                 || has_file(&self.epochs, file)
-                || has_file(&self.baseline.file_epochs, file)
+                || has_file(&self.baseline.file_epochs, file);
+            is_own && !self.baseline.leftovers.were_found_with(file)
         }
+    }
+
+    /// Whether a `revision` is known to be of this history.
+    pub fn includes(&self, revision: Revision) -> bool {
+        let baseline = &*self.baseline;
+        has_revision(&self.epochs, revision).unwrap_or_else(|| {
+            let earlier = [
+                &baseline.ids.epochs,
+                &baseline.file_epochs,
+                &baseline.doubted_epochs,
+            ];
+            (earlier.iter()).any(|it| has_revision(it, revision) == Some(true))
+                || revision.version < baseline.version && !baseline.has_missed(revision)
+        })
     }
 
     /// Whether a `revision` that is no later than this one is known to be of another history.

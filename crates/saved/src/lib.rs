@@ -7,7 +7,6 @@ mod alert_rule;
 mod dashboard;
 mod document;
 mod library;
-mod mirror;
 mod revisions;
 mod search;
 
@@ -16,7 +15,6 @@ pub use self::{
     dashboard::Dashboard,
     document::{Document, Invalid, Kind, Length},
     library::{Error, Expected, Library, Saved},
-    mirror::mirror,
     revisions::id_of,
     search::SavedSearch,
 };

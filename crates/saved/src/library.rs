@@ -22,7 +22,7 @@ use crate::{
     revisions::{self, Revision, folder_of, folder_of_kind},
 };
 
-pub(crate) const READS_MAX: usize = 32;
+const READS_MAX: usize = 32;
 /// So that a document whose GET hangs holds up no other.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const NAME_BYTES_MAX: usize = 200;
@@ -356,7 +356,7 @@ mod tests {
     use stratum_store::faulty::{Fault, FaultyStore};
 
     use super::*;
-    use crate::{Kind::Searches, mirror};
+    use crate::Kind::Searches;
 
     /// Each of its PUTs takes so many seconds.
     fn node(bucket: &Arc<InMemory>, seconds: u64) -> Library {
@@ -493,25 +493,5 @@ mod tests {
         }
         assert_eq!(put(&library, "Ü <b>", 2, Expected::Revision(1)).await, None);
         assert_eq!(put(&library, "Ü <b>", 2, Expected::Absent).await, Some(3));
-    }
-
-    #[tokio::test]
-    async fn a_mirror_follows_changes_and_deletions() {
-        let [source, target] = [(); 2].map(|()| node(&Arc::default(), 0));
-        for name in ["a", "b"] {
-            put(&source, name, 1, Expected::Absent).await.unwrap();
-        }
-        mirror(source.objects(), target.objects()).await.unwrap();
-        assert_eq!(get(&target, "b").await, Some(1));
-        put(&source, "a", 2, Expected::Anything).await.unwrap();
-        source
-            .delete(Searches, &Tenant::default(), "b", Expected::Anything)
-            .await
-            .unwrap();
-        mirror(source.objects(), target.objects()).await.unwrap();
-        assert_eq!(
-            (get(&target, "a").await, get(&target, "b").await),
-            (Some(2), None)
-        );
     }
 }

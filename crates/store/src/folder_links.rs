@@ -11,6 +11,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use crate::layout::StoreFolder;
+
 /// Holds the store's inode, a space, and its path.
 const OWNER: &str = ".stratum-owner";
 
@@ -37,24 +39,7 @@ pub(crate) fn claim(root: &Path) -> io::Result<()> {
 
 /// Those that a store could follow.
 fn links(root: &Path) -> Vec<PathBuf> {
-    const OWN: [&str; 15] = [
-        "data",
-        "index",
-        "rollup",
-        "summary",
-        "tombstones",
-        "catalog",
-        "checkpoints",
-        "cluster",
-        "commits",
-        "ids",
-        "id-copies",
-        "log-keys",
-        "spare",
-        "unlisted",
-        "watermark",
-    ];
-    let paths = OWN.iter().map(|name| root.join(name));
+    let paths = StoreFolder::ALL.iter().map(|it| root.join(it.name()));
     paths.filter(|it| it.is_symlink() && it.is_dir()).collect()
 }
 

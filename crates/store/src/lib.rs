@@ -31,6 +31,7 @@ mod folder_write;
 mod foreign;
 mod hedge;
 mod join;
+mod layout;
 mod losses;
 mod outage;
 mod probe;
@@ -61,6 +62,7 @@ pub use crate::{
     cache::CacheConfig,
     doctor::{Finding, Verdict},
     error::{Result, StoreError, is_unanswered, without_echo},
+    layout::{Holds, Side, StoreFolder},
     reads::{Reads, Standing},
     tier::{Tier, TierRead},
     waits::{Spent, Wait, Waiting, Waits},

@@ -45,21 +45,10 @@ impl Contents {
         (self.ids.iter()).map(move |folder| folder.get(&name) == Some(&bytes))
     }
 
-    /// Returns how many files that was.
-    pub async fn delete_files_outside(
-        &self,
-        image: &Image,
-        bucket: &dyn Bucket,
-        leadership: &Leadership,
-    ) -> Result<usize> {
+    pub fn files_outside(&self, image: &Image) -> Vec<ObjectName> {
         let needed: HashSet<_> = image.entries().map(|it| &it.object).collect();
         let files = self.files.keys().filter(|it| !needed.contains(it));
-        let files = Vec::from_iter(files.cloned());
-        for files in files.chunks(DELETE_OBJECTS_MAX) {
-            leadership.until_seen_afresh().await;
-            bucket.delete(files).await?;
-        }
-        Ok(files.len())
+        files.cloned().collect()
     }
 
     pub async fn delete_ids_outside(
@@ -80,6 +69,18 @@ impl Contents {
         }
         Ok(())
     }
+}
+
+pub async fn delete_files(
+    files: &[ObjectName],
+    bucket: &dyn Bucket,
+    leadership: &Leadership,
+) -> Result<()> {
+    for files in files.chunks(DELETE_OBJECTS_MAX) {
+        leadership.until_seen_afresh().await;
+        bucket.delete(files).await?;
+    }
+    Ok(())
 }
 
 pub fn id_folders(store: &dyn SegmentStore) -> Vec<&dyn SegmentStore> {

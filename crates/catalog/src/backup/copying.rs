@@ -5,7 +5,8 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stratum_dedup::{IdExport, IdObject, SegmentStore};
-use stratum_model::{Entry, Kind};
+use stratum_model::Entry;
+use stratum_store::StoreFolder;
 
 use super::{
     contents::{Contents, id_folders},
@@ -134,7 +135,9 @@ impl Copying<'_> {
                 (self.contents.files).insert(file.object.clone(), Some(file.bytes));
                 count(&mut self.backup, progress, file.bytes);
                 (self.progress)(*progress);
-            } else if file.object.kind != Kind::Data && self.missed.contains(&path) {
+            } else if StoreFolder::of_kind(file.object.kind).is_derived()
+                && self.missed.contains(&path)
+            {
                 self.backup.left_out.push(file.object.clone());
             } else {
                 gone.push(path);

@@ -7,6 +7,7 @@
 
 use futures::try_join;
 use stratum_model::{SnapshotNumber, Version};
+use stratum_store::StoreFolder;
 
 use crate::{
     checksummed,
@@ -17,7 +18,7 @@ use crate::{
     rebuild::Checkpoint,
 };
 
-pub const FOLDER: &str = "backup";
+pub const FOLDER: &str = StoreFolder::Backup.name();
 
 /// An object in that folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,12 +71,15 @@ impl Folder {
             CopyName::list(bucket),
             Checkpoint::newest(bucket)
         )?;
-        // A restore that was cut short leaves these at the backup's own version.
+        // A restore that was cut short leaves these at the version of a marker.
         let mut versions =
             (copies.iter().map(|it| it.version)).chain(checkpoint.map(|it| it.version));
         let is_untouched =
             marks.is_empty() && versions.all(|it| folder.names.contains(&Name::Begun(it)));
-        Ok(is_untouched.then_some(folder))
+        // A marker may land after the restore.
+        let is_restored =
+            is_untouched && folder.snapshot().is_none() && bucket.has_metadata_db().await?;
+        Ok((is_untouched && !is_restored).then_some(folder))
     }
 
     pub fn snapshot(&self) -> Option<SnapshotNumber> {
@@ -85,9 +89,20 @@ impl Folder {
         }
     }
 
-    /// Whether some run may have copied an object whose name has this version.
-    pub fn may_have_copied(&self, began: Version) -> bool {
-        (self.names.iter()).any(|it| matches!(it, Name::Begun(version) if *version >= began))
+    /// No run has copied an object whose name has a later version, or ever will.
+    pub fn last_begun(&self) -> Option<Version> {
+        self.names.iter().rev().find_map(|it| match it {
+            Name::Begun(version) => Some(*version),
+            Name::Snapshot(_) => None,
+        })
+    }
+
+    /// `None` if no run has finished, or the snapshot is damaged.
+    pub async fn sound_image(&self, bucket: &dyn Bucket) -> Result<Option<Image>> {
+        match self.snapshot() {
+            Some(number) => checksummed::read(bucket, &Name::Snapshot(number).path()).await,
+            None => Ok(None),
+        }
     }
 
     pub async fn read_image(&self, bucket: &dyn Bucket) -> Result<Image> {
@@ -97,7 +112,7 @@ impl Folder {
             ));
         };
         let path = Name::Snapshot(number).path();
-        checksummed::read(bucket, &path).await?.ok_or_else(|| {
+        self.sound_image(bucket).await?.ok_or_else(|| {
             CatalogError::Unusable(format!(
                 "{path} is damaged: run `stratum backup` again. If the original is lost, delete \
                  that object, and run `stratum recover --keep-all`"

@@ -6,23 +6,33 @@
 //! 1. Take the lead of the target, which keeps out nodes and other backups.
 //! 2. Read the catalog's [`Image`]: its head, its live entries and its ids, all of one version. If no
 //!    node leads, add the commits that the next leader would (`undecided`).
-//! 3. Copy each object that it lists and the target lacks. If the store has deleted one meanwhile, go
+//! 3. Refuse unless it supersedes what the target has (`earlier`). Mark the target with its version.
+//! 4. Copy each object that it lists and the target lacks. If the store has deleted one meanwhile, go
 //!    back to step 2. What has been copied stays, so each round has less to do.
-//! 4. Write the image. That one PUT finishes the backup.
-//! 5. Delete what only earlier images listed.
+//! 5. Write the image, with the store's `side_objects` in it. That one PUT finishes the backup.
+//! 6. Raise the manifest's format, and unpack the documents. A restore does both too.
+//! 7. Delete what only earlier images listed.
 //!
 //! Invariant: the target has every data file and every id that its newest image lists. So a run can be
 //! killed at any point, and the last finished backup stays whole. It has no metadata DB: `restore` writes
 //! one when a node first leads there.
+//!
+//! A run can also be paused while the target is restored, and its writes land in a live store. They are
+//! harmless there. The lease is read between steps 3 and 4, so the restore has seen the marker, and skips
+//! its version. It is read after step 5 too, so the restore has taken that image, which needs nothing that step 7
+//! deletes. A store ignores `backup/`, and the manifest is only ever created or raised.
 
 mod contents;
 mod copying;
+mod earlier;
 pub mod folder;
 mod place;
 mod report;
 pub mod restore;
+mod side_objects;
 mod source;
 mod undecided;
+mod verification;
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,14 +42,17 @@ use stratum_store::Store;
 use tokio::time::sleep;
 
 use self::{
-    contents::Contents,
+    contents::{Contents, delete_files},
     copying::Copying,
+    earlier::Earlier,
     folder::{Folder, Name},
+    side_objects::SideObjects,
 };
 pub use self::{
     place::check_backup_is_outside,
     report::{Backup, BackupProgress, FileCopier},
     source::inspect,
+    verification::verify_unlisted,
 };
 use crate::{
     election,
@@ -63,7 +76,7 @@ pub async fn back_up(
     files: &dyn FileCopier,
     progress: &(dyn Fn(BackupProgress) + Sync),
 ) -> Result<Backup> {
-    place::check_has_nothing_foreign(&target).await?;
+    place::check_has_nothing_foreign(&StoreBucket::new(target.clone())).await?;
     let store = StoreBucket::new(store);
     back_up_in(&store, system::command_on(target), files, progress).await
 }
@@ -80,7 +93,7 @@ pub(crate) async fn back_up_in(
     // Before the lease too, since that may be a running store's.
     check_target(bucket, manifest).await?;
     election::exclusively(target, election::elector(target), |leadership| async move {
-        let folder = check_target(bucket, manifest).await?;
+        let mut earlier = Earlier::read(bucket, &check_target(bucket, manifest).await?).await?;
         let mut copying = Copying {
             files,
             source_ids: IdExport::new(store.id_segments()),
@@ -94,7 +107,7 @@ pub(crate) async fn back_up_in(
         for _ in 0..ROUNDS_MAX {
             let copied_before = copying.backup.copied_objects;
             let round = async {
-                let (image, only_logged) = source::read_image(
+                let (mut image, only_logged) = source::read_image(
                     store,
                     files,
                     &mut state,
@@ -102,17 +115,23 @@ pub(crate) async fn back_up_in(
                     target.host.random(),
                 )
                 .await?;
-                begin(&image, store, bucket, &folder).await?;
+                earlier.check_is_superseded(&copying.contents, &image)?;
+                let manifest = begin(&image, store, bucket, &leadership).await?;
                 for (file, content) in only_logged {
                     bucket.put(&file, content.clone()).await?;
                     (copying.contents.files).insert(file, Some(content.len() as u64));
                 }
-                match copying.copy(&image).await? {
-                    Some(ids) => finish(&image, &ids, &copying, bucket, &leadership)
-                        .await
-                        .map(Some),
-                    None => Ok(None),
-                }
+                let Some(ids) = copying.copy(&image).await? else {
+                    return Ok(None);
+                };
+                let found = SideObjects::of(&image.side_objects).read(store, &earlier.side_objects);
+                let now = image.head.clock.reached(image.head.uptime);
+                // The snapshot may be written even if this round fails.
+                (earlier.side_objects, copying.backup.kept) =
+                    found.await?.after(&earlier.side_objects, now);
+                image.side_objects = earlier.side_objects.clone().into_vec();
+                let finished = finish((&image, &manifest), &ids, &copying, bucket, &leadership);
+                finished.await.map(Some)
             };
             match round.await {
                 Ok(Some(backup)) => return Ok(backup),
@@ -151,20 +170,13 @@ async fn check_target(target: &dyn Bucket, manifest: &ClusterManifest) -> Result
     Ok(folder.unwrap_or(Folder { names: Vec::new() }))
 }
 
-/// Readies the `target` for the objects of the store's `image`. `before` is what it held as the run began.
+/// Readies the `target` for the objects of the store's `image`. Returns the manifest that goes with that.
 async fn begin(
     image: &Image,
     store: &dyn Bucket,
     target: &dyn Bucket,
-    before: &Folder,
-) -> Result<()> {
-    let number = image.head.number();
-    if let Some(newer) = before.snapshot().filter(|it| *it > number) {
-        return Err(CatalogError::Unusable(format!(
-            "--to holds snapshot {newer}, and --store ends at {number}, so it may be an old copy. \
-             Nothing has been changed: back it up to an empty folder or prefix"
-        )));
-    }
+    leadership: &Leadership,
+) -> Result<ClusterManifest> {
     // The manifest is read after the image, so that its format covers that. It is written after the
     // marker, since alone it would pass for an empty store.
     let (manifest, _) = futures::try_join!(
@@ -172,12 +184,15 @@ async fn begin(
         folder::write_begun(target, image)
     )?;
     let manifest = manifest.ok_or_else(CatalogError::no_store)?;
-    manifest.copy_to(target).await
+    let manifest = manifest.at_most(image.head.level);
+    manifest.copy_to(target).await?;
+    leadership.until_seen_afresh().await;
+    Ok(manifest)
 }
 
 /// Once the `target` has all that the `image` lists, of which `ids` are a part.
 async fn finish(
-    image: &Image,
+    (image, manifest): (&Image, &ClusterManifest),
     ids: &[IdObject],
     Copying {
         contents, backup, ..
@@ -190,9 +205,11 @@ async fn finish(
         Name::Begun(image.head.version),
         folder::write_snapshot(target, image).await?,
     ];
-    let deleted_files = contents
-        .delete_files_outside(image, target, leadership)
-        .await?;
+    let side_objects = SideObjects::of(&image.side_objects);
+    side_objects.unpack_ahead(target, leadership).await?;
+    manifest.raise_in(target).await?;
+    let outdated = contents.files_outside(image);
+    delete_files(&outdated, target, leadership).await?;
     contents.delete_ids_outside(ids, target, leadership).await?;
     // Last, since a restore deletes only files that some marker accounts for.
     for name in Folder::list(target).await?.names {
@@ -203,7 +220,7 @@ async fn finish(
     }
     target.remove_unfinished(Duration::ZERO).await?;
     Ok(Backup {
-        deleted_files,
+        deleted_files: outdated.len(),
         ..backup.clone()
     })
 }

@@ -40,4 +40,6 @@ pub struct Backup {
     pub deleted_files: usize,
     /// Indexes, rollups and summaries that the store itself has lost. They can be derived again.
     pub left_out: Vec<ObjectName>,
+    /// The paths of the documents, and the like, that the store has lost and the backup keeps.
+    pub kept: Vec<String>,
 }

@@ -1,9 +1,11 @@
 //! Makes a store of a backup, in its place. The first node to lead there does so, or `stratum recover`.
 //!
-//! 1. Delete what a run that was killed has left. A newer file would make the catalog look old.
-//! 2. Write the checkpoint and the commit's copy that a recovery would need.
-//! 3. Write the metadata DB, its head last.
-//! 4. Delete `backup/`.
+//! 1. If a later run was cut off, skip to its version. Its files, even those that are yet to land, then
+//!    cannot make the catalog look old. They may be the last copies of their records, and stay as [`Leftovers`].
+//! 2. Delete what else the image does not list, raise the manifest's format, and unpack the `side_objects`.
+//! 3. Write the checkpoint and the commit's copy that a recovery would need.
+//! 4. Write the metadata DB, its head last.
+//! 5. Delete `backup/`.
 //!
 //! It can be killed at any step, and the next leader begins again. The outcome is what a copy of the
 //! stopped store would have been at that version, so all that is said of such copies holds for it.
@@ -11,16 +13,23 @@
 use std::sync::Arc;
 
 use stratum_dedup::IdExport;
-use stratum_model::{Kind, Nanos};
+use stratum_model::{Kind, Nanos, ObjectName, Version};
+use stratum_store::StoreFolder;
 
-use super::{contents::Contents, folder::Folder};
+use super::{
+    contents::{Contents, delete_files},
+    folder::Folder,
+    side_objects::SideObjects,
+};
 use crate::{
     env::Bucket,
     error::{CatalogError, Result},
     image::Image,
     leader::{CommitCopy, Context, CopyName, Leadership, rows},
+    provenance::{Epoch, Leftovers},
     rebuild::Checkpoint,
     state::Skip,
+    system::ClusterManifest,
 };
 
 /// Who finds the backup.
@@ -56,7 +65,7 @@ pub async fn restore(
         Contents::list(bucket).await?,
     );
     // Such a file is of a store that has lost all else, and over which the backup was copied.
-    if !(contents.files.keys()).all(|it| folder.may_have_copied(it.began)) {
+    if !(contents.files.keys()).all(|it| Some(it.began) <= folder.last_begun()) {
         return Ok(());
     }
     let ids = IdExport::new(bucket.id_segments());
@@ -75,10 +84,18 @@ pub async fn restore(
     }
 
     let now = bucket.now().await?;
-    if image.is_ahead {
-        let (head, host) = (Arc::make_mut(&mut image.head), &context.host);
-        let skip = Skip::new(now, host.wall_clock(), host.random());
+    let skip = Skip::new(now, context.host.wall_clock(), context.host.random());
+    let mut outdated = contents.files_outside(&image);
+    let unfinished = folder.last_begun().filter(|it| *it > image.head.version);
+    if let Some(version) = unfinished {
+        let leftovers = outdated.extract_if(.., |it| it.kind == Kind::Data);
+        skip_unfinished(&mut image, version, skip, leftovers);
+    } else if image.is_ahead {
+        let head = Arc::make_mut(&mut image.head);
         head.numbering.skip(head.version, skip, head.version);
+    }
+    if restorer == Restorer::Recovery {
+        outdated.retain(|it| StoreFolder::of_kind(it.kind).is_derived());
     }
     leadership.until_metadata_db_may_open().await;
     let metadata_db = bucket.open_metadata_db(now, leadership.clone()).await?;
@@ -87,12 +104,16 @@ pub async fn restore(
         if metadata_db.get(&rows::HEAD_KEY).await?.is_some() {
             return Ok(());
         }
-        (contents.delete_files_outside(&image, bucket, leadership)).await?;
+        delete_files(&outdated, bucket, leadership).await?;
         if lost_list.is_none() {
             contents
                 .delete_ids_outside(&ids, bucket, leadership)
                 .await?;
         }
+        if let Some(mut manifest) = ClusterManifest::find(bucket).await? {
+            manifest.raise_format(bucket, image.head.level).await?;
+        }
+        SideObjects::of(&image.side_objects).unpack(bucket).await?;
         write_evidence(bucket, &image, context, now).await?;
         image.write(&*metadata_db).await?;
         tracing::warn!(
@@ -109,6 +130,30 @@ pub async fn restore(
         bucket.remove(&name.path()).await?;
     }
     Ok(())
+}
+
+/// Takes the `image` on to the `version` of a run that was cut off, and has left these `files`.
+fn skip_unfinished(
+    image: &mut Image,
+    version: Version,
+    skip: Skip,
+    files: impl Iterator<Item = ObjectName>,
+) {
+    let head = Arc::make_mut(&mut image.head);
+    let versions = Epoch::untagged(Version(head.version.0 + 1), version);
+    head.numbering.skip_versions(head.version, version, skip);
+    head.timeline.forget_before(version);
+    // It is not the original's, and it is the same in each attempt.
+    (head.version, head.epoch) = (version, !head.epoch);
+    image.history.epochs.push(Epoch {
+        id: head.epoch,
+        has_tags: true,
+        ..versions
+    });
+    let leftovers: &mut Leftovers = &mut Arc::make_mut(&mut image.history.baseline).leftovers;
+    leftovers.skipped.push(versions);
+    leftovers.files.extend(files.map(|it| it.unique));
+    leftovers.files.sort_unstable();
 }
 
 /// What `stratum recover` works from.

@@ -100,7 +100,7 @@ async fn read_metadata_db(
     Ok((image, found))
 }
 
-async fn image_of_backup(bucket: &dyn Bucket) -> Result<Option<Image>> {
+pub async fn image_of_backup(bucket: &dyn Bucket) -> Result<Option<Image>> {
     match Folder::of_backup(bucket).await? {
         Some(folder) if !bucket.has_metadata_db().await? => {
             folder.read_image(bucket).await.map(Some)

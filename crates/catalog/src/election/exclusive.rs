@@ -1,4 +1,8 @@
 //! For a command that needs a store to itself. It takes the lead as a node would, and serves nobody.
+//!
+//! A command can be paused like any process. Its work stands still whenever its lease has lapsed, so on
+//! waking it sends nothing more. That cannot stop a request that is on its way. So each write must also be
+//! harmless to whoever leads next: `backup` and `recover` say why theirs are.
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,16 +27,14 @@ pub async fn exclusively<T, F: Future<Output = Result<T>>>(
     work: impl FnOnce(Arc<Leadership>) -> F,
 ) -> Result<T> {
     let leadership = Arc::new(take_the_lead(context, &mut *elector).await?);
-    let work = async {
-        leadership.until_valid().await?;
-        work(leadership.clone()).await
+    let deposed = || {
+        CatalogError::unavailable("a node has taken the lead: stop every node, and run this again")
     };
+    let work = leadership.while_valid(Box::pin(work(leadership.clone())));
     let outcome = tokio::select! {
         biased;
-        kept = elector.keep(&leadership) => kept.and(Err(CatalogError::unavailable(
-            "a node has taken the lead: stop every node, and run this again"
-        ))),
-        outcome = work => outcome,
+        kept = elector.keep(&leadership) => kept.and(Err(deposed())),
+        outcome = work => outcome.unwrap_or_else(|| Err(deposed())),
     };
     leadership.ended.cancel();
     elector.leave().await.ok();

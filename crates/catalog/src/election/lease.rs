@@ -70,6 +70,9 @@ pub(super) struct Content {
     pub serial: u64,
     /// The catalog has durably reached it.
     version: u64,
+    /// The version of the last recovery that has begun to write. No earlier catalog may be led again.
+    #[serde(default)]
+    pub recovery: u64,
     /// Whether it replaced no other, and so says nothing of who led before.
     #[serde(default)]
     pub was_absent: bool,
@@ -171,6 +174,7 @@ pub struct Lease {
     /// When this node created the store, if it did.
     created_store: Option<Instant>,
     version: Version,
+    pub(super) recovery: Version,
     /// Carried on from the last that this node saw another write.
     running: RunningTime,
     probed: Option<(Result<()>, Instant)>,
@@ -190,6 +194,7 @@ impl Lease {
             seen: None,
             begins: None,
             version: Version::default(),
+            recovery: Version::default(),
             probed: None,
         }
     }
@@ -210,6 +215,7 @@ impl Lease {
             }
         }
         self.version = self.version.max(Version(content.version));
+        self.recovery = self.recovery.max(Version(content.recovery));
         Ok(Some(content))
     }
 
@@ -224,6 +230,7 @@ impl Lease {
             holder: self.holder,
             serial: self.serial,
             version: self.version.0,
+            recovery: self.recovery.0,
             was_absent: self.seen.is_none(),
             successor: None,
             is_slow: false,
@@ -327,6 +334,7 @@ impl Lease {
             renewals_land: true,
             renewals_are_late: false,
             demands: 0,
+            recovery: self.recovery,
         };
         let mut leadership = Leadership::new(host, self.holder, self.version);
         leadership.running = Some(self.running);

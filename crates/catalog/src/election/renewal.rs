@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::try_join, stream::FuturesUnordered};
+use stratum_model::Version;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -186,6 +187,7 @@ pub async fn keep(lease: &mut Lease, leadership: &Leadership) -> Result<()> {
 
 impl Renewal<'_> {
     fn next_content(&mut self, now: Instant) -> (Content, Condition) {
+        self.lease.recovery = (self.lease.recovery).max(*self.leadership.own_recovery.lock());
         let (mut content, condition) = self.lease.next(true);
         // The read that is overdue has taken this long already.
         let overdue = (now - self.confirmed).saturating_sub(READ_AFTER);
@@ -278,6 +280,7 @@ impl Renewal<'_> {
             round_trip: self.round_trip,
             has_begun: self.lease.begins.is_none(),
             demands: self.demands_met,
+            recovery: Version(content.recovery),
             is_read_only: self.failed_writes >= FAILED_WRITES_MAX,
             renewals_land: now < self.landed + LANDING_GAP_MAX,
             renewals_are_late: self.lateness >= LATENESS_MAX / 2,

@@ -36,6 +36,7 @@ use std::{
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
+use stratum_store::StoreFolder;
 
 use super::{
     clocks::Clocks,
@@ -59,7 +60,7 @@ const DELETE_OBJECTS_MAX: usize = 2000;
 /// The unknown objects, each with the uptime at which it was found. Losing it restarts their wait.
 pub const UNKNOWN_PATH: &str = "cluster/unknown.json";
 /// Where a recovery copies the damaged data files that it leaves out, under their own paths.
-pub const DAMAGED_FOLDER: &str = "damaged";
+pub const DAMAGED_FOLDER: &str = StoreFolder::Damaged.name();
 /// Ten megabytes of that list. Any others begin their wait when these have gone.
 const UNKNOWN_OBJECTS_MAX: usize = 100_000;
 /// Any others count as unknown.
@@ -298,8 +299,11 @@ impl Collector {
             });
             unknown.insert(path, found);
             let may_be_purged = purges.may_be_in(&object);
-            let is_due = (may_be_purged && !is_foreign || found.saturating_add(grace) <= uptime)
-                && (!is_foreign || has_expired(found, head));
+            // This store has acknowledged none of a leftover's records.
+            let yields_to_purges = !is_foreign || provenance.baseline.leftovers.has(&object);
+            let is_due = may_be_purged && yields_to_purges
+                || found.saturating_add(grace) <= uptime
+                    && (!is_foreign || has_expired(found, head));
             if may_be_purged && !(is_due && missing.is_empty()) {
                 leftovers.files.push(with_path(&object));
             }

@@ -33,6 +33,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use stratum_dedup::Cutoff;
 use stratum_model::{Nanos, ObjectName, Version};
+use stratum_store::StoreFolder;
 use stratum_wire::message;
 use tokio::time::sleep;
 
@@ -47,7 +48,7 @@ use crate::{
 };
 
 /// Without the data, and with it.
-const FOLDERS: [&str; 2] = ["commits", "data/commits"];
+const FOLDERS: [&str; 2] = [StoreFolder::Commits.name(), StoreFolder::DataCommits.name()];
 /// Of the first attempt. Each further one may take that much longer.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPTS_MAX: u32 = 6;

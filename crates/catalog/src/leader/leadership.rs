@@ -48,6 +48,8 @@ pub struct Confirmation {
     pub renewals_are_late: bool,
     /// How many [demands](Leadership::until_seen_afresh) there had been when it was asked for.
     pub demands: u64,
+    /// The last that the lease has [announced](Leadership::announce_recovery).
+    pub recovery: Version,
 }
 
 pub struct Leadership {
@@ -77,6 +79,8 @@ pub struct Leadership {
     pub obstacle: OnceLock<CatalogError>,
     /// The catalog had durably reached this version when the leadership began.
     pub version_min: Version,
+    /// What the next renewal is to [announce](Self::announce_recovery).
+    pub own_recovery: Mutex<Version>,
 }
 
 impl Leadership {
@@ -93,6 +97,7 @@ impl Leadership {
             host,
             holder,
             version_min,
+            own_recovery: Mutex::default(),
             holds_lock: Box::new(|| true),
             confirmation: Watched::default(),
             metadata_db_failed: ended.child_token(),
@@ -166,6 +171,21 @@ impl Leadership {
         (self.confirmation)
             .wait_until(|it| it.is_none_or(is_met))
             .await;
+    }
+
+    /// Returns once the lease says that a recovery of this `version` has begun. Every later leader then refuses
+    /// the old catalog, so no write of that recovery can land beside one that goes on with it. Under a lock
+    /// none can anyway.
+    pub async fn announce_recovery(&self, version: Version) {
+        *self.own_recovery.lock() = version;
+        (self.confirmation)
+            .wait_until(|it| it.is_none_or(|it| it.recovery >= version))
+            .await;
+    }
+
+    /// The version of the last recovery that was announced, whether or not it was finished.
+    pub fn last_recovery(&self) -> Version {
+        (self.confirmation).read(|it| it.map(|it| it.recovery).unwrap_or_default())
     }
 
     /// Whether no successor had begun to open the metadata DB before this call.

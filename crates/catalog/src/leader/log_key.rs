@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_model::ObjectName;
+use stratum_store::StoreFolder;
 
 use super::context::Context;
 use crate::{
@@ -17,7 +18,7 @@ use crate::{
 };
 
 /// A leader writes one with its first file that may be logged, and after each purge.
-pub const LOG_KEYS_FOLDER: &str = "log-keys";
+pub const LOG_KEYS_FOLDER: &str = StoreFolder::LogKeys.name();
 
 /// One that is in the bucket.
 pub struct LogKey {

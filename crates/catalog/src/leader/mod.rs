@@ -40,7 +40,6 @@ pub use context::Context;
 pub use ids::read_id_log;
 pub use leadership::{Confirmation, Leadership};
 pub use load::{Inspection, Known, OnlyLogged, empty_state, inspect, load};
-pub use log_key::LOG_KEYS_FOLDER;
 pub use rederive::Marks;
 pub use service::Leader;
 pub use term::{RECOVERY_TIMEOUT, lead};

@@ -28,6 +28,8 @@ use crate::{
     state::{Head, Level, Position},
 };
 
+/// The first bytes of all keys.
+pub const FAMILIES: [u8; 5] = *b"adeho";
 pub const ID_MANIFEST_KEY: Bytes = Bytes::from_static(b"a");
 pub const BASELINE_KEY: Bytes = Bytes::from_static(b"ab");
 pub const LOGGED_FILES_KEY: Bytes = Bytes::from_static(b"af");

@@ -51,7 +51,8 @@ pub async fn lead(
         let warm = to_warm.registrars.warm(&to_warm);
         ended.run_until_cancelled(warm).await.unwrap_or_default()
     }));
-    let (state, version_min) = (context.replica.get(), leadership.version_min);
+    let state = context.replica.get();
+    let version_min = leadership.version_min.max(leadership.last_recovery());
     let is_cold = state.is_none();
     let known = Known {
         state,

@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_model::Version;
+use stratum_store::StoreFolder;
 use tokio::time::{sleep, timeout};
 
 use super::{commit_copy::CopyName, context::Context, epochs::Epochs};
@@ -24,7 +25,7 @@ use crate::{
     watched::Watched,
 };
 
-const FOLDER: &str = "watermark";
+const FOLDER: &str = StoreFolder::Watermark.name();
 /// Under steady load, when the names of data files are witnesses too. It costs $2.60 a month.
 const PERIOD: Duration = Duration::from_secs(5);
 const QUIET: Duration = Duration::from_secs(1);

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_dedup::{Ids, Manifest};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
+use stratum_store::StoreFolder;
 use stratum_wire::{Message, message};
 
 use crate::{
@@ -27,7 +28,7 @@ use crate::{
     state::{Level, Position, Revision, RuleHistory, State},
 };
 
-pub(crate) const FOLDERS: [&str; 2] = ["checkpoints", "spare"];
+pub(crate) const FOLDERS: [&str; 2] = [StoreFolder::Checkpoints.name(), StoreFolder::Spare.name()];
 /// Its first byte.
 const FORMAT: u8 = 1;
 /// Bytes can be damaged on their way, too.

@@ -29,11 +29,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use stratum_model::{Entry, Kind, ObjectName, Version};
+use stratum_store::StoreFolder;
 
 use super::{FileInventory, LIVE_PATH, LiveList, Plan, Recovered, inventory::Standing};
 use crate::{env::Bucket, error::Result, state::State};
 
-const FOLDER: &str = "unlisted";
+const FOLDER: &str = StoreFolder::Unlisted.name();
 const ABANDONED_SUFFIX: &str = ".abandoned";
 /// For an operator. Only a marker's name is ever read.
 const TEXT: &[u8] = b"The catalog does not list the data file of this name.\n";

@@ -4,10 +4,12 @@
 //! 1. Take the lead, as a node would, and hold it to the end. If the store is a backup, restore that.
 //! 2. Work out the live files and the stored ids, from the newest checkpoint and the uploads since
 //!    (`rebuild`). If that leaves a doubt, stop, unless told to go on (`decision`). Nothing has changed so far.
-//! 3. If a leader died between the copy of its last commit and a file that this holds, upload the file.
+//! 3. Announce the new version in the lease. It is the bucket's time in microseconds, so that no other
+//!    recovery, of any copy, has used it. From here on nodes refuse the old catalog as out of date. So a write
+//!    that lands late meets only the catalog of a later recovery, whose version is higher.
+//! 4. If a leader died between the copy of its last commit and a file that this holds, upload the file.
 //!    Files that repeat some rows of another are written again without them, as are those with purged rows (`purges`).
-//! 4. Write a commit's copy. Its version is the bucket's time in microseconds, so that no other
-//!    recovery, of any copy, has used it. From here on nodes refuse the old catalog as out of date.
+//!    Then write a commit's copy.
 //! 5. Gather the ids (`valid_ids`, `recovered_ids`), and save the outcome as a checkpoint. A second attempt starts
 //!    from that. Mark the files that are left out, as a sweep would.
 //! 6. Move the old catalog aside, and write the new one under a path of its own, its head last.
@@ -102,22 +104,13 @@ pub(crate) async fn recover_in(
         surviving.open_files(read_only, in_doubt, progress).await?;
         let decision = decide(&surviving, read_only, in_doubt).await?;
 
-        for (file, content) in &surviving.only_logged {
-            bucket.put(file, content.clone()).await?;
-        }
-        let mut rebuilt = Rebuilt::from(&surviving, context, files, decision).await?;
-        let settings = surviving.settings();
-        rebuilt.recovery.has_new_settings = settings.is_none();
-        let settings = settings.unwrap_or_default();
-
         progress(Progress::Writing);
-        let (first, now) = first_version(bucket, surviving.highest_number()).await?;
+        let settings = surviving.settings().unwrap_or_default();
+        let highest = (surviving.highest_number()).max(leadership.last_recovery().0);
+        let (first, now) = first_version(bucket, highest).await?;
         let epoch = context.host.random();
-        rebuilt.recovery.version = set_apart(first, now, epoch);
+        let version = set_apart(first, now, epoch);
         let level = surviving.level(manifest.as_ref().map(ClusterManifest::level));
-        let state = rebuilt.state(&surviving, context, settings, level, now);
-        let version = state.version();
-        leadership.until_valid().await?;
         // It fails if the two copies are of different stores, so the old catalog must still work.
         let mut manifest = match manifest {
             Some(manifest) => manifest,
@@ -125,6 +118,16 @@ pub(crate) async fn recover_in(
         };
         manifest.restore(bucket).await?;
         manifest.raise_format(bucket, level).await?;
+        leadership.announce_recovery(version).await;
+
+        for (file, content) in &surviving.only_logged {
+            bucket.put(file, content.clone()).await?;
+        }
+        let mut rebuilt = Rebuilt::from(&surviving, context, files, decision).await?;
+        rebuilt.recovery.has_new_settings = surviving.settings().is_none();
+        rebuilt.recovery.version = version;
+        let now = bucket.now().await?;
+        let state = rebuilt.state(&surviving, context, settings, level, now);
         let mut copy = CommitCopy::of(state.head(), settings, now);
         copy.purges = state.unerased_purges();
         copy.purges.extend_from_slice(&rebuilt.recovery.lost_purges);
@@ -158,7 +161,6 @@ pub(crate) async fn recover_in(
         // A file that is listed by its own account does not say how old its rows are.
         let before = state.head().timeline.id_cutoff().before;
         segments.note_expired(Cutoff { version, before });
-        leadership.until_valid().await?;
         // Retries are acknowledged on the strength of these files from now on.
         let (markers, live) = (&surviving.inventory.markers, &rebuilt.recovery.live);
         markers.remove_of(bucket, live).await?;

@@ -69,6 +69,7 @@ impl<'a> Rebuilt<'a> {
             warnings: plan.warnings,
             lost_purges,
             damaged: surviving.damaged.clone(),
+            leftovers: surviving.leftovers.1.clone(),
             ids_lost_before: surviving.ids_lost_before(),
             ..Recovery::default()
         };
@@ -184,6 +185,7 @@ impl<'a> Rebuilt<'a> {
             times_of_lost_ids: hashed.chain(earlier).reduce(TimeRange::hull),
             version: *version,
             seen: surviving.seen.clone(),
+            leftovers: surviving.leftovers.0.clone(),
             ids: self.valid_ids.clone(),
             ..Baseline::default()
         };

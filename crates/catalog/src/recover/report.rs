@@ -64,6 +64,8 @@ pub struct Recovery {
     pub doubtful: Vec<ObjectName>,
     /// Data files that were live, and are left out because they are damaged or not in the bucket.
     pub unreadable: Vec<ObjectName>,
+    /// Data files that unfinished runs had copied into a backup. They are left out, and not deleted.
+    pub leftovers: Vec<ObjectName>,
     /// The copies that were made of damaged data files that are left out.
     pub saved: Vec<String>,
     /// The paths of checkpoints and segments of ids that could not be read, and were passed over.

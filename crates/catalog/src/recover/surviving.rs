@@ -19,6 +19,7 @@ use crate::{
     env::Bucket,
     error::{CatalogError, Result},
     leader::{CopyName, Mark, OnlyLogged},
+    provenance::Leftovers,
     rebuild::{
         Accounts, Checkpoint, FileInventory, LiveList, Markers, Upload, drop_older_generations,
         drop_replaced_inputs, files_to_open, files_to_search,
@@ -44,6 +45,8 @@ pub(super) struct SurvivingObjects {
     pub inventory: FileInventory,
     /// The sound files that the newest checkpoint does not account for. `inventory` lacks their uploads.
     pub foreign: FileInventory,
+    /// The [`Leftovers`] of a backup, unless it takes those in. `present` lacks them.
+    pub leftovers: (Leftovers, Vec<ObjectName>),
     /// Sound files that lie under the name of another, which counts as damaged. Each has the tenant that
     /// it was written for.
     pub misplaced: Vec<(Upload, Tenant)>,
@@ -131,6 +134,7 @@ impl SurvivingObjects {
             only_logged,
             tombstones,
             foreign: FileInventory::default(),
+            leftovers: Default::default(),
             misplaced: Vec::new(),
             claimed,
             seen,
@@ -157,6 +161,9 @@ impl SurvivingObjects {
         in_doubt: InDoubt,
         progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<()> {
+        if in_doubt != InDoubt::KeepAll {
+            self.pass_over_leftovers();
+        }
         let (mut done, mut has_checked_all) = (0, in_doubt == InDoubt::StopOnRecentFiles);
         let present: HashSet<_> = self.present.iter().map(|it| it.unique).collect();
         let listed = self.checkpoints.iter().flat_map(|it| &it.live);
@@ -225,6 +232,21 @@ impl SurvivingObjects {
                 done += 1;
                 progress(Progress::Reading { files: done, of });
             }
+        }
+    }
+
+    fn pass_over_leftovers(&mut self) {
+        let newest = self.checkpoint_of_files().zip(self.accounts());
+        let found = newest.map(|(checkpoint, accounts)| {
+            let known = checkpoint.provenance().baseline.leftovers.clone();
+            let files = (self.present.iter()).filter(|it| known.has(it) && accounts.is_foreign(it));
+            let files = files.cloned().sorted().collect();
+            (known, files)
+        });
+        self.leftovers = found.unwrap_or_default();
+        for file in &self.leftovers.1 {
+            self.present.remove(file);
+            self.inventory.present.remove(file);
         }
     }
 

@@ -119,7 +119,7 @@ async fn stop_in_mid_commit(cluster: &Cluster) {
 }
 
 /// An empty place, which no oracle judges.
-fn elsewhere(source: &Cluster) -> Cluster {
+pub fn elsewhere(source: &Cluster) -> Cluster {
     let universe = Universe::new(source.universe.roll(0..u64::MAX));
     universe.garbling.get_or_init(|| 0.0);
     let mut cluster = Cluster::new(universe, source.settings);
@@ -128,7 +128,7 @@ fn elsewhere(source: &Cluster) -> Cluster {
 }
 
 /// `None` if it was killed at the `limit`.
-async fn run(source: &Cluster, target: &Cluster, limit: Duration) -> Option<Result<Backup>> {
+pub async fn run(source: &Cluster, target: &Cluster, limit: Duration) -> Option<Result<Backup>> {
     let (process, context) = target.context(OPERATOR, false);
     let files = Files {
         from: source.universe.clone(),
@@ -355,9 +355,9 @@ fn check_ids(
     }
 }
 
-struct Files {
-    from: Arc<Universe>,
-    to: Arc<Universe>,
+pub struct Files {
+    pub from: Arc<Universe>,
+    pub to: Arc<Universe>,
 }
 
 #[async_trait]
@@ -376,7 +376,7 @@ impl FileCopier for Files {
             Ok(true)
         };
         let route = (Place::Node(OPERATOR), Place::Bucket);
-        self.to.exchange(route, 5..60, put).await
+        self.to.change(route, 5..60, put).await
     }
 
     /// The simulated leaders adopt nothing either.

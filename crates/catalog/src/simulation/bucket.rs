@@ -10,6 +10,7 @@ use futures::{
 };
 use stratum_dedup::{Ids, SegmentName, SegmentStore, Unavailable};
 use stratum_model::{Entry, Nanos, ObjectName, SECOND, Version};
+use stratum_store::StoreFolder;
 
 use super::{
     accidents,
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::{
     Upload,
-    env::{Bucket, Condition, MetadataDb, OPEN_TIMEOUT, Permit, Tag, within},
+    env::{Bucket, Condition, Listed, MetadataDb, OPEN_TIMEOUT, Permit, Tag, within},
     error::Result,
 };
 
@@ -62,7 +63,7 @@ impl SimulatedBucket {
         serve: impl FnOnce(&Universe) -> T + Send + 'static,
     ) -> Result<T> {
         let writer = self.route.0;
-        let written = self.request(move |universe| {
+        let written = self.change(move |universe| {
             let exists =
                 path.is_some_and(|path| universe.stored.lock().control.contains_key(&path));
             universe
@@ -84,6 +85,10 @@ impl SimulatedBucket {
         condition: Option<Condition>,
     ) -> Result<Option<Tag>> {
         self.universe.check_reachable(path)?;
+        assert!(
+            StoreFolder::of_path(path).is_some(),
+            "{path} is in no known folder"
+        );
         let (name, path) = (Some(path.to_owned()), path.to_owned());
         let put = move |universe: &Universe| {
             let stored = &mut *universe.stored.lock();
@@ -118,6 +123,16 @@ impl SimulatedBucket {
             .get(&self.route.0)
             .unwrap_or(&self.universe)
             .clone()
+    }
+
+    async fn change<T: Send + 'static>(
+        &self,
+        serve: impl FnOnce(&Universe) -> T + Send + 'static,
+    ) -> Result<T> {
+        let universe = self.reached();
+        self.universe
+            .change(self.route, 5..60, async move { Ok(serve(&universe)) })
+            .await
     }
 
     async fn request<T: Send + 'static>(
@@ -248,6 +263,20 @@ impl Bucket for SimulatedBucket {
         Bucket::list_after(self, folder, "").await
     }
 
+    async fn list_in_full(&self, folder: &str) -> Result<Vec<Listed>> {
+        let folder = format!("{folder}/");
+        self.request(move |universe| {
+            let control = &universe.stored.lock().control;
+            let objects = control.iter().filter(|it| it.0.starts_with(&folder));
+            Vec::from_iter(objects.map(|(path, bytes)| Listed {
+                path: path.clone(),
+                bytes: bytes.len() as u64,
+                modified: 0,
+            }))
+        })
+        .await
+    }
+
     async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>> {
         let (folder, after) = (format!("{folder}/"), after.to_owned());
         self.request(move |universe| {
@@ -270,7 +299,7 @@ impl Bucket for SimulatedBucket {
             return Err(crate::CatalogError::unavailable("access denied"));
         }
         let path = path.to_owned();
-        self.request(move |universe| {
+        self.change(move |universe| {
             universe.stored.lock().control.remove(&path);
             rebuilding::saw_control_object(universe, &path, None);
         })
@@ -279,7 +308,7 @@ impl Bucket for SimulatedBucket {
 
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         let objects = objects.to_vec();
-        self.request(move |universe| {
+        self.change(move |universe| {
             universe.note("deletion");
             for object in &objects {
                 if universe.is_judged() {
@@ -311,7 +340,7 @@ impl Bucket for SimulatedBucket {
         permit: &dyn Permit,
     ) -> Result<Option<String>> {
         permit.wait().await?;
-        self.request(move |universe| {
+        self.change(move |universe| {
             let stored = &mut *universe.stored.lock();
             if version > stored.generation {
                 (stored.generation, stored.metadata_db, stored.log) =
@@ -390,6 +419,6 @@ impl SegmentStore for SimulatedBucket {
             stored.id_segments.retain(|name, _| !names.contains(name));
             saw_segments(universe, &stored.id_segments);
         };
-        self.request(delete).await.map_err(unavailable)
+        self.change(delete).await.map_err(unavailable)
     }
 }

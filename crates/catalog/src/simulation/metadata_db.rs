@@ -56,7 +56,7 @@ impl SimulatedMetadataDb {
         };
         let millis = universe.network.lock().metadata_db_opening_millis.clone();
         universe
-            .exchange(route, millis.unwrap_or(200..700), fence)
+            .change(route, millis.unwrap_or(200..700), fence)
             .await
     }
 
@@ -142,7 +142,7 @@ impl MetadataDb for SimulatedMetadataDb {
             }
             Ok(())
         };
-        self.universe.exchange(self.route, 10..90, apply).await?;
+        self.universe.change(self.route, 10..90, apply).await?;
         replay(&mut self.view.lock(), &written);
         Ok(())
     }

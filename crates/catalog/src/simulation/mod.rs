@@ -15,6 +15,7 @@ mod accidents;
 mod backups;
 mod bucket;
 mod cluster;
+mod commands;
 mod contract;
 mod copies;
 mod faults;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -102,12 +102,22 @@ pub struct Stored {
     pub distort_listing: Option<fn(&mut Vec<ObjectName>)>,
 }
 
+/// Catches one write on its way to the bucket.
+pub struct Trap {
+    pub writer: Place,
+    /// How many of that writer's it lets through first.
+    pub skips: usize,
+    /// The write lands once this has succeeded.
+    pub effect: BoxFuture<'static, Result<()>>,
+}
+
 pub struct Universe {
     began: Instant,
     dice: Mutex<(SmallRng, DefaultHasher)>,
     pub network: Mutex<Network>,
     pub stored: Mutex<Stored>,
     pub oracle: Mutex<Oracle>,
+    pub trap: Mutex<Option<Trap>>,
     /// What happened at least once, to show that the runs reach the cases that matter.
     pub seen: Mutex<BTreeSet<&'static str>>,
     pub panic: Mutex<Option<String>>,
@@ -126,6 +136,7 @@ impl Universe {
             network: Mutex::default(),
             stored: Mutex::default(),
             oracle: Mutex::default(),
+            trap: Mutex::default(),
             seen: Mutex::default(),
             panic: Mutex::default(),
             garbling: OnceLock::new(),
@@ -257,6 +268,27 @@ impl Universe {
         replied
             .await
             .unwrap_or_else(|_| Err(CatalogError::unavailable("the run has failed")))
+    }
+
+    /// An [`exchange`](Self::exchange) that changes the bucket, and so may be caught in the [`Trap`].
+    pub async fn change<T: Send + 'static>(
+        self: &Arc<Self>,
+        route: (Place, Place),
+        one_way_millis: Range<u64>,
+        serve: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let trap = self.trap.lock().take_if(|it| {
+            let is_next = it.writer == route.0 && it.skips == 0;
+            it.skips = it.skips.saturating_sub(usize::from(it.writer == route.0));
+            is_next
+        });
+        let serve = async move {
+            if let Some(trap) = trap {
+                trap.effect.await?;
+            }
+            serve.await
+        };
+        self.exchange(route, one_way_millis, serve).await
     }
 
     async fn travel(&self, from: Place, to: Place, millis: Range<u64>) -> Result<()> {

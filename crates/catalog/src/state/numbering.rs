@@ -85,6 +85,15 @@ impl Numbering {
         self.runs.drain(..in_force.unwrap_or(0));
         self.runs.push(Run { first, number });
     }
+
+    /// The same, for a catalog that goes `from` one version straight `to` a later one.
+    pub fn skip_versions(&mut self, from: Version, to: Version, skip: Skip) {
+        self.skip(from, skip, from);
+        self.runs.drain(..self.runs.len() - 1);
+        self.runs[0].first = to;
+        // No version is above its number.
+        self.runs[0].number = self.runs[0].number.max(SnapshotNumber(to.0));
+    }
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use futures::{
 use object_store::{Error, ObjectMeta, ObjectStoreExt, PutMode, PutResult, UpdateVersion};
 use stratum_dedup::{Ids, SegmentName, SegmentStore, Unavailable};
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Version};
-use stratum_store::Store;
+use stratum_store::{Store, StoreFolder};
 
 use super::{
     anchor::Anchors, damage::Damage, flushed_ids, generation, hedge::Hedge,
@@ -20,35 +20,14 @@ use super::{
 use crate::{
     backup::folder as backup_folder,
     election::LEASE_PATH,
-    env::{Bucket, Condition, MetadataDb, Permit, Tag},
+    env::{Bucket, Condition, Listed, MetadataDb, Permit, Tag},
     error::{CatalogError, Result},
-    leader::{CopyName, DAMAGED_FOLDER, Mark, UNKNOWN_PATH},
+    leader::{CopyName, Mark, UNKNOWN_PATH},
     rebuild::{Checkpoint, LIVE_PATH, Markers},
 };
 
-const CONTROL_FOLDERS: [&str; 12] = [
-    backup_folder::FOLDER,
-    "catalog",
-    "checkpoints",
-    "cluster",
-    "commits",
-    "data/commits",
-    "ids",
-    "id-copies",
-    crate::leader::LOG_KEYS_FOLDER,
-    "spare",
-    "unlisted",
-    "watermark",
-];
 /// The control objects of a folder that are written again and again.
 const FIXED_PATHS: [&str; 2] = [UNKNOWN_PATH, "ids/manifest"];
-
-/// Whether a store has a folder of this `name`, at its top.
-pub fn is_own_folder(name: &str) -> bool {
-    Kind::LISTED.map(Kind::folder).contains(&name)
-        || CONTROL_FOLDERS.contains(&name)
-        || [DAMAGED_FOLDER, "probe"].contains(&name)
-}
 
 pub struct StoreBucket {
     pub store: Store,
@@ -202,6 +181,16 @@ impl Bucket for StoreBucket {
         sorted_paths(self.store.raw().list(Some(&folder.into()))).await
     }
 
+    async fn list_in_full(&self, folder: &str) -> Result<Vec<Listed>> {
+        let listing = self.store.raw().list(Some(&folder.into()));
+        let listed = listing.map_ok(|it| Listed {
+            path: it.location.into(),
+            bytes: it.size,
+            modified: it.last_modified.timestamp_nanos_opt().unwrap_or_default(),
+        });
+        (listed.try_collect().await).map_err(CatalogError::unavailable)
+    }
+
     async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>> {
         let (folder, after) = (folder.into(), after.into());
         sorted_paths(self.store.raw().list_with_offset(Some(&folder), &after)).await
@@ -222,12 +211,8 @@ impl Bucket for StoreBucket {
                 || generation::is_of_metadata_db(path)
                 || FIXED_PATHS.contains(&path)
         };
-        for folder in Kind::LISTED
-            .map(Kind::folder)
-            .iter()
-            .chain(&CONTROL_FOLDERS)
-        {
-            let removal = self.store.remove_unfinished(folder, age, is_own);
+        for folder in StoreFolder::ALL {
+            let removal = self.store.remove_unfinished(folder.name(), age, is_own);
             removal.await.map_err(CatalogError::unavailable)?;
         }
         Ok(())

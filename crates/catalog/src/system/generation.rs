@@ -9,14 +9,14 @@ use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all};
 use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
 use stratum_model::Version;
-use stratum_store::Store;
+use stratum_store::{Store, StoreFolder};
 
 use crate::{
     env::Permit,
     error::{CatalogError, Result},
 };
 
-const ROOT: &str = "catalog";
+const ROOT: &str = StoreFolder::Catalog.name();
 const POINTERS: &str = "catalog/generations";
 const RECOVERED: &str = "recovered-";
 /// The folders that SlateDB makes, and that of the pointers.

@@ -191,31 +191,49 @@ impl ClusterManifest {
             format,
             ..self.clone()
         };
-        // The one that is read first comes last, so that an attempt that is cut short is made again.
-        for path in [&self.copy_path(), PATH] {
-            // This fails if a later release has raised it further.
-            if (Self::read(bucket, path).await?).is_some_and(|found| found.format >= format) {
-                continue;
-            }
-            bucket.write(path, raised.encode()).await?;
-            tracing::warn!(
-                path,
-                format,
-                "raised the store's format: earlier releases now refuse it"
-            );
-        }
+        raised.raise_in(bucket).await?;
+        tracing::warn!(
+            format,
+            "raised the store's format: earlier releases now refuse it"
+        );
         *self = raised;
         Ok(())
+    }
+
+    /// Gives the `bucket` both copies, in place of any of a lower format. It lowers none, however late a
+    /// write lands.
+    pub async fn raise_in(&self, bucket: &dyn Bucket) -> Result<()> {
+        // The one that is read first comes last, so that an attempt that is cut short is made again.
+        for path in [&self.copy_path(), PATH] {
+            let mut found = bucket.read(path).await?;
+            if found.is_none() && !self.create(bucket, path).await? {
+                found = bucket.read(path).await?;
+            }
+            let Some((found, tag)) = found else { continue };
+            // This fails if a later release has raised it further.
+            if Self::parse(path, &found)?.format < self.format {
+                bucket.replace(path, self.encode(), tag).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The same, with no higher format than a catalog of this `level` needs.
+    pub fn at_most(&self, level: Level) -> Self {
+        Self {
+            format: self.format.min(format_at(level)),
+            ..self.clone()
+        }
     }
 
     pub fn is_of_same_store(&self, other: &Self) -> bool {
         self.id == other.id
     }
 
-    /// Writes both copies to a backup, over any that are there.
+    /// Writes both copies to a backup, unless it has them.
     pub async fn copy_to(&self, backup: &dyn Bucket) -> Result<()> {
         for path in [&self.copy_path(), PATH] {
-            backup.write(path, self.encode()).await?;
+            self.create(backup, path).await?;
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ mod suspensions;
 mod table_cache;
 mod table_scan;
 
-pub use bucket::{StoreBucket, is_own_folder};
+pub use bucket::StoreBucket;
 pub use host::Process;
 pub use manifest::ClusterManifest;
 pub use node_keys::{KeyDirectory, key_routes, publish_key};

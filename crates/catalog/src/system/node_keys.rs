@@ -15,6 +15,7 @@ use axum::{Router, routing::post};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use stratum_net::{Directory, KeyId, NodeKeys};
+use stratum_store::StoreFolder;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -23,7 +24,7 @@ use tokio::{
 use super::peers;
 use crate::{env::Bucket, node::Link, state::Level};
 
-const FOLDER: &str = "probe";
+const FOLDER: &str = StoreFolder::Probe.name();
 const PREFIX: &str = "probe/node-key-";
 const PATH: &str = "/peer/node-keys/v1";
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(20);

@@ -42,6 +42,15 @@ impl IdExport {
         Ok((walk.found.into_iter().map(IdObject).collect(), walk.lost))
     }
 
+    /// For each of its copies, whether it is there and passes its checksums.
+    pub async fn sound_copies(&self, object: &IdObject) -> Result<Vec<bool>> {
+        let mut copies = Vec::new();
+        for store in self.0.stores() {
+            copies.push(self.0.sound_copy(store, &object.0).await?.is_some());
+        }
+        Ok(copies)
+    }
+
     /// `None` if both of its copies are gone, or fail a checksum.
     pub async fn read(&self, object: &IdObject) -> Result<Option<Bytes>> {
         let mut outcome = Ok(None);

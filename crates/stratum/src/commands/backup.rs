@@ -51,14 +51,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         store: store.clone(),
         target: target.clone(),
     };
-    let objects = [store.raw(), target.raw()];
     let backup = stratum_catalog::back_up(store, target, &files, &show).await?;
-    stratum_saved::mirror(&*objects[0], &*objects[1]).await?;
     report(&backup);
     Ok(())
 }
 
 fn report(backup: &Backup) {
+    for path in &backup.kept {
+        println!(
+            "{path} is missing or damaged in the store, so the backup keeps its own copy: see docs/backup.md."
+        );
+    }
     for object in &backup.left_out {
         println!(
             "{object} is missing or damaged in the store, and is left out. No rows are lost: `stratum verify --repair` has it built again."

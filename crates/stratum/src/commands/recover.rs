@@ -183,6 +183,10 @@ fn report(recovery: &Recovery) {
         &recovery.unreadable,
     );
     list(
+        "An unfinished run of `stratum backup` had copied these files. They are left out, and kept until their rows must have expired. To take their records in, run this again with --keep-all:",
+        &recovery.leftovers,
+    );
+    list(
         "These are copies of damaged data files that are left out. They are deleted once their rows must have expired:",
         &recovery.saved,
     );

@@ -18,7 +18,7 @@ use stratum_catalog::{Catalog, Snapshot};
 use stratum_compact::check_object;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, Signal, TimeRange, nanos};
 use stratum_search::{format_time, parse_time};
-use stratum_store::{Store, StoreError};
+use stratum_store::{Store, StoreError, StoreFolder};
 
 use super::{
     direct,
@@ -100,6 +100,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         outcome.with_context(|| format!("to carry on, add --from {}", resuming_at(next.0)))?;
         files.retain(|file| place(file) >= next && Some(place(file)) <= end);
     }
+    // Ids belong to no times. Of ranges that are checked side by side, the last takes them.
+    for problem in stratum_catalog::verify_unlisted(store, args.to.is_none()).await? {
+        println!("{problem}");
+        left += 1;
+    }
     ensure!(left == 0, "damaged or missing files: {left}");
     println!("No damage{}.", if found == 0 { "" } else { " is left" });
     Ok(())
@@ -155,9 +160,8 @@ fn forget_replaced(damages: &mut Vec<Damage>, live: &[Arc<Entry>]) {
 
 /// Returns how many will not be repaired.
 async fn report(store: &Store, damages: &[Damage], repair: bool) -> anyhow::Result<usize> {
-    let (repairs, left): (Vec<_>, Vec<_>) = (damages.iter()).partition(|damage| {
-        repair && !matches!(damage.file.object.kind, Kind::Data | Kind::Tombstones)
-    });
+    let (repairs, left): (Vec<_>, Vec<_>) = (damages.iter())
+        .partition(|damage| repair && StoreFolder::of_kind(damage.file.object.kind).is_derived());
     for Damage { file, problem } in &left {
         println!("{problem}");
         if file.object.kind == Kind::Data {

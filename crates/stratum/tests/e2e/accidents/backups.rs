@@ -376,7 +376,14 @@ async fn a_target_in_the_store_or_with_other_files_is_refused() {
     let (bed, dir) = (holding(&Objects::new()).await, tempfile::tempdir().unwrap());
     let source = folder_cluster(&dir.path().join("store"), UNMERGING, 1).await;
     std::os::unix::fs::symlink("store", dir.path().join("link")).unwrap();
+    for folder in ["a/backup", "b/catalog", "c/data"].map(|it| dir.path().join(it)) {
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("dump.sql"), "select 1").unwrap();
+    }
     for (to, words) in [
+        ("a", "holds other files"),
+        ("b", "holds other files"),
+        ("c", "holds other files"),
         ("store/copy", "inside the store"),
         ("link/data/copy", "inside the store"),
         ("", "holds other files"),
@@ -449,4 +456,60 @@ async fn a_copy_carries_through_a_purge_that_had_begun_and_takes_no_retry_of_its
         let counts = bed.rows("SELECT count(*), count(attributes['card']) FROM logs");
         assert_eq!(counts.await, json!([[90, 0]]));
     }
+}
+
+#[tokio::test]
+async fn a_lost_document_stays_in_the_backup_and_a_damaged_one_is_named_and_mended() {
+    const PATH: &str = "saved/searches/default/0a/0000000002.json";
+    let (bed, to, _) = store_and_backup().await;
+    let document = br#"{"name":"errors","document":{"query":"level:error"}}"#.to_vec();
+    bed.put(PATH, document.clone()).await;
+    back_up(&bed.cluster, to, &bed).await;
+    lose_all(&bed, "saved/").await;
+    for length in [9, 0] {
+        bed.put(&format!("copy/{PATH}"), document[..length].to_vec())
+            .await;
+        let (code, said) = run(&holding(&backup_in(&bed).await).await, "verify", &[]).await;
+        assert!(code == 1 && said.contains(PATH), "{said}");
+        let said = back_up(&bed.cluster, to, &bed).await;
+        assert!(said.contains(PATH), "{said}");
+        assert_eq!(backup_in(&bed).await[PATH], document);
+    }
+}
+
+#[tokio::test]
+async fn lost_tombstones_fail_the_run() {
+    let bed = Bed::start([node(UNMERGING)]).await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    purge_the_secret(&bed).await;
+    lose_all(&bed, "tombstones/").await;
+    let (code, said) = try_to_back_up(&bed.cluster, "s3://stratum/store/copy", &bed).await;
+    assert!(code == 1 && said.contains("tombstones/"), "{said}");
+}
+
+#[tokio::test]
+async fn verify_names_a_backups_damaged_ids_and_every_object_is_in_a_known_folder() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let batch = Cell::new(0);
+    let archived = async || {
+        store_batch(&bed, batch.replace(batch.get() + 1)).await;
+        copy_of(&bed, "checkpoints/").await.len()
+    };
+    eventually("ids are archived", archived, |it| *it > 0).await;
+    for path in copy_of(&bed, "").await.keys() {
+        assert!(
+            stratum_store::StoreFolder::of_path(path).is_some(),
+            "{path}"
+        );
+    }
+    back_up(&bed.cluster, "s3://stratum/store/copy", &bed).await;
+    let mut backup = backup_in(&bed).await;
+    let path = backup
+        .keys()
+        .find(|it| it.starts_with("id-copies/"))
+        .unwrap()
+        .clone();
+    backup.get_mut(&path).unwrap()[3] ^= 1;
+    let (code, said) = run(&holding(&backup).await, "verify", &[]).await;
+    assert!(code == 1 && said.contains(&path), "{said}");
 }
