@@ -15,7 +15,10 @@ groups:
         annotations: { summary: "No node leads the catalog, so writes are refused, and as a rule queries too." }
 
       - alert: StratumLeaderChanging
-        expr: sum(increase(stratum_catalog_terms_total[15m])) > 5
+        # A process that has led before its first scrape shows no increase.
+        expr: |
+          sum(increase(stratum_catalog_terms_total[15m])) > 5
+            or sum(changes(stratum_start_time_seconds[15m]) and max_over_time(stratum_catalog_terms_total[15m]) > 0) > 5
         labels: { severity: ticket }
         annotations: { summary: The catalog keeps changing its leader. }
 
@@ -53,6 +56,8 @@ groups:
             / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)"}[5m])) > 0.05
             or sum(rate(stratum_streams_refused_total[5m]))
               / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)"}[5m])) > 0.05
+            or sum(rate(stratum_request_seconds_count{route="syslog", status!="200"}[5m]))
+              / sum(rate(stratum_request_seconds_count{route="syslog"}[5m])) > 0.05
         for: 10m
         labels: { severity: page }
         annotations: { summary: "Over 5% of writes are told to retry, so senders' queues are filling." }
@@ -95,14 +100,17 @@ groups:
 
       - alert: StratumQueriesFailing
         expr: |
-          sum(rate(stratum_request_seconds_count{route=~"/api/.*", route!="/api/v1/lines", status=~"429|5.."}[5m]))
-            / sum(rate(stratum_request_seconds_count{route=~"/api/.*", route!="/api/v1/lines"}[5m])) > 0.05
+          sum(rate(stratum_request_seconds_count{route=~"/api/.*|/mcp|/arrow.flight.*", route!="/api/v1/lines", status=~"429|5.."}[5m]))
+            / sum(rate(stratum_request_seconds_count{route=~"/api/.*|/mcp|/arrow.flight.*", route!="/api/v1/lines"}[5m])) > 0.05
         for: 10m
         labels: { severity: page }
         annotations: { summary: Over 5% of queries fail through no mistake of their own. }
 
       - alert: StratumReloadFailing
-        expr: stratum_reload_failing == 1
-        for: 5m
+        # After a minute without its keys a node refuses scrapes too, so its last word stands.
+        expr: |
+          stratum_reload_failing == 1
+            or last_over_time(stratum_reload_failing[1d]) == 1 and on (instance) up == 0
+        for: 1m
         labels: { severity: ticket }
-        annotations: { summary: A node still uses its old keys or certificate. }
+        annotations: { summary: "A node cannot read its keys or its certificate. Mend the file, and do not restart the node first." }

@@ -168,15 +168,17 @@ impl Drop for Record {
     fn drop(&mut self) {
         self.status = self.late.0.get().copied().unwrap_or(self.status);
         let route = self.route.as_ref().map_or("unknown", MatchedPath::as_str);
-        let labels = [
-            ("route", route.to_owned()),
-            ("status", self.status.to_string()),
-        ];
-        metrics::histogram!("stratum_request_seconds", &labels).record(self.started.elapsed());
+        count(route, self.status, self.started);
         if let Some(path) = self.export_path() {
             self.report_export(path);
         }
     }
+}
+
+/// Counts a request that has ended with this `status`.
+pub fn count(route: &str, status: u16, started: Instant) {
+    let labels = [("route", route.to_owned()), ("status", status.to_string())];
+    metrics::histogram!("stratum_request_seconds", &labels).record(started.elapsed());
 }
 
 /// For an export that was stored but for these records.

@@ -210,6 +210,8 @@ impl Server {
         let shares = Shares::of(self.memory_bytes, &flags.roles);
         let store = Store::open(&flags.store)?;
         tracing::info!(store = flags.store, "joining");
+        let watched = Arc::new(std::sync::OnceLock::new());
+        tokio::spawn(vitals::watch(watched.clone()));
         outlast_outage(|| check_store(&store, flags), StoreError::is_retryable).await?;
 
         let advertise = flags
@@ -277,7 +279,7 @@ impl Server {
         let serve_peers = peers.serve(peer, peer_routes);
         self.background.catalog.spawn(serve_peers);
 
-        tokio::spawn(vitals::watch(catalog.clone()));
+        watched.get_or_init(|| catalog.clone());
 
         let ingest = stratum_ingest::Config {
             flush_interval: flags

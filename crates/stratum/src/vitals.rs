@@ -1,7 +1,10 @@
 //! `/metrics`. Each part records its own; here is what the alerts in `deploy/alerts.yaml` need
 //! besides.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use stratum_catalog::Catalog;
@@ -26,6 +29,8 @@ pub fn install() -> anyhow::Result<impl Fn() -> String + use<>> {
         metrics::counter!(name).increment(0);
     }
     stratum_api::start_counters();
+    // A restart between two scrapes may leave every counter as it was.
+    metrics::gauge!("stratum_start_time_seconds").set(UNIX_EPOCH.elapsed().unwrap_or_default());
     let upkeep = metrics.clone();
     // Samples pile up until they are folded into their buckets, even if nobody scrapes.
     tokio::spawn(async move {
@@ -37,15 +42,17 @@ pub fn install() -> anyhow::Result<impl Fn() -> String + use<>> {
     Ok(move || metrics.render())
 }
 
-/// Never ends.
-pub async fn watch(catalog: Catalog) {
+/// Never ends. The `catalog` is set once the node has joined.
+pub async fn watch(catalog: Arc<OnceLock<Catalog>>) {
+    let started = Instant::now();
     loop {
-        if let Some(age) = catalog.snapshot_age() {
-            metrics::gauge!("stratum_snapshot_age_seconds").set(age);
+        // A node that has never heard a leader has been cut off since its start.
+        let age = catalog.get().and_then(Catalog::snapshot_age);
+        metrics::gauge!("stratum_snapshot_age_seconds").set(age.unwrap_or(started.elapsed()));
+        if let Some(debt) = catalog.get().map(Catalog::compaction_debt) {
+            metrics::gauge!("stratum_compaction_debt_seconds", "rows" => "all").set(debt.total);
+            metrics::gauge!("stratum_compaction_debt_seconds", "rows" => "live").set(debt.live);
         }
-        let debt = catalog.compaction_debt();
-        metrics::gauge!("stratum_compaction_debt_seconds", "rows" => "all").set(debt.total);
-        metrics::gauge!("stratum_compaction_debt_seconds", "rows" => "live").set(debt.live);
         sleep(Duration::from_secs(1)).await;
     }
 }

@@ -65,7 +65,12 @@ async fn call(
     let config = StreamableHttpServerConfig::default()
         .with_legacy_session_mode(false)
         .with_json_response(true);
-    let tools = Tools { node, principal };
+    let failure = head.extensions.get().cloned().unwrap_or_default();
+    let tools = Tools {
+        node,
+        principal,
+        failure,
+    };
     let sessions = Arc::new(NeverSessionManager::default());
     let server = StreamableHttpService::new(move || Ok(tools.clone()), sessions, config);
     let request = Request::from_parts(head, Body::from(body));

@@ -17,6 +17,7 @@ use crate::{
     AppState,
     access::Principal,
     failure::Failure,
+    outcome::LateFailure,
     reply_budget::JsonReply,
     search::{self, View},
     sql,
@@ -39,6 +40,8 @@ const LIMIT_MAX: usize = 200;
 pub struct Tools {
     pub node: AppState,
     pub principal: Principal,
+    /// A tool's failure travels in a 200.
+    pub failure: LateFailure,
 }
 
 #[derive(Default, Serialize, Deserialize, JsonSchema)]
@@ -79,34 +82,46 @@ impl Tools {
     /// The newest logs or spans that match. Add `| fields time, service, body` for shorter rows.
     #[tool(annotations(read_only_hint = true))]
     async fn search(&self, Parameters(it): Parameters<Search>, gone: CancellationToken) -> Told {
-        tell(gone, "rows", self.ask(View::Rows, it)).await
+        tell(&self.failure, gone, "rows", self.ask(View::Rows, it)).await
     }
 
     /// Exact counts and other measures, by a query with a `stats` step, such as
     /// `level:error | stats count() by service | sort -count | limit 10`.
     #[tool(annotations(read_only_hint = true))]
     async fn stats(&self, Parameters(it): Parameters<Search>, gone: CancellationToken) -> Told {
-        tell(gone, "rows", self.ask(View::Table, it)).await
+        tell(&self.failure, gone, "rows", self.ask(View::Table, it)).await
     }
 
     /// The matching messages grouped into patterns, the commonest first, each with a query for its
     /// rows. `change` marks those that are new in the range or have vanished.
     #[tool(annotations(read_only_hint = true))]
     async fn patterns(&self, Parameters(it): Parameters<Search>, gone: CancellationToken) -> Told {
-        tell(gone, "patterns", self.ask(View::Patterns, it)).await
+        tell(
+            &self.failure,
+            gone,
+            "patterns",
+            self.ask(View::Patterns, it),
+        )
+        .await
     }
 
     /// The fields that a sample of the matching rows has, with their commonest values.
     #[tool(annotations(read_only_hint = true))]
     async fn fields(&self, Parameters(it): Parameters<Search>, gone: CancellationToken) -> Told {
-        tell(gone, "fields", self.ask(View::Fields, it)).await
+        tell(&self.failure, gone, "fields", self.ask(View::Fields, it)).await
     }
 
     /// The services most likely to have caused an incident in the range, best first. Each has a
     /// reason, a query that shows it, and an example trace. `query` may name the symptom.
     #[tool(annotations(read_only_hint = true))]
     async fn suspects(&self, Parameters(it): Parameters<Search>, gone: CancellationToken) -> Told {
-        tell(gone, "suspects", self.ask(View::Suspects, it)).await
+        tell(
+            &self.failure,
+            gone,
+            "suspects",
+            self.ask(View::Suspects, it),
+        )
+        .await
     }
 
     /// A trace's spans, each after its parent. For its logs or its spans' attributes, `search` for the id.
@@ -117,7 +132,7 @@ impl Tools {
             let found = queries.engine.traces(&queries.tenant, &[id]).await?;
             queries.replies.write(&trace_tree::of(&found))
         });
-        tell(gone, "spans", tree).await
+        tell(&self.failure, gone, "spans", tree).await
     }
 
     /// SQL in PostgreSQL's dialect, for joins and what else a query cannot ask. Both `logs` and `spans`
@@ -126,7 +141,7 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn sql(&self, Parameters(it): Parameters<Statement>, gone: CancellationToken) -> Told {
         let answer = sql::answer(&self.node, &self.principal, sql::Request::of(it.sql), None);
-        tell(gone, "rows", answer).await
+        tell(&self.failure, gone, "rows", answer).await
     }
 
     async fn ask(&self, view: View, mut search: Search) -> Result<JsonReply, Failure> {
@@ -146,11 +161,13 @@ impl ServerHandler for Tools {
 
 /// A tool runs in a task of its own, so it must stop by itself once its client has `gone`.
 async fn tell(
+    late: &LateFailure,
     gone: CancellationToken,
     list: &'static str,
     answer: impl Future<Output = Result<JsonReply, Failure>>,
 ) -> Told {
     let answer = gone.run_until_cancelled(answer).await.ok_or("cancelled")?;
+    let answer = answer.inspect_err(|failure| _ = late.0.set(failure.status.as_u16()));
     let answer = answer.map_err(|failure| json!(failure.body()).to_string())?;
     // It may be long, and these threads carry acks.
     let cut = tokio::task::spawn_blocking(move || excerpt(&answer.0, list)).await;

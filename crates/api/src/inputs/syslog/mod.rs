@@ -160,6 +160,7 @@ impl Syslog {
 
     async fn store_in_one_write(&self, frames: Arc<[Frame]>) {
         let key = format!("{:032x}", rand::random::<u128>());
+        let began = std::time::Instant::now();
         let mut has_warned = false;
         while let Err(failure) = self.try_to_store(frames.clone(), &key).await {
             if !failure.retryable && !std::mem::replace(&mut has_warned, true) {
@@ -168,8 +169,11 @@ impl Syslog {
                     "cannot store syslog, so its sender is held up"
                 );
             }
+            // Whatever the reason, its sender waits as if it had been told to retry.
+            crate::outcome::count("syslog", 503, began);
             sleep(RETRY_PAUSE).await;
         }
+        crate::outcome::count("syslog", 200, began);
     }
 
     async fn try_to_store(&self, frames: Arc<[Frame]>, key: &str) -> Result<(), Failure> {

@@ -126,3 +126,13 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="StratumWritesRefused"}', value: 1 }
+
+  - name: queries over Flight SQL are refused
+    interval: 1m
+    input_series:
+      - { series: 'stratum_request_seconds_count{route="/arrow.flight.protocol.FlightService/{method}", status="429"}', values: 0+20x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="StratumQueriesFailing", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{}', value: 1 }
