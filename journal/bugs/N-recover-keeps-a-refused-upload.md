@@ -24,6 +24,8 @@ The first test finds 4 logs for 2 with 646a48f. In the simulation of recoveries,
 One PUT and one DELETE for each such upload. A node that is shutting down waits up to 2 s for each. Earlier builds ignore the marker, and never remove it.
 
 ## Still open
+[KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) has since ended this after a clean stop, and made the exit code 3 otherwise.
+
 An ingester that is killed between its upload and the end of its flush writes no marker, nor does one that cannot reach the bucket for minutes. If `stratum recover` is run within about a quarter of an hour, it keeps that upload beside the retry, names it, and exits with 0.
 Records with an identity are still there once. Give each log a `log.record.uid`, or the request an `Idempotency-Key`.
 

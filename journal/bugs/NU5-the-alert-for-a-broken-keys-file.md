@@ -7,4 +7,4 @@ Found by independent testing. The rule waited five minutes, and after one the no
 
 Keeping `/metrics` open to the last good key was turned down, since nobody may be let in by then. So one scrape must fall within that minute, and `StratumNoLeader` can still fire beside it. The runbook says where to begin.
 
-The test passes. It was not seen to fail without the fix.
+The test passes. It was not seen to fail without the fix. The script that first showed the bug is broken on 040acfe7, and now holds.

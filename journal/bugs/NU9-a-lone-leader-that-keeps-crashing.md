@@ -5,4 +5,4 @@
 
 Found by independent testing. Each process had led once before its first scrape, so its counter of terms never moved. `StratumLeaderChanging` now also counts changes of the new `stratum_start_time_seconds` on nodes that have led.
 
-The test passes. It was not seen to fail without the fix.
+The test passes. It was not seen to fail without the fix. The script that first showed the bug is broken on 040acfe7, and now holds.

@@ -18,3 +18,4 @@ Turned down: asking with a HEAD whether the object is there after a 409. The ret
 A store that answers a lost `If-None-Match` only ever with a 409 of another code would no longer pass the check at a node's start. None of the supported ones is known to.
 
 The test was seen to fail before the fix, and to pass after it.
+The script that first showed the bug now holds.

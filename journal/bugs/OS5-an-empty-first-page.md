@@ -8,3 +8,4 @@ Found by independent testing. With ETags of an unusual length, and listings that
 A reply of an unknown form counts once a listing has borne it out, and `store/src/authenticity.rs` read only that listing's first page. It now follows the token. No other listing is paged by hand. It costs nothing where the first page has the name.
 
 The test was seen to fail before the fix, and to pass after it.
+The script that first showed the bug now holds.

@@ -34,8 +34,10 @@ pub struct Epoch {
     pub has_tags: bool,
     /// Nodes of format 3 followed it, and may have named files without a tag before this version.
     pub untagged_before: Version,
+    /// No leader wrote it: a restore has skipped these versions, and left a [`Baseline`].
+    pub is_skipped: bool,
 }
-message!(Epoch { 1 id, 2 first, 3 last, 4 has_tags, 5 untagged_before });
+message!(Epoch { 1 id, 2 first, 3 last, 4 has_tags, 5 untagged_before, 6 is_skipped });
 
 impl Epoch {
     pub fn untagged(first: Version, last: Version) -> Self {

@@ -514,6 +514,24 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn the_doctor_fails_a_bucket_that_repeats_an_earlier_reply() {
+        let backend = served_with(
+            format!("{TAG}\r\ncontent-range: bytes 2-4/10"),
+            |_, request| match request.split(' ').next()? {
+                "GET" if request.contains("/access ") => Some((206, "234")),
+                "GET" | "HEAD" => Some((404, "<Error><Code>NoSuchKey</Code></Error>")),
+                "PUT" => Some((200, "")),
+                "POST" => Some((200, "<DeleteResult/>")),
+                _ => None,
+            },
+        );
+        let findings = crate::doctor::examine(&backend.await).await;
+        let reads = findings.iter().find(|it| it.check == "reads");
+        let is_named = reads.is_some_and(|it| it.detail.contains("as it had been before"));
+        assert!(is_named, "{findings:?}");
+    }
+
     async fn served_by_one(status: u16, reply: &'static str) -> Backend {
         served_with(TAG.into(), move |_, _| Some((status, reply))).await
     }
@@ -641,7 +659,19 @@ mod tests {
 
     #[tokio::test]
     async fn only_the_buckets_own_error_counts_against_an_object() {
-        const REPLIES: [(u16, &str, bool); 6] = [
+        const REPLIES: [(u16, &str, bool); 10] = [
+            (500, "<Error><Code>OperationTimedOut</Code></Error>", false),
+            (
+                400,
+                "<Error><Code>KMS.ThrottlingException</Code></Error>",
+                false,
+            ),
+            (400, "<Error><Code>ExpiredToken</Code></Error>", false),
+            (
+                403,
+                "<Error><Code>AccessDenied</Code>kms:Decrypt</Error>",
+                false,
+            ),
             (500, "<Error><Code>InternalError</Code></Error>", true),
             (403, "<Error><Code>AccessDenied</Code></Error>", true),
             (500, "<html>Internal Server Error</html>", false),

@@ -339,22 +339,21 @@ impl Bucket {
     pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         let chunks = objects.chunks(DELETES_PER_REQUEST_MAX);
         let requests = Vec::from_iter(chunks.map(|objects| self.delete_at_once(objects)));
-        stream::iter(requests)
-            .buffer_unordered(DELETES_IN_FLIGHT_MAX)
-            .try_collect()
-            .await
+        let outcomes = stream::iter(requests).buffer_unordered(DELETES_IN_FLIGHT_MAX);
+        outcomes.collect::<Vec<_>>().await.into_iter().collect()
     }
 
     async fn delete_at_once(&self, objects: &[ObjectName]) -> Result<()> {
         retry("DELETE", self.backend.timeout * 4, |timeout| async move {
             let paths: Vec<_> = objects.iter().map(|object| Ok(path(object))).collect();
             let mut outcomes = self.backend.data.delete_stream(stream::iter(paths).boxed());
+            let mut all = Ok(());
             while let Some(outcome) = within(timeout, outcomes.next()).await? {
                 if !matches!(outcome, Err(object_store::Error::NotFound { .. })) {
-                    outcome?;
+                    all = all.and(outcome.map(drop));
                 }
             }
-            Ok(())
+            Ok(all?)
         })
         .await
     }

@@ -63,15 +63,31 @@ impl From<object_store::Error> for StoreError {
     }
 }
 
-/// Whether the bucket gave no answer of its own, so that `error` says nothing of any object. Its own
-/// replies have a `<Code>`, and those that only report an outage do not count either.
+/// The codes by which a store says that it cannot give out one object. Any other is about the caller or
+/// the service: throttling, an expired token, a wrong clock.
+const CODES_OF_AN_OBJECT: [&str; 9] = [
+    "NoSuchKey",
+    "BlobNotFound",
+    "InvalidRange",
+    "InvalidObjectState",
+    "BlobArchived",
+    "AccessDenied",
+    "InternalError",
+    // Ceph's for an I/O error.
+    "UnknownError",
+    "XMinioObjectTampered",
+];
+
+/// Whether `error` is an outage, and so says nothing of any object. It is, unless the bucket's own reply is
+/// known to mean that the object is absent or cannot be read. A failure of its key service is not.
 pub fn is_unanswered(error: &object_store::Error) -> bool {
     let cause = error.to_string();
     if let Some((_, reply)) = cause.split_once("status code: ") {
-        let is_outage = ["408", "502", "503", "504"]
+        let is_outage = ["408", "429", "502", "503", "504"]
             .iter()
             .any(|it| reply.starts_with(it));
-        return is_outage || says_slow_down(&cause) || !reply.contains("<Code>");
+        let has_code = |code| reply.contains(&format!("<Code>{code}<"));
+        return is_outage || reply.contains("kms:") || !CODES_OF_AN_OBJECT.iter().any(has_code);
     }
     let error: &(dyn std::error::Error + 'static) = error;
     std::iter::successors(Some(error), |it| it.source())
@@ -84,9 +100,15 @@ pub(crate) fn says_no_bucket(reply: &str) -> bool {
 
 /// The client gives a reply's status and code only as text. A 503 with another code is an outage.
 fn says_slow_down(cause: &str) -> bool {
-    ["status code: 429", "<Code>SlowDown", "<Code>ServerBusy"]
-        .iter()
-        .any(|sign| cause.contains(sign))
+    [
+        "status code: 429",
+        "<Code>SlowDown",
+        "<Code>ServerBusy",
+        "<Code>OperationTimedOut",
+        "ThrottlingException</Code>",
+    ]
+    .iter()
+    .any(|sign| cause.contains(sign))
 }
 
 /// After the message, an error from S3 may quote the request, session token and all.

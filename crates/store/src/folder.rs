@@ -28,14 +28,17 @@ use futures::{
 };
 use nix::sys::statvfs::statvfs;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    UploadPart, local::LocalFileSystem, path::Path,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result, UploadPart, local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
-use stratum_model::Kind;
+use stratum_model::{Kind, ObjectName};
 
-use crate::{folder_disk, folder_hang, folder_links, folder_listing::FolderListing, folder_write};
+use crate::{
+    folder_disk, folder_hang, folder_links, folder_listing::FolderListing, folder_sectors,
+    folder_write,
+};
 
 /// Any one of them may be lost, or be set aside by a recovery.
 const MAIN_DIRECTORIES: [&str; 3] = ["cluster", "catalog", "data"];
@@ -373,11 +376,16 @@ impl ObjectStore for Folder {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let is_head = options.head;
         let found = self.files.get_opts(path, options).await;
         if found.is_err() {
             self.root.confirm().await?;
         }
-        found
+        // The objects that the catalog lists are retried first (`Bucket::read_around_bad_sectors`).
+        if is_head || ObjectName::parse(path.as_ref()).is_some() {
+            return found;
+        }
+        read_control_object(found?).await
     }
 
     fn delete_stream(
@@ -410,6 +418,26 @@ impl ObjectStore for Folder {
         })
         .await
     }
+}
+
+/// A bad sector reads as zeros, so that it counts as damage and not as an outage.
+async fn read_control_object(found: GetResult) -> Result<GetResult> {
+    let GetResultPayload::File(file, path) = found.payload else {
+        return Ok(found);
+    };
+    let range = found.range.clone();
+    let read = tokio::task::spawn_blocking(move || {
+        let bytes = folder_sectors::read_open(&file, &path, range);
+        bytes.map_err(|error| Error::Generic {
+            store: "folder",
+            source: format!("cannot read {}: {error}", path.display()).into(),
+        })
+    });
+    let bytes = stream::iter([Ok(read.await??.into())]);
+    Ok(GetResult {
+        payload: GetResultPayload::Stream(bytes.boxed()),
+        ..found
+    })
 }
 
 impl fmt::Display for Folder {

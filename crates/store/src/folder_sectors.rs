@@ -15,7 +15,11 @@ const PART_BYTES: usize = 64 << 10;
 
 /// Fails unless all that cannot be read is shown to be bad.
 pub(crate) fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
-    let file = File::open(path)?;
+    read_open(&File::open(path)?, path, range)
+}
+
+/// The same, of a `file` that was opened at this `path`.
+pub(crate) fn read_open(file: &File, path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
     let read_at = |part: &mut [u8], offset| file.read_exact_at(part, offset);
     let (bytes, bad_parts) = read_with(range, read_at, || folder_write::probe_beside(path))?;
     if bad_parts > 0 {

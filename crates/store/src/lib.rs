@@ -395,7 +395,7 @@ impl Store {
         Ok(true)
     }
 
-    /// Objects that are already gone count as deleted.
+    /// Objects that are already gone count as deleted. One that fails keeps no other from being deleted.
     pub async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         self.bucket.delete(objects).await
     }

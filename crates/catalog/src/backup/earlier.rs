@@ -17,6 +17,7 @@ use crate::{
     state::Revision,
 };
 
+#[derive(Default)]
 pub struct Earlier {
     snapshot: Option<SnapshotNumber>,
     /// The last that the snapshot shares with its store. `None` if there is none, or it is damaged.

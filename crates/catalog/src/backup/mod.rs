@@ -93,7 +93,10 @@ pub(crate) async fn back_up_in(
     // Before the lease too, since that may be a running store's.
     check_target(bucket, manifest).await?;
     election::exclusively(target, election::elector(target), |leadership| async move {
-        let mut earlier = Earlier::read(bucket, &check_target(bucket, manifest).await?).await?;
+        let folder = check_target(bucket, manifest).await?;
+        let mut earlier = Err(CatalogError::unavailable(
+            "the last snapshot has not been read",
+        ));
         let mut copying = Copying {
             files,
             source_ids: IdExport::new(store.id_segments()),
@@ -107,6 +110,9 @@ pub(crate) async fn back_up_in(
         for _ in 0..ROUNDS_MAX {
             let copied_before = copying.backup.copied_objects;
             let round = async {
+                if earlier.is_err() {
+                    earlier = Earlier::read(bucket, &folder).await;
+                }
                 let (mut image, only_logged) = source::read_image(
                     store,
                     files,
@@ -115,7 +121,13 @@ pub(crate) async fn back_up_in(
                     target.host.random(),
                 )
                 .await?;
-                earlier.check_is_superseded(&copying.contents, &image)?;
+                match &earlier {
+                    Ok(earlier) => earlier.check_is_superseded(&copying.contents, &image)?,
+                    // Copying replaces nothing, so it need not wait if all files there are this store's.
+                    Err(error) => Earlier::default()
+                        .check_is_superseded(&copying.contents, &image)
+                        .map_err(|_| error.clone())?,
+                }
                 let manifest = begin(&image, store, bucket, &leadership).await?;
                 for (file, content) in only_logged {
                     bucket.put(&file, content.clone()).await?;
@@ -124,6 +136,7 @@ pub(crate) async fn back_up_in(
                 let Some(ids) = copying.copy(&image).await? else {
                     return Ok(None);
                 };
+                let earlier = earlier.as_mut().map_err(|error| error.clone())?;
                 let found = SideObjects::of(&image.side_objects).read(store, &earlier.side_objects);
                 let now = image.head.clock.reached(image.head.uptime);
                 // The snapshot may be written even if this round fails.

@@ -148,6 +148,7 @@ fn skip_unfinished(
     image.history.epochs.push(Epoch {
         id: head.epoch,
         has_tags: true,
+        is_skipped: true,
         ..versions
     });
     let leftovers: &mut Leftovers = &mut Arc::make_mut(&mut image.history.baseline).leftovers;

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::{folder::Folder, report::FileCopier, undecided::Undecided};
 use crate::{
     env::Bucket,
-    error::Result,
+    error::{CatalogError, Result},
     image::Image,
     leader::{self, Inspection, Known, OnlyLogged, rows},
     state::{Head, State},
@@ -59,7 +59,10 @@ pub async fn read_image(
         passed = until_past(bucket, found.state.version()) => {
             passed?;
             let (image, found) = read_metadata_db(bucket, last, id_shards).await?;
-            Ok((image, found.only_logged))
+            let undecided = Undecided::since_start(bucket, &found).await?;
+            let image = undecided.commit((image, found.state.clone()), (bucket, files), epoch);
+            // What it cannot decide itself, the leader soon will.
+            Ok((image.await.map_err(CatalogError::unavailable)?, found.only_logged))
         }
     }
 }

@@ -3,7 +3,8 @@
 //! A crash leaves them unacknowledged. But a restore of all except `data/` leaves the same objects, and
 //! then they were acknowledged. So a backup of a store that nobody leads makes them itself, in a version
 //! of its own: it applies the last commit's copy (`leader::commit_copy`), and adopts the uploads whose
-//! retries would be recognised (`Catalog::undecided_uploads`).
+//! retries would be recognised (`Catalog::undecided_uploads`). It also adopts those that a new leader
+//! has not come to yet.
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use crate::{
     image::{Image, ids_in},
     leader::{CopyName, Inspection, Transaction, rows, undecided_uploads},
     protocol::{Change, Operation, OperationId, Outcome},
-    provenance::Epoch,
+    provenance::{self, Epoch},
     state::State,
 };
 
@@ -29,7 +30,7 @@ pub struct Undecided {
 
 impl Undecided {
     pub async fn find(bucket: &dyn Bucket, found: &Inspection) -> Result<Self> {
-        let (state, last) = (&found.state, found.state.version());
+        let last = found.state.version();
         let mut copies = CopyName::list_from(bucket, last).await?;
         copies.retain(|it| it.version.0 == last.0 + 1);
         let mut commits = Vec::new();
@@ -49,15 +50,18 @@ impl Undecided {
             }
             commits.push(operation);
         }
-        let mut uploads = Vec::new();
-        for file in undecided_uploads(bucket, state, &found.history.epochs, last).await? {
-            let id = OperationId::of(&file);
-            let outcome = found.metadata_db.get(&rows::outcome_key(id)).await?;
-            if outcome.is_none() && commits.iter().all(|it| it.id != id) {
-                uploads.push(file);
-            }
-        }
+        let uploads = uploads_of(bucket, found, &found.history.epochs, &commits).await?;
         Ok(Self { commits, uploads })
+    }
+
+    /// Of a store that has a leader: what that one is yet to adopt, if the store has only just been started.
+    pub async fn since_start(bucket: &dyn Bucket, found: &Inspection) -> Result<Self> {
+        let started = found.state.head().numbering.last_skip();
+        let epochs = Vec::from_iter(provenance::before(&found.history.epochs, started));
+        Ok(Self {
+            commits: Vec::new(),
+            uploads: uploads_of(bucket, found, &epochs, &[]).await?,
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -124,6 +128,24 @@ impl Undecided {
             ..Image::of(&state, history)
         })
     }
+}
+
+/// The undecided uploads of these `epochs`, but for those of the `commits`.
+async fn uploads_of(
+    bucket: &dyn Bucket,
+    found: &Inspection,
+    epochs: &[Epoch],
+    commits: &[Arc<Operation>],
+) -> Result<Vec<ObjectName>> {
+    let (state, mut uploads) = (&found.state, Vec::new());
+    for file in undecided_uploads(bucket, state, epochs, state.version()).await? {
+        let id = OperationId::of(&file);
+        let outcome = found.metadata_db.get(&rows::outcome_key(id)).await?;
+        if outcome.is_none() && commits.iter().all(|it| it.id != id) {
+            uploads.push(file);
+        }
+    }
+    Ok(uploads)
 }
 
 fn index_of(image: &Image, bucket: &dyn Bucket) -> IdIndex {

@@ -18,7 +18,7 @@ use crate::{
     node::Link,
     protocol::{Change, Reply, Request},
     state::Level,
-    system::ClusterManifest,
+    system::{ClusterManifest, is_any_other_alive},
 };
 
 /// After a takeover, running nodes find the new leader well within it.
@@ -37,6 +37,7 @@ impl Catalog {
         let before = self.heard_afresh(ROLL_CALL_TIMEOUT).await?.heartbeat.level;
         if before < Level::NEWEST {
             self.check_all_nodes_are_new().await?;
+            self.check_none_is_overlooked().await?;
         }
         let bucket = &*self.link.context.bucket;
         let (mut manifest, _) = ClusterManifest::load(bucket, None).await?;
@@ -65,6 +66,20 @@ impl Catalog {
             }
             self.link.pause().await;
         }
+    }
+
+    /// No node can reach a command that leads, so its list of nodes says nothing.
+    async fn check_none_is_overlooked(&self) -> Result<()> {
+        let (context, peers) = (&self.link.context, self.peers());
+        let is_blind = context.config.is_visitor && self.link.leads();
+        if is_blind && is_any_other_alive(peers.keys(), &*context.bucket).await? {
+            return Err(CatalogError::Unusable(
+                "nodes are running without a leader, so their release cannot be told. Nothing has \
+                 been changed: start a node with the role `catalog`, or stop them all"
+                    .into(),
+            ));
+        }
+        Ok(())
     }
 
     async fn term_if_all_nodes_are_new(&self) -> Result<u64> {

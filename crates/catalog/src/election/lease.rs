@@ -29,6 +29,7 @@ use tokio::time::Instant;
 use super::{
     conditions,
     elector::{Claim, Found},
+    last_word::LastWord,
 };
 use crate::{
     env::{Condition, Tag, within},
@@ -70,6 +71,9 @@ pub(super) struct Content {
     pub serial: u64,
     /// The catalog has durably reached it.
     version: u64,
+    /// See [`LastWord`].
+    #[serde(default)]
+    is_final: bool,
     /// The version of the last recovery that has begun to write. No earlier catalog may be led again.
     #[serde(default)]
     pub recovery: u64,
@@ -174,6 +178,7 @@ pub struct Lease {
     /// When this node created the store, if it did.
     created_store: Option<Instant>,
     version: Version,
+    found: LastWord,
     pub(super) recovery: Version,
     /// Carried on from the last that this node saw another write.
     running: RunningTime,
@@ -194,6 +199,7 @@ impl Lease {
             seen: None,
             begins: None,
             version: Version::default(),
+            found: LastWord::default(),
             recovery: Version::default(),
             probed: None,
         }
@@ -230,6 +236,7 @@ impl Lease {
             holder: self.holder,
             serial: self.serial,
             version: self.version.0,
+            is_final: !is_held && self.seen.is_some() && self.found.is_final_after(&self.context),
             recovery: self.recovery.0,
             was_absent: self.seen.is_none(),
             successor: None,
@@ -290,6 +297,10 @@ impl Lease {
             let sent = host.now();
             if wait.is_zero() {
                 let (mut own, condition) = self.next(true);
+                self.found = LastWord {
+                    version: self.version,
+                    is_final: content.is_final,
+                };
                 if !is_left {
                     own.successor = std::mem::replace(&mut own.address, content.address);
                     own.set_validity(validity);
@@ -338,6 +349,7 @@ impl Lease {
         };
         let mut leadership = Leadership::new(host, self.holder, self.version);
         leadership.running = Some(self.running);
+        leadership.is_version_final = self.found.is_final;
         leadership.opens += predecessor.unwrap_or_default() / 2;
         self.confirm().await?;
         leadership.confirm(confirmation);

@@ -39,7 +39,10 @@ use stratum_model::Version;
 use stratum_store::folder_owner::{create_directory, create_file};
 use tokio::time::{Instant, sleep};
 
-use super::elector::{Claim, Elector, Found};
+use super::{
+    elector::{Claim, Elector, Found},
+    last_word::LastWord,
+};
 use crate::{
     error::{CatalogError, Result},
     leader::{Context, Leadership},
@@ -57,6 +60,9 @@ struct Content {
     address: String,
     /// The catalog has durably reached it.
     version: u64,
+    /// See [`LastWord`].
+    #[serde(default)]
+    is_final: bool,
     /// Always true. A node at the base level challenges no leader without it.
     #[serde(default)]
     may_be_deposed: bool,
@@ -71,6 +77,7 @@ pub struct Lock {
     path: PathBuf,
     /// In the file, at the last look.
     version_seen: Option<u64>,
+    found: LastWord,
     /// The folder, and the file. A deposed leader keeps the folder's lock until it wakes.
     held: Option<(File, Arc<Mutex<Option<File>>>)>,
     /// The folder, from the end of a term whose file was lost until the next look.
@@ -120,6 +127,7 @@ impl Lock {
             folder: folder.into(),
             path: folder.join(PATH),
             version_seen: None,
+            found: LastWord::default(),
             held: None,
             kept_folder: None,
             was_blocked: false,
@@ -170,7 +178,7 @@ impl Lock {
     }
 
     /// Brings the file up to date, if it is not, and returns its version.
-    fn update(&self) -> io::Result<Version> {
+    fn update(&self, is_final: bool) -> io::Result<Version> {
         let (folder, file) = self.held.as_ref().ok_or_else(deposed)?;
         fs::remove_file(self.folder.join(CHALLENGE_PATH)).ok();
         folder.try_lock().ok();
@@ -186,6 +194,7 @@ impl Lock {
         let new = Content {
             address: self.context.config.advertise.clone(),
             version,
+            is_final,
             may_be_deposed: true,
         };
         // Not by its name, which may be a successor's by now.
@@ -258,8 +267,11 @@ impl Lock {
         }
         let held = Arc::downgrade(&file);
         self.held = Some((folder, file));
-        let version = self.update().inspect_err(|_| self.held = None)?;
+        let is_final = self.read().is_some_and(|it| it.is_final);
+        let version = self.update(false).inspect_err(|_| self.held = None)?;
+        self.found = LastWord { version, is_final };
         let mut leadership = Leadership::new(self.context.host.clone(), 0, version);
+        leadership.is_version_final = is_final;
         leadership.holds_lock = Box::new(move || {
             (held.upgrade()).is_some_and(|file| is_still_at(&mut file.lock(), &path))
         });
@@ -319,7 +331,7 @@ impl Elector for Lock {
             if !self.is_held() || self.is_taken() {
                 return Ok(());
             }
-            self.update().ok();
+            self.update(false).ok();
             self.beat();
         }
     }
@@ -329,7 +341,9 @@ impl Elector for Lock {
             if self.is_taken() {
                 return Ok(());
             }
-            self.update().map(drop).map_err(|error| self.failed(error))
+            self.update(self.found.is_final_after(&self.context))
+                .map(drop)
+                .map_err(|error| self.failed(error))
         });
         if !self.is_held() && !self.is_taken() {
             self.kept_folder = self.held.take().map(|(folder, _)| folder);

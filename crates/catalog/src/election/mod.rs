@@ -7,6 +7,7 @@ mod complaint;
 mod conditions;
 mod elector;
 mod exclusive;
+mod last_word;
 mod lease;
 mod lease_elector;
 mod lock;

@@ -21,7 +21,8 @@
 //! A file that was replaced has the last copy of its rows if what replaced it is missing or cut
 //! short. It then becomes unknown, and nothing unknown goes until all live files are whole.
 //!
-//! Unknown objects that may have purged rows get no grace (`erasure`).
+//! Unknown objects that may have purged rows get no grace (`erasure`). An object that the bucket refuses to
+//! delete stops no other deletion, and only the purges whose rows it may have (`undeleted`).
 //!
 //! A listing may hold anything: a name twice, or an operator's copy of a file under another tenant.
 //! So objects are only ever compared by their full names. And however one came to be chosen, it is
@@ -35,7 +36,7 @@ use std::{
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
+use stratum_model::{DAY, Entry, Kind, ObjectName, PurgeState, Version, nanos};
 use stratum_store::StoreFolder;
 
 use super::{
@@ -46,9 +47,10 @@ use super::{
     erasure::{Due, Erasure, Leftovers},
     ids::StoredIds,
     leadership::Leadership,
+    undeleted,
 };
 use crate::{
-    error::Result,
+    error::{CatalogError, Result},
     provenance::Provenance,
     rebuild::{Checkpoint, Markers, may_share_rows},
     state::{Head, Position, Record, State},
@@ -191,14 +193,18 @@ impl Collector {
             copies.rely_on_checkpoint(state.version());
             self.garbage.want_checkpoint(false);
         }
-        let deleted = self.delete_removed(&state, removed).await;
+        let deleted = self.delete_removed(&state, &removed).await;
         // Entries must not pile up while the bucket refuses to delete. Their objects become
         // unknown.
         if deleted.is_ok() || self.has_failed_to_delete {
             *self.garbage.collected.lock() = floor;
         }
         self.has_failed_to_delete = deleted.is_err();
-        deleted?;
+        let mut failed = Failed::default();
+        failed.note(deleted, removed.iter().map(|it| &it.entry.object));
+        let replaced = Vec::from_iter(removed.into_iter().map(|it| it.entry));
+        let mut unerased = Vec::from_iter(state.snapshot().all_purges().cloned());
+        unerased.retain(|it| !matches!(it.purge_state(), Some(PurgeState::Erased(_))));
 
         let (head, purges) = (state.head().clone(), Due::of(&state));
         let has_seen_all = unlisted.len() < UNKNOWN_OBJECTS_MAX;
@@ -215,16 +221,32 @@ impl Collector {
                 objects = refused.len(),
                 "deleting uploads that the catalog refused"
             );
-            self.delete(&refused).await?;
+            failed.note(self.delete(&refused).await, &refused);
         }
         self.garbage
             .refused
             .lock()
             .retain(|object| object.began >= floor);
-        let leftovers = self
+        let (mut leftovers, due) = self
             .collect_unknown(unknown, &missing, &head, &provenance, &purges)
             .await?;
+        failed.note(self.delete(&due).await, &due);
         let (bucket, grace) = (&*self.context.bucket, self.context.settings.grace);
+        if failed.error.is_some() {
+            let is_unknown = |it: &ObjectName| {
+                self.unknown
+                    .iter()
+                    .any(|all| all.contains_key(&it.to_string()))
+            };
+            let is_there = |it: &ObjectName| failed.objects.contains(it) || is_unknown(it);
+            for entry in undeleted::update(bucket, &replaced, is_there).await? {
+                if !unerased.iter().any(|it| may_have_rows_of(it, &entry)) {
+                    failed.objects.remove(&entry.object);
+                }
+            }
+            let kept = failed.objects.iter().filter(|it| purges.may_be_in(it));
+            (leftovers.files).extend(kept.map(|it| (it.tenant.clone(), it.to_string())));
+        }
         old_markers.remove(bucket, &markers).await?;
         (old_markers.remove_abandoned(bucket, &markers, floor)).await?;
         let finish = (self.garbage.erasure).finish_sweep(&self.context, purges, &leftovers);
@@ -232,12 +254,13 @@ impl Collector {
             self.garbage.want_checkpoint(true);
             copies.release_old_ones();
         }
-        bucket.remove_unfinished(grace).await
+        bucket.remove_unfinished(grace).await?;
+        failed.error.map_or(Ok(()), Err)
     }
 
-    async fn delete_removed(&self, state: &State, removed: Vec<Record>) -> Result<()> {
+    async fn delete_removed(&self, state: &State, removed: &[Record]) -> Result<()> {
         let (mut replaced, mut bytes) = (0_u64, 0_u64);
-        for Record { entry, .. } in &removed {
+        for Record { entry, .. } in removed {
             let object = &entry.object;
             if entry.times.hull().max < state.head().timeline.dropped_before() {
                 tracing::info!(%object, rows = entry.rows, "deleting an expired object");
@@ -257,7 +280,8 @@ impl Collector {
         self.delete(&objects).await
     }
 
-    /// `missing` are the live data files that the listing lacked. `head` is durable.
+    /// `missing` are the live data files that the listing lacked. `head` is durable. Also returns the objects
+    /// that are to be deleted now.
     async fn collect_unknown(
         &mut self,
         objects: Vec<ObjectName>,
@@ -265,7 +289,7 @@ impl Collector {
         head: &Head,
         provenance: &Provenance,
         purges: &Due,
-    ) -> Result<Leftovers> {
+    ) -> Result<(Leftovers, Vec<ObjectName>)> {
         let mut leftovers = Leftovers::default();
         let with_path = |it: &ObjectName| (it.tenant.clone(), it.to_string());
         (leftovers.files).extend(missing.iter().map(|it| with_path(&it.object)));
@@ -274,7 +298,7 @@ impl Collector {
         metrics::gauge!("stratum_catalog_unknown_objects").set(objects.len() as f64);
         // Only an object below the floor is unknown, so a new store has never had a list of them.
         if floor == Version(0) {
-            return Ok(leftovers);
+            return Ok((leftovers, Vec::new()));
         }
         let (bucket, grace) = (&*self.context.bucket, self.context.settings.grace);
         let damaged = self.list_damaged(head).await?;
@@ -335,7 +359,7 @@ impl Collector {
             bucket.remove(&path).await?;
         }
         if due.is_empty() {
-            return Ok(leftovers);
+            return Ok((leftovers, Vec::new()));
         }
         if let Some(missing) = missing.first() {
             tracing::error!(
@@ -343,7 +367,7 @@ impl Collector {
                 objects = due.len(),
                 "keeping unknown objects beyond the grace, since they may hold the rows of a missing file"
             );
-            return Ok(leftovers);
+            return Ok((leftovers, Vec::new()));
         }
         // A recovery lists none of the files that merges had replaced, but takes their ids.
         self.ids.archive_through(floor).await?;
@@ -351,7 +375,7 @@ impl Collector {
         for object in &due {
             tracing::warn!(%object, "deleting an unknown object");
         }
-        self.delete(&due).await.map(|()| leftovers)
+        Ok((leftovers, due))
     }
 
     /// Only a store that has been recovered can have any.
@@ -368,7 +392,7 @@ impl Collector {
     /// The only way by which an object is deleted. It spares any that the catalog retains.
     async fn delete(&self, objects: &[ObjectName]) -> Result<()> {
         let mut garbage: HashSet<_> = objects.iter().collect();
-        let mut unchecked = Position::FIRST;
+        let (mut unchecked, mut outcome) = (Position::FIRST, Ok(()));
         for objects in objects.chunks(DELETE_OBJECTS_MAX) {
             let state = self.context.replica.get().expect("a leader has a state");
             for record in state.records_from(unchecked) {
@@ -383,12 +407,34 @@ impl Collector {
             let objects = objects.iter().filter(|object| garbage.contains(object));
             let objects: Vec<_> = objects.cloned().collect();
             self.leadership.until_seen_afresh().await;
-            self.context.bucket.delete(&objects).await?;
-            metrics::counter!("stratum_catalog_objects_deleted_total")
-                .increment(objects.len() as u64);
+            match self.context.bucket.delete(&objects).await {
+                Ok(()) => metrics::counter!("stratum_catalog_objects_deleted_total")
+                    .increment(objects.len() as u64),
+                Err(error) => outcome = Err(error),
+            }
         }
-        Ok(())
+        outcome
     }
+}
+
+/// The objects that a sweep may have failed to delete.
+#[derive(Default)]
+struct Failed {
+    objects: BTreeSet<ObjectName>,
+    error: Option<CatalogError>,
+}
+
+impl Failed {
+    fn note<'a>(&mut self, outcome: Result<()>, objects: impl IntoIterator<Item = &'a ObjectName>) {
+        if let Err(error) = outcome {
+            self.objects.extend(objects.into_iter().cloned());
+            self.error = Some(error);
+        }
+    }
+}
+
+fn may_have_rows_of(purge: &Entry, object: &Entry) -> bool {
+    may_share_rows(purge, object) && purge.times.overlaps(object.times.hull())
 }
 
 fn original_of_damaged(path: &str) -> Option<ObjectName> {

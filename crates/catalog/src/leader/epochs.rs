@@ -38,7 +38,12 @@ impl Epochs {
         let rows = metadata_db.scan(rows::epoch_key(Version(0), 0)).await?;
         let earlier = rows.and_then(async |row| rows::decode::<Epoch>(&row));
         let earlier: Vec<_> = earlier.try_collect().await?;
-        let baseline = metadata_db.get(&rows::BASELINE_KEY).await?;
+        let first = earlier.first().map_or(version, |it| it.first);
+        let baseline =
+            match first.0 >= Version::RECOVERY_GAP || earlier.iter().any(|it| it.is_skipped) {
+                true => metadata_db.get(&rows::BASELINE_KEY).await?,
+                false => None,
+            };
         Ok(Self {
             earlier,
             baseline: Arc::new(rows::decode(&baseline.unwrap_or_default())?),

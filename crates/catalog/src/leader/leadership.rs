@@ -79,6 +79,8 @@ pub struct Leadership {
     pub obstacle: OnceLock<CatalogError>,
     /// The catalog had durably reached this version when the leadership began.
     pub version_min: Version,
+    /// Whether no later one had been acknowledged.
+    pub is_version_final: bool,
     /// What the next renewal is to [announce](Self::announce_recovery).
     pub own_recovery: Mutex<Version>,
 }
@@ -97,6 +99,7 @@ impl Leadership {
             host,
             holder,
             version_min,
+            is_version_final: false,
             own_recovery: Mutex::default(),
             holds_lock: Box::new(|| true),
             confirmation: Watched::default(),

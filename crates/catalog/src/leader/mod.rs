@@ -30,6 +30,7 @@ mod service;
 mod term;
 mod transaction;
 mod undecided;
+mod undeleted;
 mod watermark;
 
 pub use carried_files::LoggedFiles;

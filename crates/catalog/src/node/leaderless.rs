@@ -17,7 +17,7 @@ use super::{contact::Heard, direct_reading::Reading, link::Link};
 use crate::{
     env::within,
     error::{CatalogError, Result},
-    leader::{CopyName, Known, LoggedFiles, RECOVERY_TIMEOUT, load, room},
+    leader::{CopyName, Known, LoggedFiles, Mark, RECOVERY_TIMEOUT, load, room},
     protocol::Heartbeat,
     state::State,
 };
@@ -40,7 +40,7 @@ pub async fn watch_for_full_bucket(link: &Link) {
         let failing_since = link.contact.read(|contact| contact.failing_since);
         let is_needed = failing_since.is_some_and(|since| context.host.since(since) > WAIT_MAX)
             && link.check_unobstructed().is_ok()
-            && timeout(REFUSAL_TIMEOUT, refuses_writes(link)).await == Ok(true);
+            && timeout(REFUSAL_TIMEOUT, can_nobody_lead(link)).await == Ok(true);
         if !is_needed {
             leaderless.is_on.store(false, Relaxed);
             *leaderless.last.lock().await = None;
@@ -57,6 +57,19 @@ pub async fn watch_for_full_bucket(link: &Link) {
             }
         }
     }
+}
+
+async fn can_nobody_lead(link: &Link) -> bool {
+    refuses_writes(link).await || lacks_logged_file(link).await == Ok(true)
+}
+
+/// A new leader must first upload such a file, and the bucket may refuse data files alone.
+async fn lacks_logged_file(link: &Link) -> Result<bool> {
+    let (bucket, known) = (&*link.context.bucket, link.context.replica.version());
+    let copies = CopyName::list_from(bucket, known.unwrap_or_default()).await?;
+    let last = Vec::from_iter(copies.last().copied());
+    let logged = LoggedFiles::of(&CopyName::latest_operations(bucket, last).await?);
+    Ok(!logged.missing(bucket).await?.is_empty())
 }
 
 async fn refuses_writes(link: &Link) -> bool {
@@ -121,15 +134,22 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
     if copies.is_empty() {
         copies = CopyName::list_from(&*context.bucket, Version(stored.0 - 1)).await?;
     }
-    let mut copied = copies.last().map_or(stored, |it| it.version);
-    // Or it may have refused one of that version's files.
+    let copied = copies.last().map_or(stored, |it| it.version);
+    let (mut version, mut is_in_doubt) = (stored.min(copied), copied != stored);
+    // Or it may have refused one of that version's files. Then nothing of that version was acknowledged,
+    // unless it has a mark and the file has been lost since.
     let logged = LoggedFiles::read(&*metadata_db).await?;
     if !logged.missing(&*context.bucket).await?.is_empty() {
-        copied = copied.min(Version(stored.0 - 1));
+        let marked = Mark::list(&*context.bucket)
+            .await?
+            .last()
+            .map(|it| it.version);
+        version = Version(stored.0 - 1);
+        is_in_doubt |= marked.max(context.replica.version()) > Some(version);
     }
     let heard = Heard {
         heartbeat: Heartbeat {
-            version: stored.min(copied),
+            version,
             ..Heartbeat::of(&state, time(), state.head().uptime)
         },
         asked,
@@ -139,7 +159,7 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
     let reading = Reading {
         state,
         heard,
-        is_in_doubt: copied != stored,
+        is_in_doubt,
     };
     Ok(last.insert(reading).clone())
 }

@@ -91,6 +91,9 @@ pub(super) async fn compare<'a>(
     dropped_before: Nanos,
 ) -> Result<()> {
     let peer_names: HashSet<_> = peers.iter().map(|it| &it.entry.object).collect();
+    let merged: HashSet<_> = (inventory.uploads.iter())
+        .flat_map(|it| &it.lineage.inputs)
+        .collect();
     let (mut rest, mut latest, none) = (files, LatestStamps::default(), LatestStamps::default());
     while let [first, others @ ..] = rest {
         let mut rows = first.entry.rows;
@@ -127,14 +130,17 @@ pub(super) async fn compare<'a>(
             let may_repeat_old = floor.is_some_and(|it| ids.asked_after < Some(it));
             let is_doubtful = may_repeat_old && !ids.is_empty();
             let (file, mut repeats) = (&upload.entry.object, hold(upload, ids));
-            if inventory.markers.abandoned.contains(file) && inventory.is_sound(file) {
+            // Only the commit of its file acknowledges a request without an id.
+            let is_given_up = inventory.markers.abandoned.contains(file)
+                || inventory.knows_all_acks && peer_names.contains(file);
+            if is_given_up && inventory.is_sound(file) {
                 for (is_repeat, has_no_id) in repeats.iter_mut().zip(ids.rows_without_ids()) {
                     plan.refused += u64::from(has_no_id);
                     *is_repeat |= has_no_id;
                 }
             }
             let is_unknown = |(has_no_id, is_repeat): (bool, &bool)| has_no_id && !is_repeat;
-            if ids.rows_without_ids().zip(&repeats).any(is_unknown) {
+            if !merged.contains(file) && ids.rows_without_ids().zip(&repeats).any(is_unknown) {
                 plan.unconfirmed.push(file.clone());
             }
             keep(plan, inventory, upload, repeats, is_doubtful);

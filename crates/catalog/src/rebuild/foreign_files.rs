@@ -89,8 +89,22 @@ impl<'a> Accounts<'a> {
         foreign.uploads.retain(|it| {
             inventory.is_sound(&it.entry.object) && it.entry.times.hull().max >= dropped_before
         });
+        self.drop_earlier_cuts(&mut foreign);
         foreign.present = (foreign.uploads.iter().map(|it| it.entry.object.clone())).collect();
         foreign
+    }
+
+    /// A recovery that was killed may have cut a `foreign` file. That cut has given up its rows to the live
+    /// ones already, and would give up others that equal them. So the whole file is compared again instead.
+    fn drop_earlier_cuts(&self, foreign: &mut FileInventory) {
+        let uploads = foreign.uploads.iter();
+        let sound: HashSet<_> = uploads.clone().map(|it| it.entry.object.clone()).collect();
+        let merged: HashSet<_> = uploads.flat_map(|it| it.lineage.inputs.clone()).collect();
+        foreign.uploads.retain(|it| {
+            let file = &it.entry.object;
+            let is_cut = matches!(&it.lineage.inputs[..], [input] if sound.contains(input));
+            !is_cut || merged.contains(file) || !self.standing.is_undecided(file)
+        });
     }
 }
 

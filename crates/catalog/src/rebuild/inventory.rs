@@ -72,6 +72,8 @@ pub struct FileInventory {
     pub committed: HashSet<ObjectName>,
     /// Whether those are all that were live at the last commit, but for the checkpoint's.
     pub knows_all_commits: bool,
+    /// Whether the last leader has also left word that it acknowledged no later commit.
+    pub knows_all_acks: bool,
     pub markers: Markers,
     /// The data files that were live when the markers were last written, if that is known.
     pub last_live: Option<LiveList>,

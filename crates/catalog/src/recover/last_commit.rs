@@ -117,6 +117,11 @@ impl LastCommit {
         self.is_current && copies.all(|(copy, files)| copy.names_all_files && files.is_some())
     }
 
+    /// Whether it names all the files of this `version`, and no deposed leader has left another copy of that.
+    pub fn is_sole_account_of(&self, version: Version) -> bool {
+        self.version == version && self.copies.len() == 1 && self.names_all_files()
+    }
+
     /// Whether no node has run since a recovery, which may have started from this `checkpoint` and been
     /// killed before it saved its own.
     pub fn may_be_an_attempt_from(&self, checkpoint: &Checkpoint) -> bool {

@@ -100,6 +100,11 @@ pub(crate) async fn recover_in(
         progress(Progress::Listing);
         let mut surviving = SurvivingObjects::find(bucket, leadership.version_min).await?;
         surviving.adopt_settings(known_settings)?;
+        surviving.inventory.knows_all_acks = leadership.is_version_final
+            && surviving
+                .last_commit
+                .is_sole_account_of(leadership.version_min)
+            && in_doubt != InDoubt::KeepAll;
         let read_only = ReadOnly::of(files);
         surviving.open_files(read_only, in_doubt, progress).await?;
         let decision = decide(&surviving, read_only, in_doubt).await?;

@@ -310,7 +310,8 @@ impl Bucket for SimulatedBucket {
         let objects = objects.to_vec();
         self.change(move |universe| {
             universe.note("deletion");
-            for object in &objects {
+            let held = universe.stored.lock().held.clone();
+            for object in objects.iter().filter(|it| Some(*it) != held.as_ref()) {
                 if universe.is_judged() {
                     universe.oracle.lock().deleted(object);
                     universe.check_rebuild();
@@ -318,8 +319,13 @@ impl Bucket for SimulatedBucket {
                     universe.oracle.lock().objects.remove(object);
                 }
             }
+
+            match held.is_some_and(|it| objects.contains(&it)) {
+                true => Err(crate::CatalogError::unavailable("it is held")),
+                false => Ok(()),
+            }
         })
-        .await
+        .await?
     }
 
     async fn open_metadata_db(

@@ -153,6 +153,7 @@ impl Oracle {
         let versions = self.versions.range(object.began..).take(2);
         let epochs = versions.map(|(&version, it)| Epoch {
             untagged_before: Version(0),
+            is_skipped: false,
             id: it.epoch,
             first: version,
             last: version,

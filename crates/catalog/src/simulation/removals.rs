@@ -146,6 +146,10 @@ impl Worker {
         let Some(file) = self.universe.pick(&data_files(&snapshot)) else {
             return Ok(());
         };
+        self.purge_from(&file, &snapshot).await
+    }
+
+    async fn purge_from(&self, file: &Entry, snapshot: &Snapshot) -> Result<()> {
         let mut rows = self
             .bucket
             .download(file.object.clone())
@@ -162,7 +166,7 @@ impl Worker {
             times: TimeRanges::of_times(rows.iter().map(|it| it.time).chain([now])),
             covered: false,
             purge: Some(PurgeMark::State(PurgeState::Running, now).into()),
-            ..Entry::clone(&file)
+            ..file.clone()
         };
         self.catalog.check_name(&entry.object).await?;
         {
@@ -353,5 +357,68 @@ impl Tombstones for Recovered {
             removed: Region::of(purged.iter().map(|it| ("", it.time))),
             is_purge: true,
         }))
+    }
+}
+
+#[test]
+fn an_object_that_cannot_be_deleted_holds_up_only_a_purge_of_its_own_rows() {
+    for (seed, has_its_rows) in (0..6).zip([false, true].into_iter().cycle()) {
+        let run = super::cluster::simulate(seed, |universe| async move {
+            prepare(&universe, false);
+            let settings = crate::Settings {
+                grace: Duration::from_hours(1),
+                ..super::scenarios::soon_collected()
+            };
+            let cluster = super::cluster::Cluster::new(universe.clone(), settings);
+            let mut worker = cluster.start(0, Role::All).worker;
+            // The first file is replaced by a merge, and after a restart the second by a purge.
+            for round in 0..2 {
+                worker.catalog.ready().await;
+                let rows = (0..3).map(|text| Row {
+                    text,
+                    ..Row::new(3 * round + text, universe.true_time())
+                });
+                let file = worker
+                    .upload(rows.collect(), Lineage::default())
+                    .await
+                    .unwrap();
+                worker
+                    .catalog
+                    .commit(file.clone(), Arc::default())
+                    .await
+                    .unwrap();
+                if has_its_rows == (round == 1) {
+                    universe.stored.lock().held = Some(file.object.clone());
+                }
+                if round == 0 {
+                    let (rows, inputs) = (
+                        worker.bucket.download(file.object.clone()).await,
+                        vec![Arc::new(file)],
+                    );
+                    let merged = worker
+                        .upload(rows.unwrap().unwrap(), Lineage::of_merge(&inputs))
+                        .await;
+                    let mut merged = vec![merged.unwrap()];
+                    worker.catalog.hand_on_age(&inputs, &mut merged);
+                    worker.catalog.swap(inputs, merged).await.unwrap();
+                    sleep(Duration::from_secs(100)).await;
+                    worker = cluster.start(0, Role::All).worker;
+                } else {
+                    let snapshot = worker.catalog.fresh_snapshot().await.unwrap();
+                    worker.purge_from(&file, &snapshot).await.unwrap();
+                }
+            }
+            let is_erased = async || {
+                for _ in 0..100 {
+                    worker.remove().await.unwrap();
+                    sleep(Duration::from_secs(1)).await;
+                }
+                universe.seen.lock().contains("erased purge")
+            };
+            assert_eq!(is_erased().await, !has_its_rows);
+            universe.stored.lock().held = None;
+            assert!(is_erased().await);
+        });
+        assert_eq!(run.failure, None, "seed {seed}");
     }
 }

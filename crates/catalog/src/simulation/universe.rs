@@ -77,6 +77,8 @@ pub struct Stored {
     /// It is full for this node alone, as if large requests did not get through from there.
     pub is_full_for: Option<Place>,
     pub refuses_deletes: bool,
+    /// A request that names it deletes the others, and fails.
+    pub held: Option<ObjectName>,
     /// Every read of the ids in a file gives an error.
     pub refuses_lineages: bool,
     /// How long the reply to a PUT is held back, in milliseconds.

@@ -77,6 +77,11 @@ impl Numbering {
         next.is_none_or(|it| version < it.first).then_some(version)
     }
 
+    /// The first version since the store was last started. 0 if it never had a leader before.
+    pub fn last_skip(&self) -> Version {
+        self.runs.last().map(|run| run.first).unwrap_or_default()
+    }
+
     /// `first` must be the newest version.
     pub fn skip(&mut self, first: Version, skip: Skip, read_floor: Version) {
         let number = self.number(first).0.saturating_add(skip.at_least);

@@ -30,7 +30,7 @@ mod table_scan;
 pub use bucket::StoreBucket;
 pub use host::Process;
 pub use manifest::ClusterManifest;
-pub use node_keys::{KeyDirectory, key_routes, publish_key};
+pub use node_keys::{KeyDirectory, is_any_other_alive, key_routes, publish_key};
 pub use peers::routes;
 
 use crate::leader::Context;

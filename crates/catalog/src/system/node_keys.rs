@@ -13,7 +13,7 @@ use std::{
 
 use axum::{Router, routing::post};
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use stratum_net::{Directory, KeyId, NodeKeys};
 use stratum_store::StoreFolder;
 use tokio::{
@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::peers;
-use crate::{env::Bucket, node::Link, state::Level};
+use crate::{env::Bucket, error::Result, node::Link, state::Level};
 
 const FOLDER: &str = StoreFolder::Probe.name();
 const PREFIX: &str = "probe/node-key-";
@@ -34,6 +34,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Between two looks at its own object, while there is reason to doubt that it is there.
 const DOUBT_PERIOD: Duration = Duration::from_secs(1);
 const CHECK_PERIOD: Duration = Duration::from_mins(1);
+/// A node that has lost its leader notices that, and looks for its key, well within it.
+const ROLL_CALL: Duration = Duration::from_secs(5);
 /// Each start leaves one. A leader that finds more deletes them all.
 const KEYS_MAX: usize = 2000;
 const DELETIONS_MAX: usize = 8;
@@ -100,14 +102,29 @@ impl KeyDirectory {
 }
 
 async fn sweep(keys: &NodeKeys, bucket: &dyn Bucket) {
-    let mut paths = bucket.list(FOLDER).await.unwrap_or_default();
-    paths.retain(|it| it.starts_with(PREFIX) && *it != path_of(keys.own_id()));
+    let paths = others(keys, bucket).await.unwrap_or_default();
     if paths.len() > KEYS_MAX {
-        let remove = |path: String| async move { drop(bucket.remove(&path).await) };
-        stream::iter(paths)
-            .for_each_concurrent(DELETIONS_MAX, remove)
-            .await;
+        remove_all(paths, bucket).await.ok();
     }
+}
+
+/// Whether a process runs that has no leader. It deletes the others' keys, and sees if any is written again.
+pub async fn is_any_other_alive(keys: &NodeKeys, bucket: &dyn Bucket) -> Result<bool> {
+    remove_all(others(keys, bucket).await?, bucket).await?;
+    sleep(ROLL_CALL).await;
+    Ok(!others(keys, bucket).await?.is_empty())
+}
+
+async fn others(keys: &NodeKeys, bucket: &dyn Bucket) -> Result<Vec<String>> {
+    let mut paths = bucket.list(FOLDER).await?;
+    paths.retain(|it| it.starts_with(PREFIX) && *it != path_of(keys.own_id()));
+    Ok(paths)
+}
+
+async fn remove_all(paths: Vec<String>, bucket: &dyn Bucket) -> Result<()> {
+    let remove = |path: String| async move { bucket.remove(&path).await };
+    let removals = stream::iter(paths).map(remove).buffered(DELETIONS_MAX);
+    removals.try_collect().await
 }
 
 impl Directory for KeyDirectory {

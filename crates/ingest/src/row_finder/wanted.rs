@@ -1,12 +1,15 @@
 //! The rows that a search is for, and their services and times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use stratum_catalog::RowRange;
 use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known};
 use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
-use stratum_model::{Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, Version, checksum};
+use stratum_model::{
+    Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE, Value, Version,
+    attribute, checksum,
+};
 
 use crate::{intake::Request, times::Times};
 
@@ -38,14 +41,47 @@ pub(super) struct LateRows {
     parts: Vec<Rows>,
     /// In order.
     numbers: Vec<u32>,
+    /// The services that a node has named, since their resources did not.
+    inferred: BTreeSet<String>,
 }
 
 impl LateRows {
     pub fn of(request: &Request, known: &Known) -> Self {
-        Self {
-            parts: request.parts.clone(),
-            numbers: request.identity.rows_to_find(known),
-        }
+        Self::new(request.parts.clone(), request.identity.rows_to_find(known))
+    }
+
+    fn new(parts: Vec<Rows>, numbers: Vec<u32>) -> Self {
+        let late = Self {
+            parts,
+            numbers,
+            inferred: BTreeSet::new(),
+        };
+        let is_inferred = |row: &Row| {
+            row.restore().is_some_and(|(origin, _)| {
+                attribute(&origin.resource, "service.name").is_none_or(|it| *it == Value::Empty)
+            })
+        };
+        let rows = late
+            .iter()
+            .map(|it| it.1)
+            .filter(|it| it.service() != UNKNOWN_SERVICE);
+        let firsts = rows.dedup_by(|a, b| {
+            (a.service(), a.resource_identity()) == (b.service(), b.resource_identity())
+        });
+        let inferred = firsts
+            .filter(is_inferred)
+            .map(|it| it.service().to_owned())
+            .collect();
+        Self { inferred, ..late }
+    }
+
+    /// Under which a `row` may be stored. Formats 3 and 4 have no inferred services.
+    fn services<'a>(&self, row: Row<'a>) -> impl Iterator<Item = &'a str> + use<'a> {
+        let former = self
+            .inferred
+            .contains(row.service())
+            .then_some(UNKNOWN_SERVICE);
+        std::iter::once(row.service()).chain(former)
     }
 
     pub fn len(&self) -> usize {
@@ -64,10 +100,9 @@ impl LateRows {
         keys: &[Key],
     ) -> Vec<(u32, Fingerprint)> {
         let mut fingerprinter = Fingerprinter::new(tenant, signal);
-        let key = |row: Row| Key::of(row.service())(row.time());
-        let rows = self
-            .iter()
-            .filter(|it| keys.binary_search(&key(it.1)).is_ok());
+        let rows = self.iter().filter(|&(_, row)| {
+            (self.services(row)).any(|it| keys.binary_search(&Key::of(it)(row.time())).is_ok())
+        });
         let rows = rows.map(|(number, row)| Some((number, fingerprint(&mut fingerprinter, row)?)));
         rows.flatten().collect()
     }
@@ -86,17 +121,26 @@ pub(super) struct Wanted(BTreeMap<String, Times>);
 impl Wanted {
     /// Where the late rows would be, if they were stored.
     pub fn of_rows(requests: &[LateRows]) -> Self {
-        let rows = requests.iter().flat_map(LateRows::iter);
-        Self::of(rows.map(|(_, row)| (row.service(), TimeRange::at(row.time()))))
+        Self::of(requests.iter().flat_map(|request| {
+            (request.iter()).flat_map(|(_, row)| {
+                request
+                    .services(row)
+                    .map(move |it| (it, TimeRange::at(row.time())))
+            })
+        }))
     }
 
     /// Of the `gaps` of each request.
     pub fn of_gaps(requests: &[LateRows], gaps: &[Vec<Gap>]) -> Self {
         Self::of(std::iter::zip(requests, gaps).flat_map(|(request, gaps)| {
             let mut gaps = gaps.iter().peekable();
-            request.iter().filter_map(move |(number, row)| {
-                Some((row.service(), gaps.next_if(|it| it.row == number)?.times))
-            })
+            request
+                .iter()
+                .filter_map(move |(number, row)| {
+                    let times = gaps.next_if(|it| it.row == number)?.times;
+                    Some(request.services(row).map(move |it| (it, times)))
+                })
+                .flatten()
         }))
     }
 
@@ -156,5 +200,42 @@ impl Wanted {
             }
         }
         groups
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_format::RowsBuilder;
+    use stratum_model::{Log, Origin};
+
+    use super::*;
+
+    #[test]
+    fn a_row_whose_service_was_inferred_is_also_sought_without_one() {
+        for (key, expected) in [
+            ("service.name", &["shop"][..]),
+            ("k8s.deployment.name", &["shop", UNKNOWN_SERVICE]),
+        ] {
+            let mut rows = RowsBuilder::new(Signal::Logs);
+            rows.set_origin(&Origin {
+                resource: vec![(key.into(), "shop".into())],
+                ..Origin::default()
+            });
+            rows.push_log(&Log {
+                time: 7,
+                ..Log::default()
+            });
+            let late = LateRows::new(vec![rows.finish()], vec![0]);
+            let former = late.fingerprints(
+                &Tenant::default(),
+                Signal::Logs,
+                &[Key::of(UNKNOWN_SERVICE)(7)],
+            );
+            assert_eq!(former.len(), expected.len() - 1);
+            assert_eq!(
+                Vec::from_iter(Wanted::of_rows(&[late]).0.into_keys()),
+                expected
+            );
+        }
     }
 }

@@ -60,6 +60,7 @@ pub(crate) async fn examine(backend: &Backend) -> Vec<Finding> {
     if findings[0].verdict == Verdict::Ok {
         findings.extend([
             run("conditions", doctor.conditions()).await,
+            run("reads", doctor.reads()).await,
             run("listing", doctor.listing()).await,
             run("clock", doctor.clock()).await,
         ]);
@@ -91,6 +92,13 @@ fn judge(holds: bool, if_so: &str, if_not: &str) -> Outcome {
         true => (Verdict::Ok, if_so.into()),
         false => (Verdict::Failed, if_not.into()),
     })
+}
+
+fn unless_absent<T>(reply: object_store::Result<T>) -> Result<Option<T>> {
+    match reply {
+        Err(Error::NotFound { .. }) => Ok(None),
+        reply => Ok(Some(reply?)),
+    }
 }
 
 struct Doctor<'b> {
@@ -135,14 +143,49 @@ impl Doctor<'_> {
         Ok((Verdict::Ok, detail))
     }
 
+    /// A cache in front of the bucket may repeat any earlier reply, a 404 too.
+    async fn reads(&self) -> Outcome {
+        let path = self.path("read");
+        let mut are_fresh = self.reads_as(&path, None).await?;
+        for content in [Some("first"), Some("the second"), None] {
+            match content {
+                Some(content) => drop(self.objects.put(&path, content.into()).await?),
+                None => self.objects.delete(&path).await?,
+            }
+            are_fresh &= self.reads_as(&path, content).await?;
+        }
+        judge(
+            are_fresh,
+            "a read shows at once that an object was created, replaced or deleted",
+            "an object was read as it had been before, so nodes would miss each other's writes: \
+             take away any cache in front of the bucket",
+        )
+    }
+
+    async fn reads_as(&self, path: &Path, content: Option<&str>) -> Result<bool> {
+        let whole = async { self.objects.get(path).await?.bytes().await };
+        let whole = unless_absent(whole.await)?;
+        let start = unless_absent(self.objects.get_range(path, 0..3).await)?;
+        let head = unless_absent(self.objects.head(path).await)?;
+        let content = content.map(str::as_bytes);
+        Ok(whole.as_deref() == content
+            && start.as_deref() == content.map(|it| &it[..3])
+            && head.map(|it| it.size) == content.map(|it| it.len() as u64))
+    }
+
     async fn listing(&self) -> Outcome {
         let folder = self.path("listed");
         let paths = ["a", "b", "c"].map(|name| folder.clone().join(name));
+        let list = || {
+            let listing = self.objects.list_with_offset(Some(&folder), &paths[0]);
+            listing.map_ok(|it| it.location).try_collect::<Vec<_>>()
+        };
+        // For any cache to keep.
+        list().await?;
         for path in &paths {
             self.objects.put(path, "listed".into()).await?;
         }
-        let listing = self.objects.list_with_offset(Some(&folder), &paths[0]);
-        let mut listed: Vec<_> = listing.map_ok(|it| it.location).try_collect().await?;
+        let mut listed = list().await?;
         listed.sort();
         judge(
             listed == paths[1..],

@@ -87,7 +87,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     report(&recovery);
     Ok(
-        match recovery.warnings.is_empty() && recovery.lost_purges.is_empty() {
+        match recovery.warnings.is_empty()
+            && recovery.lost_purges.is_empty()
+            && recovery.unconfirmed.is_empty()
+        {
             true => ExitCode::SUCCESS,
             false => ExitCode::from(EXIT_IN_DOUBT),
         },

@@ -143,8 +143,13 @@ impl Strike<'_> {
         let mut recover = tokio::process::Command::from(members[0].command("recover"));
         let ended = recover.output().await?;
         let [said, complaint] = [ended.stdout, ended.stderr].map(String::from_utf8);
+        // It warns of an upload without an identity that was under way. The judge still counts each record.
+        let has_warned = ended.status.code() == Some(3)
+            && said
+                .as_ref()
+                .is_ok_and(|it| it.contains("nothing shows that they were acknowledged"));
         anyhow::ensure!(
-            ended.status.success(),
+            ended.status.success() || has_warned,
             "`stratum recover` failed: {}",
             complaint?
         );

@@ -395,33 +395,41 @@ async fn a_target_in_the_store_or_with_other_files_is_refused() {
     }
 }
 
-#[tokio::test]
-async fn a_file_that_only_the_last_commit_holds_is_verified_and_backed_up() {
-    let mut bed = Bed::start([forgetful_node(UNMERGING)]).await;
-    let no_data_files = Faults {
+fn no_data_files() -> Faults {
+    Faults {
         outage: Some(Outage::Quota),
         path_contains: ".parquet".into(),
         ..Faults::default()
-    };
+    }
+}
+
+/// A store whose node has been killed, and all that it was sent.
+async fn with_a_file_only_in_the_catalog() -> (Bed, Vec<Export>) {
+    let mut bed = Bed::start([forgetful_node(UNMERGING)]).await;
     let mut sent = Vec::new();
     // A file goes into its commit only just after a prompt upload, which a busy machine may prevent.
     loop {
         let first = 512 * sent.len() as u64;
         sent.extend([first, first + 512].map(|it| numbered(now(), it..it + 512)));
         bed.store(&sent[sent.len() - 2]).await;
-        bed.bucket.set_faults(&no_data_files).await.unwrap();
+        bed.bucket.set_faults(&no_data_files()).await.unwrap();
         bed.client(0).send(&sent[sent.len() - 1]).await.unwrap_err();
         bed.cluster.nodes[0].kill();
         bed.bucket.set_faults(&Faults::default()).await.unwrap();
         let (code, said) = run(&bed, "verify", &[]).await;
         assert_eq!(code, 0, "{said}");
         if said.contains("only in catalog/") {
-            break;
+            return (bed, sent);
         }
         bed.cluster.nodes[0].start().unwrap();
         bed.cluster.nodes[0].wait_ready().await.unwrap();
         bed.store(&sent[sent.len() - 1]).await;
     }
+}
+
+#[tokio::test]
+async fn a_file_that_only_the_last_commit_holds_is_verified_and_backed_up() {
+    let (bed, sent) = with_a_file_only_in_the_catalog().await;
     let dir = tempfile::tempdir().unwrap();
     back_up(&bed.cluster, dir.path().to_str().unwrap(), &bed).await;
     let restored = folder_cluster(dir.path(), UNMERGING, 1).await;
@@ -512,4 +520,39 @@ async fn verify_names_a_backups_damaged_ids_and_every_object_is_in_a_known_folde
     backup.get_mut(&path).unwrap()[3] ^= 1;
     let (code, said) = run(&holding(&backup).await, "verify", &[]).await;
     assert!(code == 1 && said.contains(&path), "{said}");
+}
+
+#[tokio::test]
+async fn queries_stay_fresh_if_the_leader_dies_while_only_data_files_are_refused() {
+    let (mut bed, _) = with_a_file_only_in_the_catalog().await;
+    bed.bucket.set_faults(&no_data_files()).await.unwrap();
+    bed.cluster.nodes[0].start().unwrap();
+    let is_stale = async || (bed.client(0).sql(CENSUS).await).map(|it| it.stale);
+    eventually("it answers afresh", is_stale, |it| *it == Ok(false))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "a backup on which a node has run")]
+async fn known_issue_a_look_into_a_backup_ends_it() {
+    let (bed, dir) = (
+        Bed::start([forgetful_node(UNMERGING)]).await,
+        tempfile::tempdir().unwrap(),
+    );
+    let to = dir.path().to_str().unwrap();
+    store_batch(&bed, 0).await;
+    back_up(&bed.cluster, to, &bed).await;
+    drop(folder_cluster(dir.path(), UNMERGING, 1).await);
+    back_up(&bed.cluster, to, &bed).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the typo has become a store")]
+async fn known_issue_a_mistyped_store_is_created() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(folder_cluster(&dir.path().join("stratum"), UNMERGING, 1).await);
+    let typo = Store::folder(dir.path().join("startum"));
+    let started = Cluster::start(BINARY, typo, [node(UNMERGING)]).await;
+    assert!(started.is_err(), "the typo has become a store");
 }

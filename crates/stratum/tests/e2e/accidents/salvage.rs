@@ -364,6 +364,11 @@ async fn writes_of_the_old_log_that_land_after_a_recovery_are_never_read() {
 /// that file. Its records have no identity.
 #[tokio::test]
 async fn an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again() {
+    tokio::join!(outlive_a_recovery(true), outlive_a_recovery(false));
+}
+
+/// The recovery keeps the ingester's upload if it `keeps_all`. Otherwise it knows that nobody was answered.
+async fn outlive_a_recovery(keeps_all: bool) {
     let mut bed = Bed::start([node("query,catalog"), node("ingest")]).await;
     let slow_uploads = Faults {
         hangs: 1.0,
@@ -381,12 +386,18 @@ async fn an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again() {
     bed.cluster.nodes[1].pause();
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
     bed.cluster.nodes[0].terminate().await.unwrap();
-    recover(&bed).await;
+    let (flags, kept) = if keeps_all {
+        (&["--keep-all"][..], 2)
+    } else {
+        (&[][..], 0)
+    };
+    let (code, said) = run(&bed, "recover", flags).await;
+    assert_eq!(code, if keeps_all { 3 } else { 0 }, "{said}");
     bed.cluster.nodes[0].start().unwrap();
-    assert_eq!(bed.rows(CENSUS).await, census_of(2));
+    assert_eq!(bed.rows(CENSUS).await, census_of(kept));
     bed.cluster.nodes[1].resume();
-    reply.await.unwrap().ok();
-    assert_eq!(bed.rows(CENSUS).await, census_of(2));
+    let stored = reply.await.unwrap().map_or(kept, |_| 2);
+    assert_eq!(bed.rows(CENSUS).await, census_of(stored));
 }
 
 /// Its client hangs up during the upload, and sends it again. Its logs state no time.
@@ -682,4 +693,32 @@ async fn a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered() {
     run(&bed, "recover", &["--keep-all"]).await;
     bed.cluster.start_stopped().await.unwrap();
     assert_eq!(bed.count("logs").await, 11);
+}
+
+/// After a clean stop the leader's word shows that it was never committed. After a crash the exit code warns.
+#[tokio::test]
+async fn the_upload_of_an_ingester_that_was_killed_is_not_doubled_in_silence() {
+    let check = async |is_clean| {
+        let mut bed = Bed::start([node(UNMERGING)]).await;
+        bed.store(&logs_of("shop", ["0", "1"].map(|body| log(0, body))))
+            .await;
+        // The first try has left the same file under another name.
+        let (retry, bytes) = copy_of(&bed, "data/").await.pop_first().unwrap();
+        let mut first = stratum_model::ObjectName::parse(&retry).unwrap();
+        first.unique ^= 1 << 60;
+        bed.put(&first.to_string(), bytes).await;
+        if is_clean {
+            stop(&mut bed).await;
+        }
+        bed.cluster.kill_all();
+        let lease = &copy_of(&bed, "cluster/").await["cluster/lease.json"];
+        let has_left = String::from_utf8_lossy(lease).contains(r#""address":null"#);
+        lose_all(&bed, "catalog/").await;
+        let (code, said) = run(&bed, "recover", &[]).await;
+        assert_eq!(code, if has_left { 0 } else { 3 }, "{said}");
+        if has_left {
+            assert_eq!(census(bed).await, census_of(2));
+        }
+    };
+    tokio::join!(check(true), check(false));
 }

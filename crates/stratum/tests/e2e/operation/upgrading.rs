@@ -189,3 +189,24 @@ async fn a_new_store_needs_no_upgrade() {
         "{said}"
     );
 }
+
+#[tokio::test]
+async fn it_refuses_while_a_node_runs_without_a_leader() {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/operation/samples");
+    let mut bed = super::samples::restore(&super::samples::read_sample(
+        &samples.join("format-5.json.zst"),
+    ))
+    .await;
+    bed.cluster.kill_all();
+    bed.cluster.add(node("ingest")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    let (has_succeeded, said) = upgrade(&bed.cluster).await;
+    assert!(
+        !has_succeeded && said.contains("without a leader"),
+        "{said}"
+    );
+    bed.cluster.kill_all();
+    let (has_succeeded, said) = upgrade(&bed.cluster).await;
+    assert!(has_succeeded && said.contains("Raised"), "{said}");
+}

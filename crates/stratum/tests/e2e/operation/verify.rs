@@ -195,3 +195,36 @@ async fn the_repairs_of_a_stopped_store_take_the_lead_once() {
     let counts = ["will build it again", "opening_took"].map(|it| said.matches(it).count());
     assert!(is_repaired && counts == [2, 1], "{said}");
 }
+
+#[tokio::test]
+async fn it_misses_no_table_of_the_catalog_that_a_node_needs() {
+    use super::samples::{objects_of, restore};
+    let mut bed = crate::bed::Bed::single().await;
+    for first in [0, 10] {
+        bed.cluster.start_stopped().await.unwrap();
+        bed.store(&crate::records::numbered(
+            crate::records::now(),
+            first..first + 10,
+        ))
+        .await;
+        bed.cluster.nodes[0].terminate().await.unwrap();
+    }
+    let objects = objects_of(&bed).await;
+    let check = async |table: &String| {
+        let mut objects = objects.clone();
+        objects.remove(table);
+        let mut bed = restore(&objects).await;
+        let mut verify = tokio::process::Command::from(bed.cluster.nodes[0].command("verify"));
+        if verify.output().await.unwrap().status.success() {
+            bed.cluster.start_stopped().await.expect(table);
+        }
+    };
+    let tables = objects
+        .keys()
+        .filter(|it| it.contains("catalog/compacted/"));
+    assert!(
+        !futures::future::join_all(tables.map(check))
+            .await
+            .is_empty()
+    );
+}

@@ -21,6 +21,7 @@ async fn it_leaves_nothing_and_does_not_pass_what_it_cannot_see() {
     for check in [
         "access",
         "conditions",
+        "reads",
         "listing",
         "clock",
         "versioning",
