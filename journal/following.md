@@ -62,6 +62,6 @@ The first row was run again after the last fixes, with the same outcome. Those f
 
 ## Not done
 
-- A kill loses what only the follower still held: deleted files, in an outage. It names them at its next start, if it had read them.
+- A kill in the first seconds after a file is deleted in an outage loses it, since [its copy](bugs/CV8-what-the-follower-loses.md) is not made yet. The next start names it.
 - No Kubernetes was run, only its layout and its steps of rotation. Neither was NFS, macOS or a file system without births.
 - It has no metrics of its own.

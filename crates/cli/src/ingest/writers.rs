@@ -54,13 +54,23 @@ fn has_unseen_writer(bytes: u64, owner: u32, user: Option<u32>) -> bool {
 }
 
 fn has_writer(file: &Metadata) -> bool {
-    processes().any(|it| has_open(&it, file, OWNER_MAY_WRITE))
+    let mut links = processes().flat_map(|it| descriptors(&it, OWNER_MAY_WRITE));
+    links.any(|link| {
+        (link.metadata()).is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+    })
 }
 
 /// Whether one program reads `original` and writes `copy`. If `copy` is old, it is doing something else.
-pub fn is_copying(original: &Metadata, copy: &Metadata) -> bool {
-    let age = copy.created().or(copy.modified()).map(|it| it.elapsed());
-    matches!(age, Ok(Ok(age)) if age < RECENT)
+///
+/// Only paths are compared, since a look at another program's file would hang with that file's mount.
+pub fn is_copying(original: &Path, copy: &Path) -> bool {
+    let has_open = |process: &Path, file: &Path, access| {
+        descriptors(process, access).any(|link| link.read_link().is_ok_and(|it| it == file))
+    };
+    let born = copy
+        .metadata()
+        .and_then(|it| it.created().or(it.modified()));
+    born.is_ok_and(|it| it.elapsed().is_ok_and(|age| age < RECENT))
         && processes().any(|it| {
             has_open(&it, copy, OWNER_MAY_WRITE) && has_open(&it, original, OWNER_MAY_READ)
         })
@@ -72,14 +82,14 @@ fn processes() -> impl Iterator<Item = PathBuf> {
     entries.map(|it| it.path())
 }
 
-fn has_open(process: &Path, file: &Metadata, access: u32) -> bool {
-    let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten();
-    descriptors.flatten().any(|link| {
-        // The link's own mode says how the file was opened.
-        (link.metadata()).is_ok_and(|it| it.mode() & access != 0)
-            && fs::metadata(link.path())
-                .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
-    })
+/// Its links to open files. A link's own mode says with which `access` the file was opened.
+fn descriptors(process: &Path, access: u32) -> impl Iterator<Item = PathBuf> + use<> {
+    let links = fs::read_dir(process.join("fd"))
+        .into_iter()
+        .flatten()
+        .flatten();
+    let links = links.filter(move |link| link.metadata().is_ok_and(|it| it.mode() & access != 0));
+    links.map(|it| it.path())
 }
 
 #[cfg(test)]
@@ -127,10 +137,10 @@ mod tests {
     fn a_copy_is_being_made_while_its_writer_reads_the_original() {
         let folder = tempfile::tempdir().unwrap();
         let paths = ["app.log", "app.log.1"].map(|it| folder.path().join(it));
-        let writers = paths.each_ref().map(|it| File::create(it).unwrap());
-        let [original, copy] = writers.each_ref().map(|it| it.metadata().unwrap());
+        let _writers = paths.each_ref().map(|it| File::create(it).unwrap());
+        let [original, copy] = paths;
         assert!(!is_copying(&original, &copy));
-        let _reader = File::open(&paths[0]).unwrap();
+        let _reader = File::open(&original).unwrap();
         assert!(is_copying(&original, &copy));
     }
 }

@@ -48,6 +48,8 @@ pub struct Candidate {
     pub text: Fingerprint,
     /// It is an archive that lacks its end.
     pub is_cut_short: bool,
+    /// No known file has had its inode, so nothing shows that it was ever written over.
+    has_new_inode: bool,
     /// By the digest of the other text.
     overlaps: RefCell<HashMap<String, Overlap>>,
     /// Reading it has failed, so no verdict on it counts.
@@ -59,14 +61,13 @@ impl Candidate {
     pub fn of<'k>(
         source: Source,
         given: &Path,
-        mut known: impl Iterator<Item = &'k KnownFile>,
+        known: impl Iterator<Item = &'k KnownFile>,
     ) -> io::Result<Self> {
         let seen = FileObservation::of(&source);
+        let mut known = known.filter(|it| seen.has_inode_of(&it.seen)).peekable();
+        let has_new_inode = known.peek().is_none();
         let unchanged = known.find(|it| {
-            !it.is_emptied
-                && seen.has_inode_of(&it.seen)
-                && seen.is_unchanged_from(&it.seen)
-                && seen.length == it.seen.length
+            !it.is_emptied && seen.is_unchanged_from(&it.seen) && seen.length == it.seen.length
         });
         let (text, is_cut_short) = match unchanged {
             Some(known) => (known.text.clone(), false),
@@ -78,6 +79,7 @@ impl Candidate {
             seen,
             text,
             is_cut_short,
+            has_new_inode,
             overlaps: RefCell::default(),
             error: RefCell::default(),
         })
@@ -155,7 +157,7 @@ impl Candidate {
             (new.written == old.written
                 && (is_rotated() || is_renumbered())
                 && self.has_kept_time_of(known))
-                || (is_later() && self.shares_times_with(known))
+                || (is_later() && self.shares_times_with(known) && !self.was_beside(known))
                 || (self.was_seen_to_succeed(known) && is_rotated())
         } else {
             // Unless a follower saw the rotation, the log must go on at its path.
@@ -167,6 +169,13 @@ impl Candidate {
                 && self.is_in_archive_folder_of(old)
         };
         has_same_events && has_left(known, is_watched)
+    }
+
+    /// As a replica's `app.2.log` was already there when the times in `app.log` were first seen.
+    fn was_beside(&self, known: &KnownFile) -> bool {
+        self.has_new_inode
+            && names::has_inner_counter(&self.seen.name)
+            && (self.seen.born.zip(known.timed_at)).is_some_and(|(born, timed_at)| born < timed_at)
     }
 
     /// `copytruncate`'s copy lacks what was written before the truncation, so it may be the shorter.
@@ -207,8 +216,7 @@ impl Candidate {
     }
 
     pub fn is_being_copied_from(&self, known: &KnownFile) -> bool {
-        (known.seen.path().metadata())
-            .is_ok_and(|it| writers::is_copying(&it, &self.source.metadata))
+        writers::is_copying(&known.seen.path(), &self.source.path)
     }
 
     pub fn has_unique_text_of(&self, known: &KnownFile) -> bool {

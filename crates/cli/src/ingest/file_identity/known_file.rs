@@ -29,10 +29,12 @@ pub struct KnownFile {
     /// A follower saw more than that text, and had not read it yet.
     #[serde(default)]
     pub has_unread_text: bool,
-    /// When a follower first saw that its text is timed.
+    /// When its text was first seen to be timed.
     pub timed_at: Option<Nanos>,
     /// The `log.file.name` that followers give its lines.
     pub log_name: Option<String>,
+    /// A hash of the patterns of the last follower that opened it.
+    pub followed_by: Option<String>,
 }
 
 impl KnownFile {
@@ -48,12 +50,17 @@ impl KnownFile {
             has_unread_text: false,
             timed_at: None,
             log_name: None,
+            followed_by: None,
         }
     }
 
-    /// For a follower to call.
     pub fn note_if_timed(&mut self) {
         self.timed_at = self.timed_at.or(self.text.timed_lines.map(|_| now()));
+    }
+
+    /// At least so many have been seen beyond those that were `sent`.
+    pub fn unsent_lines(&self, sent: u64) -> u64 {
+        (self.text.whole_lines().saturating_sub(sent)).max(self.has_unread_text.into())
     }
 
     pub fn was_followed(&self) -> bool {

@@ -151,12 +151,14 @@ impl<'a, 's> Matcher<'a, 's> {
         if let Some(predecessor) = predecessor {
             return self.keep(file, predecessor, None);
         }
-        let original =
-            overlapping(&|it| file.is_copy_of(it) || file.is_later_copy_of(it)).or_else(|| {
-                self.best(file, |it| {
-                    file.has_unique_text_of(it) && !file.is_twin_of(it)
-                })
-            });
+        let original = overlapping(&|it| {
+            file.is_copy_of(it) || (self.context.is_following && file.is_later_copy_of(it))
+        })
+        .or_else(|| {
+            self.best(file, |it| {
+                file.has_unique_text_of(it) && !file.is_twin_of(it)
+            })
+        });
         if let Some(mut original) = original {
             if !original.seen.has_path_of(&file.seen) {
                 original.id = rand::random();
@@ -198,7 +200,7 @@ impl<'a, 's> Matcher<'a, 's> {
             imported.lines.get_or_insert(file.text.whole.lines);
             imported.earlier_lines.get_or_insert(file.text.whole.lines);
         }
-        let known = KnownFile {
+        let mut known = KnownFile {
             seen: file.seen.clone(),
             text: file.text.clone(),
             is_emptied: false,
@@ -207,6 +209,7 @@ impl<'a, 's> Matcher<'a, 's> {
             left_at: (file.source.metadata.nlink() == 0).then(now),
             ..known
         };
+        known.note_if_timed();
         let ids = self.by_first_line.entry(first_line_of(&known.text).into());
         let ids = ids.or_default();
         if !ids.contains(&known.id) {

@@ -68,6 +68,10 @@ impl LoadState {
         }
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// Waits for other processes.
     pub fn begin(&mut self) -> io::Result<Transaction<'_>> {
         fs::create_dir_all(&self.folder)?;

@@ -4,15 +4,17 @@ use std::{
     collections::{HashMap, HashSet, VecDeque},
     fs::File,
     io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
 use super::{
-    listing::{Inode, Listed, Patterns, inode_of},
+    listing::{Inode, Listed, Patterns, find_moved, inode_of},
     log_name,
-    progress::{Progress, tell_missing_files},
+    progress::{Progress, tell_missing_files, unsent_lines},
+    spool::Spool,
     tail::{LINGER, Tail},
 };
 use crate::ingest::{
@@ -32,6 +34,7 @@ const SAVING_PAUSE: Duration = Duration::from_secs(1);
 pub struct Files {
     patterns: Patterns,
     state: LoadState,
+    spool: Spool,
     /// Positions hold for one store.
     destination: String,
     /// In the order of their turns.
@@ -46,6 +49,9 @@ pub struct Files {
     pub complaints: Complaints,
 }
 
+/// A file's length and its last write.
+type Stamp = Option<(u64, Option<SystemTime>)>;
+
 /// A file that has no label yet. It is held open all the same, so that it cannot get away.
 struct Newcomer {
     file: Arc<File>,
@@ -53,8 +59,8 @@ struct Newcomer {
     path: PathBuf,
     given: Listed,
     listed_at: Instant,
-    /// Its length and its last write, when it was found to be empty or unreadable.
-    passed_over: Option<(u64, Option<SystemTime>)>,
+    /// When it was found to be empty or unreadable.
+    passed_over: Stamp,
     unsettled_at: Option<Instant>,
 }
 
@@ -91,7 +97,7 @@ impl Newcomer {
         }
     }
 
-    fn stamp(&self) -> Option<(u64, Option<SystemTime>)> {
+    fn stamp(&self) -> Stamp {
         let metadata = self.file.metadata().ok()?;
         Some((metadata.len(), metadata.modified().ok()))
     }
@@ -110,21 +116,56 @@ impl Files {
         mut state: LoadState,
         destination: String,
     ) -> io::Result<Self> {
+        let spool = Spool(state.folder().join(format!("spool-{}", patterns.hash())));
         let transaction = state.begin()?;
         patterns.resume(&transaction, &destination)?;
+        let gone = || transaction.files().values().filter(|it| it.is_gone());
+        let copies = spool.restore(gone())?.into_iter();
+        let tails = copies
+            .map(|(known, copy)| Tail::of_copy(known, copy, &destination))
+            .collect();
+        let unfinished = gone().filter(|it| {
+            it.followed_by == Some(patterns.hash())
+                && !it.is_emptied
+                && (it.left_at.is_none() || unsent_lines(it, &destination) > 0)
+        });
+        let moved = find_moved(unfinished.map(|it| &it.seen));
         transaction.commit(true)?;
-        Ok(Self {
+        let mut files = Self {
+            spool,
             patterns,
             state,
             destination,
-            tails: VecDeque::new(),
+            tails,
             newcomers: HashMap::new(),
             open_files_max: raise_open_files_limit(),
             unsaved: Vec::new(),
             saved_at: Instant::now(),
             has_told_missing_files: false,
             complaints: Complaints::default(),
-        })
+        };
+        for (inode, file) in moved {
+            if let Err(error) = files.hold(inode, &file, false) {
+                files.complaints.tell(&file.path, &error);
+            }
+        }
+        Ok(files)
+    }
+
+    /// Copies some of what only this process still has. Returns whether more is left.
+    pub fn spool_some(&mut self) -> bool {
+        self.tails
+            .iter()
+            .filter(|it| it.is_last_copy())
+            .any(|tail| {
+                (self.spool.keep(&tail.known, &tail.source)).unwrap_or_else(|error| {
+                    let why =
+                        format!("it is deleted, and no copy can be kept in --state-dir: {error}");
+                    self.complaints
+                        .tell(&tail.source.path, &io::Error::other(why));
+                    false
+                })
+            })
     }
 
     pub fn count(&self) -> usize {
@@ -198,6 +239,7 @@ impl Files {
     fn close_what_has_gone(&mut self) {
         while let Some(at) = self.tails.iter().position(Tail::is_done) {
             let mut tail = self.tails.remove(at).expect("it was just found");
+            self.spool.discard(&tail.known);
             if tail.has_lost_lines() {
                 if !self
                     .tails
@@ -261,7 +303,9 @@ impl Files {
             settling: SETTLING,
             watched: watched.map(|it| it.known.id).collect(),
         };
+        let mut saved_labels = HashSet::new();
         if !files.is_empty() {
+            saved_labels.extend(state.files().values().map(|it| (it.id, it.seen.inode)));
             let verdicts = file_identity::identify(&mut state, files, &context);
             outcomes.extend(offered.into_iter().zip(verdicts));
         }
@@ -271,7 +315,7 @@ impl Files {
                 if known.log_name.is_none() {
                     known.log_name = Some(log_name::choose(known, log, &state));
                 }
-                known.note_if_timed();
+                known.followed_by = Some(self.patterns.hash());
                 let acknowledged = known
                     .sent_lines
                     .get(&self.destination)
@@ -290,10 +334,24 @@ impl Files {
             self.has_told_missing_files = true;
             tell_missing_files(&mut state, &self.destination, &context.watched);
         }
-        state.commit(!newcomers.is_empty())?;
+        let committed = state.commit(!newcomers.is_empty());
+        // On a full disk a file may yet be sent, and so be closed, if no later follower needs this commit
+        // to find its label.
+        outcomes.retain(|(_, outcome)| match outcome {
+            Ok(Verdict::Identified(file)) if committed.is_err() => {
+                saved_labels.contains(&(file.known.id, file.known.seen.inode))
+                    || file.source.metadata.nlink() == 0
+            }
+            _ => true,
+        });
+        self.admit(outcomes);
+        committed?;
         self.tails.iter_mut().for_each(Tail::note_saved);
         self.unsaved.clear();
+        Ok(())
+    }
 
+    fn admit(&mut self, outcomes: Vec<((Inode, Stamp), io::Result<Verdict>)>) {
         for ((inode, stamp), outcome) in outcomes {
             let mut newcomer = self.newcomers.remove(&inode).expect("it was offered");
             (newcomer.passed_over, newcomer.unsettled_at) = (stamp, None);
@@ -320,7 +378,6 @@ impl Files {
             }
             self.newcomers.insert(inode, newcomer);
         }
-        Ok(())
     }
 }
 

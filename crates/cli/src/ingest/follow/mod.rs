@@ -10,6 +10,7 @@
 //! 4. It reads on in each file in turn (`reader`), while the `outbox` has room.
 //!
 //! The files are the queue: while the node is away, nothing more is read, and the other steps go on.
+//! A file that is deleted meanwhile is copied to the `spool`.
 //!
 //! Invariant: a label is saved before a line is sent under it, and a position after the line is
 //! acknowledged. So a kill at any moment only makes the next follower send some lines again, with the
@@ -23,6 +24,7 @@ mod outbox;
 mod pattern;
 mod progress;
 mod reader;
+mod spool;
 mod tail;
 
 use std::{
@@ -142,6 +144,9 @@ impl Follower {
             let next_poll = Instant::now() + POLL_INTERVAL;
             self.outbox.collect();
             self.files.poll();
+            if self.shared.age_max.get().is_none() || self.outbox.is_stalled() {
+                self.files.spool_some();
+            }
             while self.send_some(stopped_at.is_some()) && Instant::now() < next_poll {}
             if let Some(stopped_at) = stopped_at {
                 // A program that writes on must not keep it from stopping, so there is no further poll.
@@ -160,6 +165,7 @@ impl Follower {
             thread::sleep(BACKLOG_PAUSE);
         }
         self.files.save();
+        while self.files.spool_some() {}
         let is_behind =
             !self.outbox.is_empty() || self.files.tails.iter().any(|it| it.is_due(true));
         let rest = if is_behind {

@@ -47,6 +47,7 @@ struct InFlight {
     answer: Arc<OnceLock<Totals>>,
     positions: Positions,
     bytes: usize,
+    sent_at: Instant,
 }
 
 /// The failure that was last reported, while it lasts.
@@ -104,6 +105,11 @@ impl Outbox {
             && self.in_flight.iter().map(|it| it.bytes).sum::<usize>() < window
     }
 
+    /// Whether the oldest request has had time to fail and be tried again.
+    pub fn is_stalled(&self) -> bool {
+        (self.in_flight.front()).is_some_and(|it| it.sent_at.elapsed() > RETRY_PAUSE)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.in_flight.is_empty()
     }
@@ -114,6 +120,7 @@ impl Outbox {
             answer: answer.clone(),
             positions,
             bytes: batch.request.len(),
+            sent_at: Instant::now(),
         });
         if batch.records == 0 {
             answer.get_or_init(Totals::default);
@@ -132,6 +139,7 @@ impl Outbox {
             answer,
             positions,
             bytes,
+            ..
         }) = self.in_flight.front()
             && let Some(totals) = answer.get()
         {

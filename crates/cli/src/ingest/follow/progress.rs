@@ -36,15 +36,15 @@ impl Progress {
     }
 }
 
+pub fn unsent_lines(file: &KnownFile, destination: &str) -> u64 {
+    // The last follower may have had another key.
+    let sent = (file.sent_lines.get(destination)).or(file.sent_lines.values().max());
+    sent.map_or(0, |it| file.unsent_lines(*it))
+}
+
 /// Those that went while no follower ran, with lines that the last one had seen and not had acknowledged.
 pub fn tell_missing_files(state: &mut Transaction, destination: &str, open: &HashSet<FileId>) {
-    let unsent = |it: &KnownFile| {
-        // The last one may have had another key.
-        let sent = (it.sent_lines.get(destination)).or(it.sent_lines.values().max());
-        sent.map_or(0, |sent| {
-            it.text.whole_lines().saturating_sub(*sent) + u64::from(it.has_unread_text)
-        })
-    };
+    let unsent = |it: &KnownFile| unsent_lines(it, destination);
     // A copy with its label has its lines.
     let present = state.files().values().filter(|it| !it.is_gone());
     let marks = HashSet::<_>::from_iter(present.map(|it| it.label.mark.clone()));

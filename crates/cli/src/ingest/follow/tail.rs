@@ -75,12 +75,28 @@ impl Tail {
             replayed_lines: REPLAYED_LINES_MIN,
             position: acknowledged,
             acknowledged: Rc::new(Cell::new(acknowledged)),
-            saved_position: Some(acknowledged),
+            saved_position: None,
             active_at: Instant::now(),
             new_time_since: None,
             is_deleted: false,
             is_succeeded: false,
         }
+    }
+
+    /// Of a deleted file, whose `copy` an earlier follower has kept.
+    pub fn of_copy(known: KnownFile, copy: Source, destination: &str) -> Self {
+        let listed = Listed::at(known.seen.path());
+        Self {
+            given: None,
+            is_finished: false,
+            ..Self::new(known, copy, listed, destination)
+        }
+    }
+
+    /// Whether it has lines that only this process can still send.
+    pub fn is_last_copy(&self) -> bool {
+        let is_behind = self.known.unsent_lines(self.acknowledged.get()) > 0;
+        self.is_deleted && !self.is_succeeded && !self.known.is_emptied && is_behind
     }
 
     /// Notes where the file is `listed`, if it is, and whether it has grown or was emptied. Returns

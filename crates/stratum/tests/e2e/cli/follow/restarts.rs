@@ -212,3 +212,43 @@ async fn new_lines_do_not_borrow_an_expired_time() {
         rig.expect(&["panic: nil", "\tmain.go:41"]).await;
     }
 }
+
+#[tokio::test]
+async fn a_file_that_is_deleted_in_an_outage_outlives_the_follower() {
+    for is_killed in [true, false] {
+        let mut rig = Rig::following("1\n").await;
+        rig.shell.bed.cluster.nodes[0].kill();
+        rig.append("app.log", "2\nonly here\n");
+        rig.shell.remove("app.log");
+        if is_killed {
+            let arguments = ["-rq", "--exclude=*.part", "only here", ".local/state"];
+            let search = async || finish(rig.shell.command("grep", &arguments)).await.code;
+            eventually("it is copied", search, |it| *it == 0).await;
+            rig.kill().await;
+        } else {
+            rig.terminate().await;
+        }
+        rig.shell.bed.cluster.nodes[0].start().unwrap();
+        rig.shell.bed.cluster.nodes[0].wait_ready().await.unwrap();
+        rig.start();
+        rig.expect(&["1", "2", "only here"]).await;
+        assert!(!rig.said().contains("has gone"), "{}", rig.said());
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_was_moved_out_of_the_patterns_while_it_was_down_is_read_to_its_end() {
+    let mut rig = Rig::of(&["app.log", "job.log"]).await;
+    let moves = [("app.log", "app.1.log"), ("job.log", "old/job.log.1")];
+    moves.iter().for_each(|it| rig.append(it.0, "1\n"));
+    rig.start();
+    rig.expect(&["1", "1"]).await;
+    rig.terminate().await;
+    for (log, rotated) in moves {
+        rig.append(log, "2\n");
+        rig.rename(log, rotated);
+    }
+    rig.append("app.2.log", "another program's\n");
+    rig.start();
+    rig.expect(&["1", "1", "2", "2"]).await;
+}
