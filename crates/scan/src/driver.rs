@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use crate::{
-    Morsel, Reducer, Scan, Scatter,
+    Morsel, Reducer, Scan, Scatter, Threshold,
     morsel::{MORSEL_GROUPS_MAX, Step},
     pruner::{Candidate, Pruner},
     small_files::FileBatch,
@@ -37,20 +37,20 @@ const WAVE_OPENS_MAX: usize = 512;
 const FETCHED_BYTES_MAX: usize = 128 << 20;
 const MORSELS_MAX: usize = 2048;
 /// Planned and not started. So many are tens of seconds of work, and a few megabytes.
-const PLANNED_MORSELS_MAX: usize = 2048;
+const PLANNED_MORSELS_MAX: Threshold = Threshold::new(2048);
 /// Their bytes are mostly here already, so more would only take memory from scans that wait for the
 /// bucket.
 const FILE_BATCHES_MAX: usize = 24;
-const MORSEL_BYTES_MAX: usize = 4 << 20;
+const MORSEL_BYTES_MAX: Threshold = Threshold::new(4 << 20);
 /// Below this, a second round trip costs more than the bytes that it could save.
-const FILTER_FIRST_BYTES_MIN: usize = 2 << 20;
+const FILTER_FIRST_BYTES_MIN: Threshold = Threshold::new(2 << 20);
 /// A node fetches about this much in the time of a round of GETs to a remote bucket. Less is read at once.
-const ROUND_BYTES: usize = 32 << 20;
+const ROUND_BYTES: Threshold = Threshold::new(32 << 20);
 /// A first wave is a guess, and mostly all that a search needs, so it has time to spare.
-const BLIND_ROUND_BYTES: usize = 6 << 20;
+const BLIND_ROUND_BYTES: Threshold = Threshold::new(6 << 20);
 /// Of a larger wave, only a part is expected to have any of the first rows.
 const REREAD_BYTES_GUESS: usize = 16 << 20;
-const LOOK_UP_GROUPS_MAX: usize = 24;
+const LOOK_UP_GROUPS_MAX: Threshold = Threshold::new(24);
 /// A large query may fetch this much ahead, and as much again as it has decoded. One that gets no
 /// processor, and is given up, has then fetched little in vain.
 const SLOW_START_BYTES: usize = 24 << 20;
@@ -109,8 +109,10 @@ async fn all_at_once<O: Reducer>(
     } else {
         FileBatch::gather(&mut files)
     };
-    let (planner, (planned, mut queue)) =
-        (morsels.planner.clone(), mpsc::channel(PLANNED_MORSELS_MAX));
+    let (planner, (planned, mut queue)) = (
+        morsels.planner.clone(),
+        mpsc::channel(PLANNED_MORSELS_MAX.get()),
+    );
     let states = O::batches(&morsels.results).cloned();
     let plan = async move {
         let left = Box::pin(pruner.scan.ask_window(newest, states.as_ref(), None));
@@ -206,7 +208,7 @@ impl<O: Reducer> Planner<O> {
         let is_look_up = filter.names_ids()
             && (self.top_k.is_none()
                 || filter.seeks_hidden_ids
-                || candidates.len() <= LOOK_UP_GROUPS_MAX);
+                || candidates.len() <= LOOK_UP_GROUPS_MAX.get());
         if is_look_up || !drops_rows {
             return false;
         }
@@ -224,7 +226,7 @@ impl<O: Reducer> Planner<O> {
             }
             None => all,
         };
-        FILTER_FIRST_BYTES_MIN.max(round_bytes) < all
+        FILTER_FIRST_BYTES_MIN.get().max(round_bytes) < all
             && to_filter.sum::<usize>() + again * 2 / 3 < all
     }
 
@@ -233,7 +235,7 @@ impl<O: Reducer> Planner<O> {
     fn tests_traces_first(&self, candidates: &[Candidate], planned_bytes: usize) -> bool {
         let store = &self.scan.query.resources.store;
         let is_cheap =
-            |file: &Entry| planned_bytes > ROUND_BYTES / 2 || store.is_in_tier(&file.object);
+            |file: &Entry| planned_bytes > ROUND_BYTES.get() / 2 || store.is_in_tier(&file.object);
         self.scan.filter.tests_only_traces()
             && candidates
                 .first()
@@ -253,7 +255,7 @@ impl<O: Reducer> Planner<O> {
                 Arc::ptr_eq(&next.footer, &groups[0].footer)
                     && next.group / MORSEL_GROUPS_MAX == groups[0].group / MORSEL_GROUPS_MAX
                     && (self.scan.top.is_some() || next.is_cut() == groups[0].is_cut())
-                    && bytes + size <= MORSEL_BYTES_MAX
+                    && bytes + size <= MORSEL_BYTES_MAX.get()
             }) {
                 groups.push(next);
                 bytes += size;
@@ -303,8 +305,8 @@ impl<O: Reducer> Morsels<O> {
     /// has yet been learnt of where those are.
     pub async fn start_wave(&mut self, wave: Vec<Candidate>, is_blind: bool) -> Result<()> {
         let round_bytes = match self.planner.scan.query.resources.store.is_remote() {
-            true if is_blind => BLIND_ROUND_BYTES,
-            true => ROUND_BYTES,
+            true if is_blind => BLIND_ROUND_BYTES.get(),
+            true => ROUND_BYTES.get(),
             false => 0,
         };
         match self.planner.is_worth_two_reads(&wave, round_bytes) {

@@ -12,10 +12,10 @@ use stratum_format::{
 use stratum_model::{Signal, TimeRange, TimeRanges, TraceId};
 use stratum_plan::{Condition, Fact, Postings, ScanRequest};
 
-use crate::{Columns, Compiler, Formula, Interrupt, Result, Selected, TraceBloom};
+use crate::{Columns, Compiler, Formula, Interrupt, Result, Selected, Threshold, TraceBloom};
 
 /// With more keys than this, reading the index could cost more than the scan that it is to save.
-const KEYS_MAX: usize = 2_000;
+const KEYS_MAX: Threshold = Threshold::new(2_000);
 
 const BODY: Column = Column::Fixed(Fixed::Body);
 
@@ -111,7 +111,7 @@ impl Filter {
     /// to look up.
     pub(crate) fn looking_up(&self, keys: impl ExactSizeIterator<Item = Key>) -> Self {
         let mut filter = self.clone();
-        if keys.len() <= KEYS_MAX {
+        if keys.len() <= KEYS_MAX.get() {
             let keys = keys.map(|key| Condition::Is(Fact::Key(key))).collect();
             filter.condition = Condition::All(vec![filter.condition, Condition::Any(keys)]);
             filter.names_ids = true;
@@ -176,7 +176,7 @@ impl Filter {
         keys.retain(|&key| is_useful && is_wanted(key));
         keys.sort_unstable();
         keys.dedup();
-        if keys.len() > KEYS_MAX {
+        if keys.len() > KEYS_MAX.get() {
             Vec::new()
         } else {
             keys

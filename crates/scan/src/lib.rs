@@ -54,6 +54,7 @@ mod selected;
 mod small_files;
 mod spills;
 mod splits;
+mod threshold;
 mod timeline;
 mod top_k;
 mod trace_bloom;
@@ -86,6 +87,7 @@ pub use self::{
     scan::Scan,
     spills::checked_spills,
     splits::{Cluster, GroupRows, Scatter, Split, SplitsRead},
+    threshold::shrink_thresholds,
     trace_bloom::TraceBloom,
     window::{FoundRow, Window, WindowFile, WindowRead},
 };
@@ -93,4 +95,5 @@ use self::{
     evaluate::{Columns, Compiler, Formula},
     reducer::Reducer,
     selected::Selected,
+    threshold::Threshold,
 };

@@ -24,10 +24,10 @@ use futures::{TryStreamExt, stream::BoxStream};
 use stratum_memory::checkpoint;
 use stratum_plan::{ScanRequest, SortKey};
 
-use crate::{Execution, Result, bytes_of, slices, unshared};
+use crate::{Execution, Result, Threshold, bytes_of, slices, unshared};
 
 /// Fewer are not worth sorting before the end.
-const UNSORTED_ROWS_MIN: usize = 4096;
+const UNSORTED_ROWS_MIN: Threshold = Threshold::new(4096);
 const DIGESTED_BYTES_MAX: usize = 4 << 20;
 
 /// Which of a request's rows are wanted. The request's limit counts those before them too.
@@ -102,7 +102,7 @@ pub fn pick_rows(
                 let rows = page.add(rows)?;
                 unsorted_rows += rows.num_rows();
                 unsorted_bytes += bytes_of(rows);
-                if unsorted_rows > UNSORTED_ROWS_MIN.max(page.skip + page.rows_max)
+                if unsorted_rows > UNSORTED_ROWS_MIN.get().max(page.skip + page.rows_max)
                     || unsorted_bytes > bytes_max / 2
                 {
                     (unsorted_rows, unsorted_bytes) = (0, 0);

@@ -16,14 +16,14 @@ use stratum_plan::{
 };
 use tokio::task::JoinSet;
 
-use crate::{Scan, window::WindowShare};
+use crate::{Scan, Threshold, window::WindowShare};
 use crate::{error::Result, footer_cache::IdFilter};
 
 /// A bloom filter is a round trip. For words, which are seldom absent, it is spent only to save
 /// this many rows.
-const WORD_FILTER_ROWS_MIN: u64 = 20_000;
+const WORD_FILTER_ROWS_MIN: Threshold<u64> = Threshold::new(20_000);
 /// Judging this many files is about as much work as decoding a row group.
-const FILES_PER_PERMIT: usize = 1024;
+const FILES_PER_PERMIT: Threshold = Threshold::new(1024);
 /// Looking a service up in a partition costs about as much as judging this many of its files.
 const FILES_PER_SERVICE: usize = 8;
 /// So much takes ten times as long to decode as a task takes to start.
@@ -145,8 +145,8 @@ impl Pruner {
     pub async fn uncovered_files(&self) -> Vec<Arc<Entry>> {
         let (Scan { query, filter, .. }, mut files) = (&self.scan, Vec::new());
         let all = (query.snapshot).uncovered(&query.tenant, filter.signal, filter.bounds());
-        for some in Vec::from_iter(all).chunks(FILES_PER_PERMIT) {
-            let _permit = if some.len() == FILES_PER_PERMIT {
+        for some in Vec::from_iter(all).chunks(FILES_PER_PERMIT.get()) {
+            let _permit = if some.len() == FILES_PER_PERMIT.get() {
                 Some(query.cpu_permit().await)
             } else {
                 None
@@ -375,7 +375,7 @@ impl Pruner {
         let is_sought = |key: Key| {
             classes.contains(&key.class())
                 && footer.filters(key.class())
-                && (key.class() != KeyClass::Word || rows >= WORD_FILTER_ROWS_MIN)
+                && (key.class() != KeyClass::Word || rows >= WORD_FILTER_ROWS_MIN.get())
         };
         let filter = &self.scan.filter;
         let needs_key =

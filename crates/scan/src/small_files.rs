@@ -10,17 +10,17 @@ use stratum_model::Entry;
 use tokio::sync::mpsc;
 
 use crate::{
-    Morsel, Reducer, Step,
+    Morsel, Reducer, Step, Threshold,
     pruner::{Candidate, Pruner},
 };
 use crate::{error::Result, footer_cache::is_tiny};
 
 /// Fewer tiny files are read like any others.
-const FILES_MIN: usize = 32;
+const FILES_MIN: Threshold = Threshold::new(32);
 /// A file batch ends at one file in this many, chosen by its name. So each query makes much the
 /// same file batches, whatever its first and last file, and finds their aggregates cached.
 const FILES_MEAN: u64 = 64;
-const FILES_MAX: usize = 128;
+const FILES_MAX: Threshold = Threshold::new(128);
 
 pub(crate) struct FileBatch(Vec<Arc<Entry>>);
 
@@ -30,7 +30,7 @@ impl FileBatch {
         if files
             .iter()
             .filter(|file| is_tiny(file))
-            .nth(FILES_MIN - 1)
+            .nth(FILES_MIN.get() - 1)
             .is_none()
         {
             return Vec::new();
@@ -39,7 +39,7 @@ impl FileBatch {
         for file in files.extract_if(.., |file| is_tiny(file)) {
             match file_batches.last_mut() {
                 Some(Self(open))
-                    if open.len() < FILES_MAX && file.object.unique % FILES_MEAN != 0 =>
+                    if open.len() < FILES_MAX.get() && file.object.unique % FILES_MEAN != 0 =>
                 {
                     open.push(file)
                 }

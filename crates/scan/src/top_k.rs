@@ -11,10 +11,10 @@ use stratum_format::Fixed;
 use stratum_model::TimeRange;
 use stratum_plan::ScanRequest;
 
-use crate::pruner::Candidate;
+use crate::{Threshold, pruner::Candidate};
 
 /// For more rows the heap would cost more than it saves.
-const ROWS_MAX: usize = 1_000_000;
+const ROWS_MAX: Threshold = Threshold::new(1_000_000);
 
 /// Which rows come first, and how many are wanted.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +37,7 @@ impl Top {
             Some((rows, false)) => (rows, First::Oldest),
             None => (request.slowest()?, First::Slowest),
         };
-        (rows <= ROWS_MAX).then_some(Self { rows, first })
+        (rows <= ROWS_MAX.get()).then_some(Self { rows, first })
     }
 
     /// The one that is scored.

@@ -30,14 +30,14 @@ use self::{
     unread::Unread,
 };
 use crate::{
-    Reducer, Result,
+    Reducer, Result, Threshold,
     driver::{Morsels, open_all},
     pruner::Pruner,
     top_k::{First, TopK},
 };
 
 /// Files that are opened while something else is awaited, in case they are needed.
-const OPENED_AHEAD_MAX: usize = 128;
+const OPENED_AHEAD_MAX: Threshold = Threshold::new(128);
 /// A few rows say little of how often others come.
 const ROWS_TO_EXTRAPOLATE_MIN: usize = 8;
 /// A few services' segments are counted beside the first wave if their files have fewer rows than this. Larger
@@ -164,7 +164,7 @@ impl<'a> Waves<'a> {
         // A few services have few files, and a word may well need those of a further wave.
         let opens_ahead = is_blind && scan.filter.reads_bodies() && unread.pruner.names_services();
         let ahead = if opens_ahead {
-            OPENED_AHEAD_MAX.min(top_k.top.rows)
+            OPENED_AHEAD_MAX.get().min(top_k.top.rows)
         } else {
             0
         };
@@ -223,7 +223,7 @@ impl<'a> Waves<'a> {
         let counted = async {
             if opens {
                 size.files = if waits {
-                    size.files.max(OPENED_AHEAD_MAX)
+                    size.files.max(OPENED_AHEAD_MAX.get())
                 } else {
                     size.files
                 };

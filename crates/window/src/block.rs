@@ -17,6 +17,10 @@ use crate::{Charge, Dictionaries, Field, Order, Tokens, Usage, Words, sentences:
 const ROWS_MAX: u32 = u16::MAX as u32;
 /// What a part costs beside its rows.
 const PART_OVERHEAD_BYTES: usize = 512;
+/// What building a part holds for a moment, beside the texts of its rows.
+const WORKING_BYTES_PER_ROW: usize = 48;
+/// A text is decoded, numbered, and put into a dictionary or postings, whose buffers grow by doubling.
+const WORKING_COPIES: usize = 5;
 
 /// Something that a block can hold.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -239,18 +243,33 @@ impl<'a> PartBuilder<'a> {
         }
     }
 
-    /// Takes in the next row group. False if none is left.
-    pub fn step(&mut self) -> Result<bool, FormatError> {
-        let next = self.groups.next();
-        let Some((group, column)) =
-            next.and_then(|it| Some((it, self.block.source(self.part, it)?)))
-        else {
-            return Ok(false);
-        };
-        let footer = &self.block.footer;
-        let mut reader = GroupReader::new(footer.clone(), group);
+    /// The most that it holds until its next step has ended, or the part is finished after that step.
+    pub fn working_bytes(&self) -> Result<usize, FormatError> {
+        let next = self
+            .next()
+            .map_or(Ok(0), |(reader, _)| reader.plain_bytes())?;
+        let columns = self.columns.iter().map(|it| it.get_buffer_memory_size());
+        let held =
+            columns.sum::<usize>() + self.sentences.as_ref().map_or(0, Sentences::memory_bytes);
+        Ok(self.block.row_count() * WORKING_BYTES_PER_ROW + WORKING_COPIES * (held + next))
+    }
+
+    /// A reader of the next row group, and the column to read.
+    fn next(&self) -> Option<(GroupReader, Column)> {
+        let group = self.groups.clone().next()?;
+        let column = self.block.source(self.part, group)?;
+        let mut reader = GroupReader::new(self.block.footer.clone(), group);
         let extents = reader.missing([&column]).into_iter();
         reader.supply(extents.map(|extent| (extent, self.bytes(extent).clone())));
+        Some((reader, column))
+    }
+
+    /// Takes in the next row group. False if none is left.
+    pub fn step(&mut self) -> Result<bool, FormatError> {
+        let Some((reader, column)) = self.next() else {
+            return Ok(false);
+        };
+        self.groups.start += 1;
         let stored = reader.read(&column)?;
         match self.part {
             Part::Words(tokens) => (self

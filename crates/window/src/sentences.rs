@@ -46,10 +46,10 @@ const NUMBER_BYTES_MAX: u32 = 6;
 /// Which tokens a sentence keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Tokens {
-    /// Those that its template does.
+    /// At least those that its template does.
     #[default]
     Unmasked,
-    /// Short numbers too. Few sentences are then alike, so it takes twice the memory.
+    /// Short numbers too, and the words that templates hide only after a number. Few sentences are then alike, so it takes twice the memory.
     WithNumbers,
 }
 
@@ -88,14 +88,13 @@ struct Known {
 impl Tokens {
     /// The fewest that tell which bodies have the phrase.
     pub fn needed_for(phrase: &Phrase) -> Option<Self> {
-        let keeps_all = |tokens: &Self| {
-            let mut masked = 0;
-            for_each_window(phrase.text(), |window| masked |= tokens.masked(window));
-            masked == 0 || !phrase.may_be_masked()
-        };
-        [Self::Unmasked, Self::WithNumbers]
-            .into_iter()
-            .find(keeps_all)
+        // Those sentences may be cut from templates, so the templates' own rule decides.
+        if !phrase.may_be_masked() {
+            return Some(Self::Unmasked);
+        }
+        let mut masked = 0;
+        for_each_window(phrase.text(), |it| masked |= Self::WithNumbers.masked(it));
+        (masked == 0).then_some(Self::WithNumbers)
     }
 
     /// Those that are left out, unless they are codes.
@@ -129,6 +128,15 @@ impl Sentences {
             };
             self.distinct.intern(sentence)
         });
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let Cutter {
+            vocabulary,
+            long_separators,
+            ..
+        } = &self.cutter;
+        self.distinct.memory_bytes() + vocabulary.memory_bytes() + long_separators.memory_bytes()
     }
 
     /// The vocabulary and the long separators. `None` if there were too many words to number.

@@ -196,10 +196,19 @@ mod tests {
     use super::*;
     use crate::Tokens;
 
-    fn words_of(bodies: &[Option<String>], tokens: Tokens) -> Words {
-        let stored: ArrayRef = Arc::new(StringViewArray::from_iter(bodies.iter().cloned()));
+    fn words_of(bodies: &[Option<String>], tokens: Tokens, has_templates: bool) -> Words {
+        let stored = |body: &String| {
+            let mut template = Vec::new();
+            stratum_format::template::mask(body.as_bytes(), &mut template);
+            match has_templates {
+                true => String::from_utf8(template).unwrap(),
+                false => body.clone(),
+            }
+        };
+        let stored = bodies.iter().map(|it| it.as_ref().map(stored));
+        let stored: ArrayRef = Arc::new(StringViewArray::from_iter(stored));
         let mut sentences = Sentences::new(tokens, bodies.len());
-        sentences.append(&stored, false);
+        sentences.append(&stored, has_templates);
         Words::new(sentences, &Order::new(0..bodies.len() as i64)).unwrap()
     }
 
@@ -220,12 +229,13 @@ mod tests {
             ),
             needle in "((x|y|É|支|status|503|ab|z{17}|http/1)( | |, |-|—)){1,3}",
             bounds in (0..40usize, 0..40usize),
+            has_templates: bool,
         ) {
             let [start, end] = [bounds.0 / 3, bounds.0 / 3 + bounds.1].map(|it| it.min(bodies.len()));
             let phrase = Phrase::new(&needle).unwrap();
             let tokens = Tokens::needed_for(&phrase);
             prop_assert!(phrase.may_be_masked() || tokens == Some(Tokens::Unmasked));
-            let words = words_of(&bodies, tokens.unwrap_or_default());
+            let words = words_of(&bodies, tokens.unwrap_or_default(), has_templates && tokens == Some(Tokens::Unmasked));
             let with_body = (start..end).filter(|&row| bodies[row].is_some());
             prop_assert_eq!(listed(words.with_body(start..end), start..end), Vec::from_iter(with_body.clone()));
 
@@ -242,6 +252,7 @@ mod tests {
         let words = words_of(
             &Vec::from_iter((1..=1000).map(|it| Some(body(it)))),
             Tokens::Unmasked,
+            false,
         );
         let select = |dashes| words.select(&Phrase::new(&body(dashes)).unwrap(), 0..1000);
         assert_eq!(select(7).map(|it| listed(it, 0..1000)), Some(vec![6]));

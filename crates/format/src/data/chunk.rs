@@ -150,6 +150,14 @@ impl Decoder {
     }
 }
 
+/// The size of a chunk's pages once they are decompressed, as their frames state it.
+pub(super) fn plain_bytes(chunk: &Bytes, rows: usize) -> Result<usize, Damage> {
+    let pages = Decoder::of(Content::Bytes, false, false).compressed_pages(chunk, rows)?;
+    pages
+        .map(|page| compression::plain_length(page?.buffer(), PAGE_BYTES_MAX as u64))
+        .sum()
+}
+
 struct OneField<'a> {
     decoder: &'a Decoder,
     chunk: &'a Bytes,

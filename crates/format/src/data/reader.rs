@@ -15,7 +15,7 @@ use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use stratum_model::{Extent, Signal, StoredSpan};
 
 use super::{
-    chunk::{Content, Decoder},
+    chunk::{Content, Decoder, plain_bytes},
     few_texts::FewTexts,
     footer::{Chunk, Footer, Group},
     layout::{Layout, Leaf},
@@ -90,6 +90,14 @@ impl GroupReader {
             .binary_search_by_key(&extent, |(extent, _)| *extent)
             .ok()?;
         Some(&self.fetched[position].1)
+    }
+
+    /// What the supplied chunks take once they are decompressed, which this does not do.
+    pub fn plain_bytes(&self) -> Result<usize, FormatError> {
+        let rows = self.group().rows as usize;
+        let each = self.fetched.iter().map(|it| plain_bytes(&it.1, rows));
+        each.sum::<Result<_, _>>()
+            .map_err(|damage| damage.of(self.footer.object()))
     }
 
     /// The number of rows that reads return.

@@ -103,7 +103,11 @@ async fn a_start_that_has_moved_on_reads_only_the_files_that_are_new() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn counts_from_match_lists_equal_full_scans_wherever_the_bounds_move() {
-    let mut fixture = Fixture::new(2).await;
+    check(2).await;
+}
+
+pub async fn check(seed: u64) {
+    let mut fixture = Fixture::new(seed).await;
     (fixture.summarizes, fixture.rows_per_second) = (true, Some(1e6));
     for signal in [Signal::Logs, Signal::Spans].repeat(3) {
         let flushed = fixture.flush(signal, 2000, 10..11, 50).await;

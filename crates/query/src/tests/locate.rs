@@ -82,62 +82,67 @@ async fn only_the_files_that_have_them_are_read() {
 #[tokio::test(flavor = "multi_thread")]
 async fn located_rows_are_those_of_a_full_scan() {
     for (seed, apart) in [(1, 20 * SECOND), (2, 90 * MINUTE)] {
-        let mut fixture = fixture(seed, 360, 150, apart).await;
-        let (plain, mut located) = (fixture.plain(), [0; 2]);
-        for round in 0..120 {
-            let signal = Signal::ALL[round % 2];
-            if round >= 100 && round % 10 < 2 {
-                let summaries = fixture.entries(signal, Kind::Summary).await;
-                let lost = summaries
-                    .choose(&mut fixture.random)
-                    .map(|it| it.object.clone());
-                fixture.store.delete(lost.as_slice()).await.unwrap();
-            }
-            let [from, to] = [-400..-300, -10..2].map(|files| {
-                let offset = fixture
-                    .random
-                    .random_range(files.start * apart..files.end * apart);
-                fixture.time(offset)
-            });
-            let random = &mut fixture.random;
-            let (rare, orders) = match signal {
-                Signal::Logs => (
-                    "has_token(body, 'scorched')",
-                    ["time DESC", "time DESC", "time"],
-                ),
-                Signal::Spans => (
-                    "duration_ns > 4000000000",
-                    ["time DESC", "duration_ns DESC", "duration_ns DESC"],
-                ),
-            };
-            let filter = test(random, signal, 2);
-            let rare = *[rare, rare, "true"].choose(random).unwrap();
-            let (order, limit) = (
-                orders.choose(random).unwrap(),
-                [1, 3, 10, 30].choose(random).unwrap(),
-            );
-            let rows = format!(
-                "{} WHERE time >= {from} AND time < {to} AND {rare} AND {filter}",
-                signal.name()
-            );
-            let sql =
-                format!("SELECT time, span_id FROM {rows} ORDER BY {order}, span_id LIMIT {limit}");
-            let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
-            assert_eq!(fixture.lines(&sql).await, expected, "{sql}");
-            let explained = fixture
-                .lines(&format!("EXPLAIN ANALYZE {sql}"))
-                .await
-                .concat();
-            let counters = ["summary_blocks_read=0", "summary_tiles_from_cache=0"];
-            located[usize::from(order.starts_with("duration"))] += usize::from(
-                !expected.is_empty() && !counters.iter().all(|it| explained.contains(it)),
-            );
-        }
+        let located = check(seed, apart).await;
         assert!(
             located[0] > 8 && located[1] > 3,
             "summaries were asked for only {located:?}"
         );
     }
+}
+
+/// Returns how often summaries were asked for the newest or oldest rows, and for the slowest.
+pub async fn check(seed: u64, apart: Nanos) -> [usize; 2] {
+    let mut fixture = fixture(seed, 360, 150, apart).await;
+    let (plain, mut located) = (fixture.plain(), [0; 2]);
+    for round in 0..120 {
+        let signal = Signal::ALL[round % 2];
+        if round >= 100 && round % 10 < 2 {
+            let summaries = fixture.entries(signal, Kind::Summary).await;
+            let lost = summaries
+                .choose(&mut fixture.random)
+                .map(|it| it.object.clone());
+            fixture.store.delete(lost.as_slice()).await.unwrap();
+        }
+        let [from, to] = [-400..-300, -10..2].map(|files| {
+            let offset = fixture
+                .random
+                .random_range(files.start * apart..files.end * apart);
+            fixture.time(offset)
+        });
+        let random = &mut fixture.random;
+        let (rare, orders) = match signal {
+            Signal::Logs => (
+                "has_token(body, 'scorched')",
+                ["time DESC", "time DESC", "time"],
+            ),
+            Signal::Spans => (
+                "duration_ns > 4000000000",
+                ["time DESC", "duration_ns DESC", "duration_ns DESC"],
+            ),
+        };
+        let filter = test(random, signal, 2);
+        let rare = *[rare, rare, "true"].choose(random).unwrap();
+        let (order, limit) = (
+            orders.choose(random).unwrap(),
+            [1, 3, 10, 30].choose(random).unwrap(),
+        );
+        let rows = format!(
+            "{} WHERE time >= {from} AND time < {to} AND {rare} AND {filter}",
+            signal.name()
+        );
+        let sql =
+            format!("SELECT time, span_id FROM {rows} ORDER BY {order}, span_id LIMIT {limit}");
+        let expected = lines(&plain.sql(&sql).await.unwrap().collect().await.unwrap());
+        assert_eq!(fixture.lines(&sql).await, expected, "{sql}");
+        let explained = fixture
+            .lines(&format!("EXPLAIN ANALYZE {sql}"))
+            .await
+            .concat();
+        let counters = ["summary_blocks_read=0", "summary_tiles_from_cache=0"];
+        located[usize::from(order.starts_with("duration"))] +=
+            usize::from(!expected.is_empty() && !counters.iter().all(|it| explained.contains(it)));
+    }
+    located
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -24,6 +24,7 @@ mod requests;
 mod row_filter;
 mod shortcuts;
 mod summaries;
+mod thresholds;
 mod tiny_files;
 mod traces;
 mod undecodable;

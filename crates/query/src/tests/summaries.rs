@@ -185,6 +185,15 @@ async fn so_they_do_when_homes_add_up_the_segments_or_fail_to() {
 }
 
 async fn compare_with_rows(fixture: &mut Fixture, seed: u64) {
+    let from_summaries = check(fixture, seed).await;
+    assert!(
+        from_summaries > 150,
+        "summaries answered only {from_summaries}"
+    );
+}
+
+/// Returns how many of the answers came from summaries.
+pub async fn check(fixture: &mut Fixture, seed: u64) -> usize {
     for (signal, file) in itertools::iproduct!(Signal::ALL, 0..9) {
         let start = fixture.random.random_range(-60..150);
         let flushed = fixture
@@ -237,10 +246,7 @@ async fn compare_with_rows(fixture: &mut Fixture, seed: u64) {
                 && !explained.contains("summary_cells_used=0"),
         );
     }
-    assert!(
-        from_summaries > 150,
-        "summaries answered only {from_summaries}"
-    );
+    from_summaries
 }
 
 /// The counts of terms settle it for a service that has only one of the words in a period, and shapes

@@ -3,14 +3,14 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
-use stratum_model::{DAY, Kind, MINUTE, SECOND, Signal, TimeRange};
+use stratum_model::{DAY, Kind, Log, MINUTE, Origin, SECOND, Signal, TimeRange, Value};
 use tokio::task::JoinSet;
 
 use super::{
     fixture::{Fixture, config},
     peers::Conduct::*,
     random::{check, compare, disturb, for_each_seed, pick, time},
-    records::{SERVICES, id_text, record},
+    records::{Record, SERVICES, id_text, record},
 };
 use crate::Config;
 
@@ -18,7 +18,7 @@ const IDS: u64 = 20_000;
 const COUNT: &str =
     "SELECT service, count(*) FROM logs WHERE has_token(body, 'card') GROUP BY 1 ORDER BY 1";
 
-fn with_window(window_bytes: usize) -> Config {
+pub fn with_window(window_bytes: usize) -> Config {
     Config {
         window_bytes,
         ..config()
@@ -156,31 +156,32 @@ async fn any_answer_equals_a_full_scan_however_little_the_window_holds() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_fickle_homes_equal_full_scans_through_merges() {
-    for_each_seed(|seed| async move {
-        let mut fixture = new_fixture(seed + 7_000).await;
-        let fickle = &[
-            Sound, Sound, IsBusy, Sound, IsMisled, Sound, Sound, Sound, EndsEarly,
-        ];
-        let peers = [fixture.peer(&[Sound]).await, fixture.peer(fickle).await];
-        fixture.fan_out_with(&peers, with_window(1 << 30));
-        for (signal, file) in itertools::iproduct!(Signal::ALL, 0..12) {
-            fixture.has_late_rows = file % 2 == 0;
-            // One is larger than a block.
-            let rows = [70_000, 1, 40].get(file as usize).unwrap_or(&2000);
-            fixture.flush(signal, *rows, 10 * file..200, IDS).await;
+    for_each_seed(check_with_fickle_homes).await;
+}
+
+pub async fn check_with_fickle_homes(seed: u64) {
+    let mut fixture = new_fixture(seed + 7_000).await;
+    let fickle = &[
+        Sound, Sound, IsBusy, Sound, IsMisled, Sound, Sound, Sound, EndsEarly,
+    ];
+    let peers = [fixture.peer(&[Sound]).await, fixture.peer(fickle).await];
+    fixture.fan_out_with(&peers, with_window(1 << 30));
+    for (signal, file) in itertools::iproduct!(Signal::ALL, 0..12) {
+        fixture.has_late_rows = file % 2 == 0;
+        // One is larger than a block.
+        let rows = [70_000, 1, 40].get(file as usize).unwrap_or(&2000);
+        fixture.flush(signal, *rows, 10 * file..200, IDS).await;
+    }
+    let (plain, mut with_rows) = (fixture.plain(), 0);
+    for round in 0..75 {
+        if round % 10 == 9 {
+            disturb(&mut fixture).await;
         }
-        let (plain, mut with_rows) = (fixture.plain(), 0);
-        for round in 0..75 {
-            if round % 10 == 9 {
-                disturb(&mut fixture).await;
-            }
-            let sql = query(&mut fixture);
-            with_rows += usize::from(compare(&fixture, &plain, &sql).await);
-        }
-        assert!(with_rows > 30, "only {with_rows} queries matched anything");
-        assert_eq!(peers[0].failed.load(Relaxed), 0, "a home refused a task");
-    })
-    .await;
+        let sql = query(&mut fixture);
+        with_rows += usize::from(compare(&fixture, &plain, &sql).await);
+    }
+    assert!(with_rows > 30, "only {with_rows} queries matched anything");
+    assert_eq!(peers[0].failed.load(Relaxed), 0, "a home refused a task");
 }
 
 #[tokio::test(start_paused = true)]
@@ -334,4 +335,95 @@ async fn a_repeated_count_follows_its_bounds_and_the_new_files() {
             "{sql}"
         );
     }
+}
+
+fn log(time: i64, body: String, attributes: &[(&'static str, String)]) -> Record {
+    let attributes = attributes.iter().cloned();
+    let log = Log {
+        time,
+        body: Value::Text(body.into()),
+        attributes: Vec::from_iter(attributes.map(|it| (it.0.into(), Value::Text(it.1.into())))),
+        ..Log::default()
+    };
+    Record::Log(Origin::default(), log)
+}
+
+/// Templates hide a token such as `db` only after some others.
+#[tokio::test(flavor = "multi_thread")]
+async fn tokens_that_templates_may_hide_are_found_at_every_stage_of_their_rows() {
+    let tokens = [
+        "db", "dead", "de", "shard", "3", "503", "shop24", "status", "http", "deadbeef", "1234567",
+    ];
+    let text = |fixture: &mut Fixture, count_max: usize| {
+        let mut text = pick(fixture, &tokens);
+        for _ in 1..fixture.random.random_range(1..=count_max) {
+            text += &(pick(fixture, &[" ", "-", ".", ":", "/", ": "]) + &pick(fixture, &tokens));
+        }
+        text
+    };
+    let mut fixture = new_fixture(2).await;
+    // So few that they repeat, without which a file has no templates.
+    let bodies = Vec::from_iter((0..150).map(|_| text(&mut fixture, 8)));
+    let logs = (0..9000).map(|row| log(fixture.start + row as i64, bodies[row % 150].clone(), &[]));
+    fixture.commit(Signal::Logs, logs.collect()).await;
+    let plain = fixture.plain();
+    for summarizes in [false, true, true] {
+        fixture.fan_out_with([], with_window(1 << 30));
+        for _ in 0..150 {
+            let phrase = text(&mut fixture, 3);
+            let sql = format!("SELECT count(*) FROM logs WHERE has_token(body, '{phrase}')");
+            compare(&fixture, &plain, &sql).await;
+        }
+        fixture.summarizes = summarizes;
+        let files = fixture.entries(Signal::Logs, Kind::Data).await;
+        fixture.merge(files, false).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_texts_never_take_the_window_past_its_budget() {
+    const BUDGET: usize = 4 << 20;
+    for test in ["attributes['stack'] LIKE 'at%'", "has_token(body, 'at')"] {
+        let mut fixture = new_fixture(1).await;
+        for _ in 0..3 {
+            let long = |row| {
+                let word = (0..8).map(|_| fixture.random.random_range('g'..='z'));
+                let text = format!("at {}", String::from_iter(word).repeat(1500));
+                log(fixture.start + row, text.clone(), &[("stack", text)])
+            };
+            let logs = (0..500).map(long).collect();
+            fixture.commit(Signal::Logs, logs).await;
+        }
+        fixture.fan_out_with([], with_window(BUDGET));
+        let sql = format!("SELECT count(*) FROM logs WHERE {test}");
+        assert_eq!(fixture.lines(&sql).await, ["1500"]);
+        let bytes = fixture.engine.resources().window.bytes();
+        assert!(bytes <= BUDGET, "{test}: {bytes} bytes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn more_groups_than_a_tally_holds_keep_their_own_rows() {
+    let mut fixture = new_fixture(1).await;
+    let log = |row: i64| {
+        let pair = if row % 5 == 0 { 0 } else { row };
+        let fields = [("client", pair / 700), ("server", pair % 700)];
+        log(
+            fixture.start + row,
+            String::new(),
+            &fields.map(|it| (it.0, it.1.to_string())),
+        )
+    };
+    let logs = (0..300_000).map(log).collect();
+    fixture.commit(Signal::Logs, logs).await;
+    fixture.fan_out_with([], with_window(1 << 30));
+    let sql = "SELECT attributes['client'], attributes['server'], count(*) FROM logs
+               GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 2";
+    // So large a file is built only once queries have kept asking for its fields.
+    fixture
+        .lines(&sql.replace("count(*)", "count(*), max(service)"))
+        .await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(fixture.lines(sql).await, ["0 | 0 | 60000", "0 | 1 | 1"]);
+    assert_eq!(cost(&fixture, sql).await.0, 1);
 }

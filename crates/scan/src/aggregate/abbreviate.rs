@@ -7,9 +7,11 @@ use std::{collections::HashMap, sync::Arc};
 
 use arrow::array::{ArrayRef, AsArray, StringViewBuilder};
 
+use crate::Threshold;
+
 /// A shorter text stands for itself.
 const LONG_BYTES: usize = 128;
-const TABLE_BYTES_MAX: usize = 8 << 20;
+const TABLE_BYTES_MAX: Threshold = Threshold::new(8 << 20);
 /// Comes before the number of a text in the table. A text that starts with it gets another.
 const MARK: char = '\0';
 
@@ -42,7 +44,10 @@ impl Abbreviations {
 
     fn number_of(&mut self, text: &str) -> Option<usize> {
         let known = self.numbers.get(text).copied();
-        if known.is_some() || text.len() < LONG_BYTES || self.bytes + text.len() > TABLE_BYTES_MAX {
+        if known.is_some()
+            || text.len() < LONG_BYTES
+            || self.bytes + text.len() > TABLE_BYTES_MAX.get()
+        {
             return known;
         }
         let (text, number) = (Arc::<str>::from(text), self.texts.len());

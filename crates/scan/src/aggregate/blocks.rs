@@ -29,15 +29,15 @@ use stratum_summary::DurationBucket;
 use stratum_window::{Dictionary, Field, Selection};
 
 use super::{Aggregation, histogram::Rounded, percentile, weighted::Weighted};
-use crate::{Columns, Result, Scan, buckets::Buckets, compacted, window::Gathered};
+use crate::{Columns, Result, Scan, Threshold, buckets::Buckets, compacted, window::Gathered};
 
 /// Their codes fit one number.
 const FIELDS_MAX: usize = 4;
 /// More cells are handed on as states, to keep the table in the processor's cache.
-const CELLS_MAX: usize = 1 << 17;
+const CELLS_MAX: Threshold = Threshold::new(1 << 17);
 const BYTES_PER_CELL: usize = 128;
 /// So many rows are gathered for one run of the operator.
-const GATHERED_ROWS_MAX: usize = 1 << 17;
+const GATHERED_ROWS_MAX: Threshold = Threshold::new(1 << 17);
 const RECENT_CELLS: usize = 4096;
 
 const TIME: Column = Column::Fixed(Fixed::Time);
@@ -60,15 +60,29 @@ struct Tally {
     buckets: Option<Buckets>,
     fields: Vec<Column>,
     has_percentiles: bool,
+    counted: Counted,
+}
+
+/// All that refers to a cell or a dictionary by its number, so that a flush drops it together.
+#[derive(Default)]
+struct Counted {
     /// Each combination of the fields' dictionaries that has been met. A field that is NULL throughout
     /// a block has none, and no place among the codes.
     dictionaries: Vec<Vec<Option<Arc<Dictionary>>>>,
     cells: Cells,
-    /// A direct-mapped cache of `cells`: some codes, the run of rows that had them, and their cell.
-    recent: Box<[(u64, u32, u32); RECENT_CELLS]>,
+    recent: Recent,
     runs: u32,
     /// The bucket and the dictionaries of the last run. The next one goes on with it if it has the same.
     last_run: Option<(Nanos, usize)>,
+}
+
+/// A direct-mapped cache of [`Cells`]: some codes, the run of rows that had them, and their cell.
+struct Recent(Box<[(u64, u32, u32); RECENT_CELLS]>);
+
+impl Default for Recent {
+    fn default() -> Self {
+        Self(Box::new([(0, 0, 0); RECENT_CELLS]))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -109,12 +123,13 @@ impl<'a> BlockAggregator<'a> {
         }
         if let Some(tally) = self.tally.as_mut().filter(|it| it.takes(&rows)) {
             tally.add(&rows);
-            let (cells, durations) = (tally.cells.keys.len(), tally.cells.duration_count);
+            let cells = &tally.counted.cells;
+            let (cells, durations) = (cells.keys.len(), cells.duration_count);
             let bytes = cells * BYTES_PER_CELL + 2 * durations * size_of::<DurationBucket>();
             if bytes > self.memory[1].size() {
                 self.memory[1].try_resize(2 * bytes)?;
             }
-            return if cells > CELLS_MAX {
+            return if cells > CELLS_MAX.get() {
                 self.flush_tally()
             } else {
                 Ok(())
@@ -131,7 +146,7 @@ impl<'a> BlockAggregator<'a> {
             schema, columns, &options,
         )?);
         self.gathered_rows += rows.len();
-        if self.gathered_rows > GATHERED_ROWS_MAX {
+        if self.gathered_rows > GATHERED_ROWS_MAX.get() {
             self.flush_gathered().await?;
         }
         Ok(())
@@ -145,7 +160,11 @@ impl<'a> BlockAggregator<'a> {
     }
 
     fn flush_tally(&mut self) -> Result<()> {
-        let Some(tally) = self.tally.as_mut().filter(|it| !it.cells.keys.is_empty()) else {
+        let Some(tally) = self
+            .tally
+            .as_mut()
+            .filter(|it| !it.counted.cells.keys.is_empty())
+        else {
             return Ok(());
         };
         let states = (self.aggregation).states(&mut tally.take()?, &self.scan.query.interrupt)?;
@@ -187,11 +206,7 @@ impl Tally {
             buckets,
             fields,
             has_percentiles: percentiles > 0,
-            dictionaries: Vec::new(),
-            cells: Cells::default(),
-            recent: Box::new([(0, 0, 0); RECENT_CELLS]),
-            runs: 0,
-            last_run: None,
+            counted: Counted::default(),
         })
     }
 
@@ -223,19 +238,19 @@ impl Tally {
             };
             match fields[..] {
                 _ if !self.has_percentiles && fields.iter().all(|it| it.is_constant()) => {
-                    let cell = self.cells.number(key) as usize;
-                    self.cells.rows[cell] += rows.count_in(first..end) as i64;
+                    let cell = self.counted.cells.number(key) as usize;
+                    self.counted.cells.rows[cell] += rows.count_in(first..end) as i64;
                 }
                 [field]
                     if !self.has_percentiles
                         && let Some(counts) = rows.count_by(field, first..end) =>
                 {
                     for (code, count) in counts.filter(|it| it.1 > 0) {
-                        let cell = self.cells.number(Key {
+                        let cell = self.counted.cells.number(Key {
                             codes: code.into(),
                             ..key
                         });
-                        self.cells.rows[cell as usize] += count as i64;
+                        self.counted.cells.rows[cell as usize] += count as i64;
                     }
                 }
                 [field] => self.add_run(rows, first..end, key, |row| field.code(row).into()),
@@ -253,8 +268,9 @@ impl Tally {
         codes_of: impl Fn(usize) -> u64,
     ) {
         let this_run = (key.time, key.dictionaries);
-        self.runs += u32::from(self.last_run.replace(this_run) != Some(this_run));
-        let (cells, recent, this_run) = (&mut self.cells, &mut *self.recent, self.runs);
+        let counted = &mut self.counted;
+        counted.runs += u32::from(counted.last_run.replace(this_run) != Some(this_run));
+        let (cells, recent, this_run) = (&mut counted.cells, &mut *counted.recent.0, counted.runs);
         let mut cell_of = |cells: &mut Cells, row| {
             let codes = codes_of(row);
             let hash = codes ^ (codes >> 16).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
@@ -290,20 +306,25 @@ impl Tally {
                 .map(address)
                 .eq(own().map(address))
         };
-        self.dictionaries
+        self.counted
+            .dictionaries
             .iter()
             .rposition(is_same)
             .unwrap_or_else(|| {
-                self.dictionaries
+                self.counted
+                    .dictionaries
                     .push(own().map(|it| it.cloned()).collect());
-                self.dictionaries.len() - 1
+                self.counted.dictionaries.len() - 1
             })
     }
 
     /// A row for each cell. It is then empty.
     fn take(&mut self) -> Result<Weighted> {
-        let cells = std::mem::take(&mut self.cells);
-        let dictionaries = std::mem::take(&mut self.dictionaries);
+        let Counted {
+            cells,
+            dictionaries,
+            ..
+        } = std::mem::take(&mut self.counted);
         let times = TimestampNanosecondArray::from_iter_values(cells.keys.iter().map(|it| it.time));
         let mut columns = vec![(TIME, Arc::new(times.with_timezone("UTC")) as ArrayRef)];
         for (place, column) in self.fields.iter().enumerate() {

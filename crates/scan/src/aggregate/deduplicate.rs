@@ -31,10 +31,10 @@ use parking_lot::Mutex;
 use stratum_plan::{Measure, Output};
 
 use super::{Operators, abbreviate::Abbreviations};
-use crate::{Execution, QueryError, Result};
+use crate::{Execution, QueryError, Result, Threshold};
 
 /// Each has its own copy of the keys.
-const ROWS_AT_ONCE: usize = 8192;
+const ROWS_AT_ONCE: Threshold = Threshold::new(8192);
 
 type States = BoxStream<'static, Result<RecordBatch>>;
 
@@ -111,8 +111,8 @@ impl Layout {
         for (number, &place) in self.lists.iter().enumerate() {
             let offsets = states.column(place).as_list::<i32>().value_offsets();
             let (start, end) = (offsets[0] as usize, offsets[states.num_rows()] as usize);
-            let starts = (start..end).step_by(ROWS_AT_ONCE);
-            chunks.extend(starts.map(|it| (number, it..end.min(it + ROWS_AT_ONCE))));
+            let starts = (start..end).step_by(ROWS_AT_ONCE.get());
+            chunks.extend(starts.map(|it| (number, it..end.min(it + ROWS_AT_ONCE.get()))));
         }
         chunks.into_iter().map(move |(number, items)| {
             let lists = states.column(self.lists[number]).as_list::<i32>();

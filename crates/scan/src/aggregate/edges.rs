@@ -34,14 +34,14 @@ use stratum_plan::{
 use stratum_summary::Resolution;
 
 use super::{Aggregation, SummaryScan, Unsettled};
-use crate::{Result, Scan, reducer::Batcher};
+use crate::{Result, Scan, Threshold, reducer::Batcher};
 
 type States = BoxStream<'static, Result<RecordBatch>>;
 
 /// A period of fewer rows is read in less time than the two round trips for its counts.
 const PERIOD_ROWS_MIN: f64 = 300_000.0;
 /// Each task that a peer gets has their names. The busiest so many have most of the rows.
-const UNTESTED_SERVICES_MAX: usize = 400;
+const UNTESTED_SERVICES_MAX: Threshold = Threshold::new(400);
 
 pub(super) fn period_of(edge: TimeRange) -> TimeRange {
     TimeRange::window(edge.min, Resolution::TenSeconds.length())
@@ -124,7 +124,8 @@ impl Scan {
         let whole = passing_rows
             .iter()
             .filter(|it| all_rows.get(it.0) == Some(it.1));
-        let busiest = whole.k_smallest_by_key(UNTESTED_SERVICES_MAX, |it| (Reverse(*it.1), *it.0));
+        let busiest =
+            whole.k_smallest_by_key(UNTESTED_SERVICES_MAX.get(), |it| (Reverse(*it.1), *it.0));
         let names = busiest.map(|it| it.0.to_string()).sorted().collect_vec();
         passing
             .retain(|it| (it.service.as_ref()).is_none_or(|it| names.binary_search(it).is_err()));

@@ -21,12 +21,12 @@ use super::{
     widened::weighted_sums,
 };
 use crate::{
-    Compiler, Interrupt, Morsel, Result, Selected, buckets::Buckets, compacted, morsel::Reading,
-    projection::Projection, pruner::Candidate, slices,
+    Compiler, Interrupt, Morsel, Result, Selected, Threshold, buckets::Buckets, compacted,
+    morsel::Reading, projection::Projection, pruner::Candidate, slices,
 };
 
 /// A morsel's states are *bulky* if they take more, as when nearly every row is a group.
-const BULKY_BYTES: usize = 4 << 20;
+const BULKY_BYTES: Threshold = Threshold::new(4 << 20);
 
 /// The keys and measures of a request, compiled.
 pub(crate) struct Aggregation {
@@ -125,7 +125,7 @@ impl Aggregation {
             states = self.aggregate(morsel, first, reading).await?;
             self.cache(morsel, slice::from_ref(&states))?;
         }
-        if states.get_array_memory_size() > BULKY_BYTES {
+        if states.get_array_memory_size() > BULKY_BYTES.get() {
             let turns = morsel.scan.query.resources.cores.div_ceil(2);
             self.bulky_turns.get_or_init(|| Semaphore::new(turns));
             let whole_queue = results.reserve_many(results.max_capacity()).await;

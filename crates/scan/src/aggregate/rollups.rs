@@ -24,18 +24,18 @@ use stratum_plan::{Counter, RollupPlan, Share};
 use tokio::sync::mpsc;
 
 use super::{Aggregation, weighted::Weighted};
-use crate::{Columns, QueryError, Result, Scan, producer::produce};
+use crate::{Columns, QueryError, Result, Scan, Threshold, producer::produce};
 
 const OBJECTS_AT_ONCE_MAX: usize = 256;
 /// With more of the finest blocks than this, the edges were not thin after all.
-const THIN_BLOCKS_MAX: usize = 128;
+const THIN_BLOCKS_MAX: Threshold = Threshold::new(128);
 /// States are held back until every block is known to decode. Rather than hold more than this, the
 /// remaining blocks are decoded twice.
-const HELD_BYTES_MAX: usize = 2 << 20;
+const HELD_BYTES_MAX: Threshold = Threshold::new(2 << 20);
 /// A piece with more sums is passed on in parts, and is not cached.
-const SUMS_BYTES_MAX: usize = 2 << 20;
+const SUMS_BYTES_MAX: Threshold = Threshold::new(2 << 20);
 /// One with fewer is added up as soon as it is fetched, beside those of other objects.
-const SMALL_SUMS_BYTES_MAX: usize = 512 << 10;
+const SMALL_SUMS_BYTES_MAX: Threshold = Threshold::new(512 << 10);
 /// About two milliseconds' work.
 const BLOCKS_PER_PERMIT: usize = 32;
 
@@ -135,7 +135,7 @@ impl RollupScan {
             .filter(|block| block.grain == self.plan.finest)
             .filter(|block| self.plan.tiles.iter().any(|&it| self.may_need(block, it)))
             .count()
-            > THIN_BLOCKS_MAX
+            > THIN_BLOCKS_MAX.get()
         {
             self.plan.tiles = self.plan.dense_tiles.clone();
             opened = self.open_all().await?;
@@ -254,11 +254,11 @@ impl RollupScan {
         for piece in pieces.iter_mut().filter(|it| it.states.is_none()) {
             let (mut totals, mut rest) = (RollupTotals::default(), &piece.blocks[..]);
             let mut permit = query.cpu_permit().await;
-            while !rest.is_empty() && totals.memory_bytes() < SMALL_SUMS_BYTES_MAX {
+            while !rest.is_empty() && totals.memory_bytes() < SMALL_SUMS_BYTES_MAX.get() {
                 self.add_some(&fetched, piece.times, &mut rest, &mut totals)?;
                 permit.pause().await;
             }
-            if totals.memory_bytes() < SMALL_SUMS_BYTES_MAX {
+            if totals.memory_bytes() < SMALL_SUMS_BYTES_MAX.get() {
                 let mut states = self.states(totals)?;
                 if let Some(cache) = &query.resources.aggregate_cache {
                     states = cache.insert(piece.key, states)?;
@@ -306,7 +306,7 @@ impl RollupScan {
                 while !rest.is_empty() {
                     let permit = query.cpu_permit().await;
                     self.add_some(of_object, piece.times, &mut rest, &mut totals)?;
-                    if !rest.is_empty() && totals.memory_bytes() < SUMS_BYTES_MAX {
+                    if !rest.is_empty() && totals.memory_bytes() < SUMS_BYTES_MAX.get() {
                         continue;
                     }
                     let mut states = self.states(take(&mut totals))?;
@@ -316,7 +316,7 @@ impl RollupScan {
                     drop(permit);
                     held_bytes += states.get_array_memory_size();
                     held.push(states);
-                    if held_bytes > HELD_BYTES_MAX {
+                    if held_bytes > HELD_BYTES_MAX.get() {
                         if !std::mem::replace(&mut are_sound, true) {
                             self.check(&fetched).await?;
                         }
@@ -369,13 +369,15 @@ impl RollupScan {
             false => self.aggregation.times_like(time),
         };
         for _ in 0..BLOCKS_PER_PERMIT {
-            if totals.memory_bytes() < SUMS_BYTES_MAX
-                && let Some(place) = blocks.split_off_first()
-            {
-                let counts =
-                    footer.counts(&footer.blocks()[*place], &bytes[place], &[times], is_wanted);
-                let counts = counts.map_err(|error| self.damaged(entry, error))?;
-                totals.add(&counts, &columns, times_like);
+            let Some(place) = blocks.split_off_first() else {
+                break;
+            };
+            let counts =
+                footer.counts(&footer.blocks()[*place], &bytes[place], &[times], is_wanted);
+            let counts = counts.map_err(|error| self.damaged(entry, error))?;
+            totals.add(&counts, &columns, times_like);
+            if totals.memory_bytes() >= SUMS_BYTES_MAX.get() {
+                break;
             }
         }
         Ok(())

@@ -24,14 +24,14 @@ use super::{
     deduplicate::empty_states,
     percentile::{Histograms, states_of},
 };
-use crate::{Execution, Result, producer::produce};
+use crate::{Execution, Result, Threshold, producer::produce};
 
 type States = BoxStream<'static, Result<RecordBatch>>;
 
 /// Beyond this, the groups are left to an operator that can spill.
-const BYTES_MAX: usize = 128 << 20;
+const BYTES_MAX: Threshold = Threshold::new(128 << 20);
 /// So many are merged for one wait for a core.
-const BATCHES_AT_ONCE_MAX: usize = 16;
+const BATCHES_AT_ONCE_MAX: Threshold = Threshold::new(16);
 
 struct Merger {
     schema: SchemaRef,
@@ -60,7 +60,7 @@ pub fn thinned(query: &Arc<Execution>, request: &ScanRequest, states: States) ->
             while fits
                 && let Some(batches) = states
                     .by_ref()
-                    .ready_chunks(BATCHES_AT_ONCE_MAX)
+                    .ready_chunks(BATCHES_AT_ONCE_MAX.get())
                     .next()
                     .await
             {
@@ -72,7 +72,7 @@ pub fn thinned(query: &Arc<Execution>, request: &ScanRequest, states: States) ->
                     send(batch).await;
                 }
                 let bytes = merger.memory_bytes();
-                fits = bytes <= BYTES_MAX && memory.try_resize(bytes).is_ok();
+                fits = bytes <= BYTES_MAX.get() && memory.try_resize(bytes).is_ok();
             }
             let permit = query.cpu_permit().await;
             let merged = merger.finish(fits.then_some(&ranks))?;

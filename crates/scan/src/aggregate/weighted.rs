@@ -10,13 +10,13 @@ use arrow::{
 };
 use stratum_format::{Column, Counts, Fixed};
 
-use crate::{Columns, Result};
+use crate::{Columns, Result, Threshold};
 
 /// So few rows are handed on as they are, since starting an aggregation would cost more than it
 /// saves.
-const UNCOUNTED_ROWS_MAX: usize = 256;
+const UNCOUNTED_ROWS_MAX: Threshold = Threshold::new(256);
 /// The counters must stay in the processor's cache.
-const COMBINATIONS_MAX: usize = 32_768;
+const COMBINATIONS_MAX: Threshold = Threshold::new(32_768);
 
 pub(super) struct Weighted {
     columns: Vec<(Column, ArrayRef)>,
@@ -52,7 +52,7 @@ impl Weighted {
     pub fn of_rows(rows: &mut impl Columns, columns: &[Column]) -> Result<Option<Self>> {
         let read = |column: &Column| Ok((column.clone(), rows.column(column)?));
         let mut columns = columns.iter().map(read).collect::<Result<Vec<_>>>()?;
-        if rows.len() <= UNCOUNTED_ROWS_MAX {
+        if rows.len() <= UNCOUNTED_ROWS_MAX.get() {
             return Ok(Some(Self {
                 columns,
                 weights: Arc::new(Int64Array::from_value(1, rows.len())),
@@ -91,8 +91,8 @@ fn combined_codes(columns: &[(Column, ArrayRef)], rows: usize) -> Option<(Vec<u3
     {
         let dictionary = array.as_dictionary_opt::<Int32Type>()?;
         let null = dictionary.values().len() as u32;
-        combinations =
-            Some(combinations * (null as usize + 1)).filter(|&all| all <= COMBINATIONS_MAX)?;
+        combinations = Some(combinations * (null as usize + 1))
+            .filter(|&all| all <= COMBINATIONS_MAX.get())?;
         let keys = dictionary.keys();
         let combine = |code: &mut u32, key: u32| *code = *code * (null + 1) + key;
         let with_keys = codes.iter_mut().zip(keys.values());

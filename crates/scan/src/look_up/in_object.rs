@@ -11,14 +11,14 @@ use itertools::Itertools;
 use stratum_format::{Bloom, IndexHit, IndexServices, Key, KeyClass, Probed, ServicesDigest};
 use stratum_model::{Digest, Entry};
 
-use crate::{Result, Scan, footer_cache::KEPT_PEERS_MAX};
+use crate::{Result, Scan, Threshold, footer_cache::KEPT_PEERS_MAX};
 
 /// For fewer traces, their blocks are less to read than an object's filter.
 const FILTERED_TRACES_MIN: usize = 3;
 /// A block takes microseconds. Twenty traces have one in each of 700 objects, and must not queue for a core so often.
 const BLOCKS_UNDER_PERMIT_MIN: usize = 32;
 /// For more keys, the footer and their blocks are less to read than their probes.
-const PROBED_KEYS_MAX: usize = 4;
+const PROBED_KEYS_MAX: Threshold = Threshold::new(4);
 
 /// What a probe for one key found.
 struct Hits(Vec<IndexHit>);
@@ -30,7 +30,7 @@ struct Services(ServicesDigest, IndexServices);
 pub(super) async fn in_object(scan: &Scan, index: &Entry, keys: &[Key]) -> Result<Vec<IndexHit>> {
     let keys = keys.iter().copied();
     let keys = Vec::from_iter(keys.filter(|key| index.part.contains(key.position())));
-    if index.part.peers() > KEPT_PEERS_MAX && keys.len() <= PROBED_KEYS_MAX {
+    if index.part.peers() > KEPT_PEERS_MAX && keys.len() <= PROBED_KEYS_MAX.get() {
         let probes = try_join_all(keys.iter().map(|&key| probe(scan, index, key))).await?;
         if let Some(found) = probes.into_iter().collect::<Option<Vec<_>>>() {
             return Ok(found.iter().flat_map(|it| &it.0).cloned().collect());

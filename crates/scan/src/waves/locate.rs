@@ -33,7 +33,7 @@ use stratum_summary::DurationBucket;
 pub(super) use self::slowest::Tier;
 use super::horizon::Spread;
 use crate::{
-    Result, Scan,
+    Result, Scan, Threshold,
     aggregate::{SummaryScan, Unsettled, counts_of_values},
     reducer::Batcher,
     top_k::{First, TopK},
@@ -48,9 +48,9 @@ const SHORT: Nanos = 3 * HOUR;
 /// A common word has a count in every period of thousands of services, and enough rows in one period.
 const SHORT_IN_ANY_SERVICE: Nanos = 20 * SECOND;
 /// Each costs a few requests. Rows that are spread over more are left to footers and bloom filters.
-const REFINED_HOURS_MAX: usize = 48;
+const REFINED_HOURS_MAX: Threshold = Threshold::new(48);
 /// With more, naming them would save no reads.
-const NAMED_SERVICES_MAX: usize = 100;
+const NAMED_SERVICES_MAX: Threshold = Threshold::new(100);
 /// As at the two ends of an exact range.
 const UNSURE_PLACES_FEW: usize = 2;
 /// With its service's name, and what [`Located`] makes of it.
@@ -310,7 +310,7 @@ impl<'a> Locator<'a> {
         let mut places = self.places.as_deref().unwrap_or_default().to_vec();
         let coarse = places.iter().filter(|it| is_coarse(&it.0));
         let mut hours: BTreeMap<_, _> = coarse.map(|it| (it.0.times, Vec::new())).collect();
-        if hours.len() > REFINED_HOURS_MAX {
+        if hours.len() > REFINED_HOURS_MAX.get() {
             return Ok(places);
         }
         places.retain(|(place, _)| {
@@ -320,7 +320,8 @@ impl<'a> Locator<'a> {
         let again = hours.into_iter().map(|(hour, services)| {
             let names: Option<Vec<_>> = services.into_iter().unique().collect();
             let question = self.question(hour, FINEST);
-            let is_few = |it: &Vec<_>| question.buckets_max > 0 || it.len() <= NAMED_SERVICES_MAX;
+            let is_few =
+                |it: &Vec<_>| question.buckets_max > 0 || it.len() <= NAMED_SERVICES_MAX.get();
             self.places(match names.filter(is_few) {
                 Some(names) => question.in_services(&names),
                 None => question,

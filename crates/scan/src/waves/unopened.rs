@@ -10,14 +10,15 @@ use stratum_model::{Entry, Nanos, TimeRange};
 
 use super::{horizon::Spread, locate::Tier};
 use crate::{
+    Threshold,
     pruner::Pruner,
     top_k::{First, Top},
 };
 
 /// Their footers are all held at once.
-const TAKEN_MAX: usize = 1024;
+const TAKEN_MAX: Threshold = Threshold::new(1024);
 /// So many take hardly longer to open than a few, and their footers say more than counts.
-const TIER_FILES_MIN: usize = 192;
+const TIER_FILES_MIN: Threshold = Threshold::new(192);
 
 pub(super) struct Unopened {
     top: Top,
@@ -111,11 +112,14 @@ impl Unopened {
         horizon: i64,
     ) -> Vec<Arc<Entry>> {
         if !self.tiers.is_empty() {
-            let (best, seen) = (self.promise(pruner), self.peek(pruner, TAKEN_MAX).len());
+            let (best, seen) = (
+                self.promise(pruner),
+                self.peek(pruner, TAKEN_MAX.get()).len(),
+            );
             let count = self.files[..seen].partition_point(|it| Some(self.rank_of(it).0) == best);
             return self
                 .files
-                .drain(..count.max(TIER_FILES_MIN.min(seen)))
+                .drain(..count.max(TIER_FILES_MIN.get().min(seen)))
                 .collect();
         }
         let (top, bounds, mut seen) = (self.top, self.bounds, count.max(1));
@@ -124,7 +128,7 @@ impl Unopened {
             let spread = |it: &Arc<Entry>| Spread::new(top, it.times.hull(), bounds, it.rows);
             let spreads = Vec::from_iter(files.iter().map(spread));
             let needed = Spread::needed(top, &spreads, rows, horizon);
-            if needed < seen || seen >= TAKEN_MAX || top.first == First::Slowest {
+            if needed < seen || seen >= TAKEN_MAX.get() || top.first == First::Slowest {
                 let count = needed.max(count).min(files.len());
                 return self.files.drain(..count).collect();
             }

@@ -11,7 +11,7 @@ use stratum_model::{Entry, TimeRange};
 
 use super::{Size, horizon::Spread, locate::Narrowing, unopened::Unopened};
 use crate::{
-    Result,
+    Result, Threshold,
     driver::open_all,
     pruner::{Candidate, Pruner, rows_of},
     top_k::{First, Top},
@@ -19,21 +19,21 @@ use crate::{
 
 /// Bloom filters are small, and their round trip is not. So they are read for several waves at once.
 const FILTERED_WAVES: usize = 8;
-const FILTERED_GROUPS_MIN: usize = 32;
+const FILTERED_GROUPS_MIN: Threshold = Threshold::new(32);
 /// Fewer row groups are read sooner than counted. Bodies are the dearest to read, and durations to count.
-const COUNTED_BODY_GROUPS_MIN: usize = 48;
-const COUNTED_GROUPS_MIN: usize = 128;
-const COUNTED_SPAN_GROUPS_MIN: usize = 192;
+const COUNTED_BODY_GROUPS_MIN: Threshold = Threshold::new(48);
+const COUNTED_GROUPS_MIN: Threshold = Threshold::new(128);
+const COUNTED_SPAN_GROUPS_MIN: Threshold = Threshold::new(192);
 /// Opening a file and reading its filters costs about as much as this many row groups.
 const GROUPS_PER_OPEN: usize = 4;
 /// A wave takes no more than this for the sake of its horizon, which is a guess.
-const HORIZON_GROUPS_MAX: usize = 2048;
+const HORIZON_GROUPS_MAX: Threshold = Threshold::new(2048);
 /// Of footers that may turn out not to be needed. They take 20 ms to decode.
 const AHEAD_BYTES_MAX: u64 = 2 << 20;
 /// Footers say which row groups have slow spans, so finer counts can only save opening so many files.
-const RECOUNTED_SPAN_FILES_MIN: usize = 512;
+const RECOUNTED_SPAN_FILES_MIN: Threshold = Threshold::new(512);
 /// A wave takes all that is left if that is no more than half as much again. A small one never does.
-const LAST_WAVE_GROUPS_MIN: usize = 32;
+const LAST_WAVE_GROUPS_MIN: Threshold = Threshold::new(32);
 
 pub(super) struct Unread {
     pub pruner: Pruner,
@@ -178,7 +178,7 @@ impl Unread {
         let is_located = self.pruner.scan.located.is_some() && !is_rare;
         let is_judged =
             |it: &Candidate| is_located && it.file.summarized || self.filtered.contains(&name(it));
-        let is_wide = count >= FILTERED_GROUPS_MIN && !self.pruner.names_services();
+        let is_wide = count >= FILTERED_GROUPS_MIN.get() && !self.pruner.names_services();
         if (is_rare || is_wide) && !self.groups[..count].iter().all(is_judged) {
             let ahead = self
                 .groups
@@ -202,13 +202,15 @@ impl Unread {
         let spread = |it: &Candidate| {
             Spread::new(self.top, it.times, it.wanted_times(), it.row_count().into())
         };
-        let spreads = Vec::from_iter(candidates.iter().take(HORIZON_GROUPS_MAX).map(spread));
+        let spreads = Vec::from_iter(candidates.iter().take(HORIZON_GROUPS_MAX.get()).map(spread));
         let needed = match self.files.next_tier() {
             Some(next) => candidates.partition_point(|it| self.top.promise_of_group(it) > next),
             None => Spread::needed(self.top, &spreads, size.rows, size.horizon),
         };
-        match needed.min(HORIZON_GROUPS_MAX).max(size.groups) {
-            count @ LAST_WAVE_GROUPS_MIN.. if candidates.len() / 3 * 2 <= count => candidates.len(),
+        match needed.min(HORIZON_GROUPS_MAX.get()).max(size.groups) {
+            count if count >= LAST_WAVE_GROUPS_MIN.get() && candidates.len() / 3 * 2 <= count => {
+                candidates.len()
+            }
             count => count.min(candidates.len()),
         }
     }
@@ -235,13 +237,13 @@ impl Unread {
             First::Slowest if has_counted => {
                 return (self.files).summarized_reach(
                     &self.pruner,
-                    RECOUNTED_SPAN_FILES_MIN,
+                    RECOUNTED_SPAN_FILES_MIN.get(),
                     |_| 1,
                 );
             }
-            First::Slowest => COUNTED_SPAN_GROUPS_MIN,
-            _ if self.pruner.scan.filter.reads_bodies() => COUNTED_BODY_GROUPS_MIN,
-            _ => COUNTED_GROUPS_MIN,
+            First::Slowest => COUNTED_SPAN_GROUPS_MIN.get(),
+            _ if self.pruner.scan.filter.reads_bodies() => COUNTED_BODY_GROUPS_MIN.get(),
+            _ => COUNTED_GROUPS_MIN.get(),
         };
         let opened = self.groups.iter().filter(|it| it.file.summarized).count();
         let groups = |file: &Entry| GROUPS_PER_OPEN + file.rows as usize / Group::ROWS_MAX;

@@ -24,15 +24,12 @@ use stratum_window::{Block, Charge, Dictionaries, Part, PartBuilder};
 use tokio::time::Instant;
 
 use super::{Priority, priority::is_small};
-use crate::{QueryError, Resources, Result, cpu_scheduler::requeue};
+use crate::{QueryError, Resources, Result, Threshold, cpu_scheduler::requeue};
 
 /// A block that could not be built is left to scans for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Up to this much is fetched with a footer, to spare every query a second round trip.
-const FETCHED_WITH_FOOTER_MAX: u32 = 1 << 20;
-/// What building a part holds for a moment. For words that is beside the text of one row group.
-const WORKING_BYTES_PER_ROW: usize = 48;
-const WORKING_BYTES_PER_BODY: usize = 256;
+const FETCHED_WITH_FOOTER_MAX: Threshold<u32> = Threshold::new(1 << 20);
 /// A block of fewer rows is built within one time slice.
 const ROWS_TO_YIELD: usize = 1024;
 
@@ -179,7 +176,7 @@ impl Resident {
     async fn read_footer(&self, resources: &Resources, reads: &Reads) -> Result<Opened> {
         let (file, usage) = (&self.entry, &resources.window.usage);
         let late = (file.late.as_ref().map(|it| it.extent))
-            .filter(|it| it.length <= FETCHED_WITH_FOOTER_MAX);
+            .filter(|it| it.length <= FETCHED_WITH_FOOTER_MAX.get());
         let (footer, late) = if late.is_some() || self.is_fetched_whole() {
             let extents = Vec::from_iter(late.into_iter().chain([file.footer]));
             let bytes = self.fetch(resources, &extents, reads).await?;
@@ -210,7 +207,7 @@ impl Resident {
     }
 
     fn is_fetched_whole(&self) -> bool {
-        is_small(&self.entry) && self.entry.bytes <= FETCHED_WITH_FOOTER_MAX.into()
+        is_small(&self.entry) && self.entry.bytes <= u64::from(FETCHED_WITH_FOOTER_MAX.get())
     }
 
     async fn fetch(
@@ -275,14 +272,11 @@ impl Resident {
         let parts = Vec::from_iter(wanted.parts.iter().filter(|it| !block.has(it)).cloned());
         let (extents, rows) = (block.extents(&parts), block.row_count());
         let has_words = matches!(parts[..], [Part::Words(_)]);
-        let working_bytes = match has_words {
-            true if rows < ROWS_TO_YIELD => rows * WORKING_BYTES_PER_BODY,
-            true => self.entry.group_bytes as usize + rows * WORKING_BYTES_PER_BODY,
-            false => rows * WORKING_BYTES_PER_ROW,
+        let make_room = |bytes| {
+            let room = (wanted.resources.window).make_room(bytes, &self.entry, wanted.priority);
+            room.ok_or_else(QueryError::crowded)
         };
-        let bytes = working_bytes + extents.iter().map(|it| it.length as usize).sum::<usize>();
-        let room = (wanted.resources.window).make_room(bytes, &self.entry, wanted.priority);
-        let _room = room.ok_or_else(QueryError::crowded)?;
+        let _for_fetched = make_room(extents.iter().map(|it| it.length as usize).sum())?;
 
         let has_order =
             async { !has_words || self.add(slot, &[Part::Order], wanted).await.is_some() };
@@ -294,13 +288,19 @@ impl Resident {
         for part in &parts {
             let block = slot.block.lock().clone();
             let mut builder = PartBuilder::new(&block, part, &fetched);
-            while builder.step()? {
+            // Only the chunks themselves say how long their texts are.
+            let room = loop {
+                let room = make_room(builder.working_bytes()?)?;
+                if !builder.step()? {
+                    break room;
+                }
                 if has_words && rows >= ROWS_TO_YIELD {
                     requeue().await;
                 }
-            }
+            };
             let built = builder.finish(&self.dictionaries);
             Arc::make_mut(&mut *slot.block.lock()).add(built);
+            drop(room);
             if rows >= ROWS_TO_YIELD {
                 requeue().await;
             }

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 
 use super::{Priority, Window};
 
+use crate::Threshold;
+
 /// After a query last needed a part, it is built for as long again as it has been needed, within these
 /// bounds. Those that cost next to nothing get the longest.
 const DEMAND_LASTS_MIN: Duration = Duration::from_secs(30);
@@ -22,7 +24,7 @@ const DEMAND_LASTS_MAX: Duration = Duration::from_mins(2);
 /// Building costs as much as ten scans, so one query, or one page's, is no reason to start.
 const DEMAND_MIN: Duration = Duration::from_secs(1);
 /// Beyond this many, a part is built only where that is cheap, for the queries that need it.
-const DEMANDED_PARTS_MAX: usize = 64;
+const DEMANDED_PARTS_MAX: Threshold = Threshold::new(64);
 /// The flushed files of an older snapshot have left the window.
 const SNAPSHOT_AGE_MAX: Duration = Duration::from_mins(1);
 
@@ -103,7 +105,7 @@ impl Window {
         self.with_table(table, |table| {
             let demanded = &mut table.parts[usize::from(priority != Priority::Late)];
             for part in parts {
-                if demanded.len() < DEMANDED_PARTS_MAX || demanded.contains_key(part) {
+                if demanded.len() < DEMANDED_PARTS_MAX.get() || demanded.contains_key(part) {
                     demanded.entry(part.clone()).or_insert([now; 2])[1] = now;
                 }
             }

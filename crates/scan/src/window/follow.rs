@@ -22,10 +22,10 @@ use super::{
     priority::{few_rows, is_small},
     recent::RECENT,
 };
-use crate::{Resources, Result};
+use crate::{Resources, Result, Threshold};
 
 /// Each node spends some 4% of a core and 100 MB on so many.
-const COPIED_LATE_ROWS_MAX: u64 = 600_000;
+const COPIED_LATE_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
 /// The least and the most between two looks at the catalog.
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -84,7 +84,7 @@ fn look(
     let with_late = files.filter_map(|file| Some((few_rows(&file, &[])?, file)));
     let (late_rows, mut with_late): (Vec<_>, Vec<_>) = with_late.unzip();
     // With some hysteresis, since each change has them built anew.
-    let late_rows_max = COPIED_LATE_ROWS_MAX / if table.has_many_late_rows { 2 } else { 1 };
+    let late_rows_max = COPIED_LATE_ROWS_MAX.get() / if table.has_many_late_rows { 2 } else { 1 };
     let are_many = late_rows.iter().sum::<u64>() > late_rows_max;
     if let Some(table) = resources.window.demand.lock().tables.get_mut(name) {
         table.has_many_late_rows = are_many;

@@ -9,11 +9,11 @@ use arrow::{
 use stratum_format::{Column, Fixed};
 use stratum_window::{Block, Field, Selection};
 
-use crate::{Columns, Result};
+use crate::{Columns, Result, Threshold};
 
 /// Visiting a row costs as much as comparing so many with a code.
 const COMPARED_PER_VISIT: usize = 16;
-const COMPARED_ROWS_MIN: usize = 512;
+const COMPARED_ROWS_MIN: Threshold = Threshold::new(512);
 
 /// Those of a range of rows that are selected.
 pub(crate) struct Gathered<'a> {
@@ -41,7 +41,7 @@ impl Gathered<'_> {
         rows: Range<usize>,
     ) -> Option<impl Iterator<Item = (u16, usize)>> {
         let compared = field.distinct().len() * rows.len();
-        if rows.len() < COMPARED_ROWS_MIN
+        if rows.len() < COMPARED_ROWS_MIN.get()
             || compared > COMPARED_PER_VISIT * self.count_in(rows.clone())
         {
             return None;

@@ -21,12 +21,12 @@ use super::{
     plan::{Job, WindowPlan},
     priority::few_rows,
 };
-use crate::{Result, Scan};
+use crate::{Result, Scan, Threshold};
 
 /// So many are built in about a round trip.
-const FEW_ROWS: u64 = 100_000;
+const FEW_ROWS: Threshold<u64> = Threshold::new(100_000);
 /// What one request builds at a time. It keeps a few cores busy while other files are fetched.
-const BUILT_ROWS_MAX: u64 = 600_000;
+const BUILT_ROWS_MAX: Threshold<u64> = Threshold::new(600_000);
 const BUILT_FILES_MAX: usize = 256;
 
 /// A file's blocks that may have a matching row. `None` if it is left to be scanned.
@@ -92,12 +92,12 @@ impl Scan {
         let rows = |WindowFile { file, windows, .. }: &WindowFile| {
             few_rows(file, windows).unwrap_or(file.rows)
         };
-        let are_few = missing.iter().map(|it| rows(&files[it.0])).sum::<u64>() <= FEW_ROWS;
+        let are_few = missing.iter().map(|it| rows(&files[it.0])).sum::<u64>() <= FEW_ROWS.get();
         // Every request takes the newest first, so that they share each build.
         missing.sort_unstable_by_key(|&(place, _)| files[place].file.object.began);
         let (mut tasks, mut rows_in_hand) = (JoinSet::new(), 0);
         loop {
-            while rows_in_hand < BUILT_ROWS_MAX
+            while rows_in_hand < BUILT_ROWS_MAX.get()
                 && tasks.len() < BUILT_FILES_MAX
                 && let Some((place, file)) = missing.pop()
             {

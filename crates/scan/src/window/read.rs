@@ -15,7 +15,7 @@ use super::{
     selector::Selector,
 };
 use crate::{
-    Compiler, QueryError, Result, Scan,
+    Compiler, QueryError, Result, Scan, Threshold,
     aggregate::{Aggregation, BlockAggregator},
     reducer::Batcher,
     top_k::{First, TopK},
@@ -23,11 +23,11 @@ use crate::{
 
 /// One task's share of a home's work, in rows within the scan's times: a few milliseconds' worth.
 /// Each share makes states of its own.
-const ROWS_PER_SHARE: usize = 4 << 20;
+const ROWS_PER_SHARE: Threshold = Threshold::new(4 << 20);
 /// Of a share whose states are cached. The newest share changes with every flush, so it should be a small part.
-const ROWS_PER_CACHED_SHARE_MEAN: u64 = 400_000;
+const ROWS_PER_CACHED_SHARE_MEAN: Threshold<u64> = Threshold::new(400_000);
 /// Rows that tie with the last of the first are all found, and may be any number.
-const FOUND_ROWS_MAX: usize = 200_000;
+const FOUND_ROWS_MAX: Threshold = Threshold::new(200_000);
 
 /// A file that a home is asked about.
 #[derive(Clone)]
@@ -237,7 +237,7 @@ impl Scan {
             for rows in matching {
                 read.found.extend(leading(of_file.file, &rows, &top_k));
             }
-            if read.found.len() > FOUND_ROWS_MAX {
+            if read.found.len() > FOUND_ROWS_MAX.get() {
                 drop_beaten(&mut read.found, &top_k)?;
             }
             permit.pause().await;
@@ -251,7 +251,7 @@ impl Scan {
 /// the same shares, whatever its first and last file.
 fn starts_cached_share(file: &Entry, rows: &FileRows) -> bool {
     let chance = file.object.unique.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    chance % ROWS_PER_CACHED_SHARE_MEAN < rows.row_count() as u64
+    chance % ROWS_PER_CACHED_SHARE_MEAN.get() < rows.row_count() as u64
 }
 
 /// Stands for exactly the rows of a share of `files`.
@@ -274,7 +274,9 @@ fn shares(
         let more = file.row_count();
         rows += more;
         match shares.last_mut() {
-            Some(last) if job == Job::Find || rows <= ROWS_PER_SHARE && !starts_share(&file) => {
+            Some(last)
+                if job == Job::Find || rows <= ROWS_PER_SHARE.get() && !starts_share(&file) =>
+            {
                 last.push(file)
             }
             _ => {
@@ -317,7 +319,7 @@ fn leading(file: usize, rows: &Gathered, top_k: &TopK) -> Vec<FoundRow> {
 fn drop_beaten(found: &mut Vec<FoundRow>, top_k: &TopK) -> Result<()> {
     let bar = top_k.bar();
     found.retain(|row| row.score >= bar);
-    match found.len() <= FOUND_ROWS_MAX / 2 {
+    match found.len() <= FOUND_ROWS_MAX.get() / 2 {
         true => Ok(()),
         false => Err(QueryError::TooLarge("too many rows tie".to_owned())),
     }

@@ -33,7 +33,7 @@ use super::{
     plan::{Job, WindowPlan},
     priority::is_small,
 };
-use crate::{Result, Scan};
+use crate::{Result, Scan, Threshold};
 
 pub(super) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -42,9 +42,9 @@ pub(super) const RECENT: Nanos = 63 * SECOND;
 /// Summaries may lag by this much. Older rows that have none are of a backlog.
 const LAG_MAX: Nanos = 3 * MINUTE;
 /// Each costs a request some microseconds, however few rows it has.
-const STAND_INS_MAX: usize = 8192;
+const STAND_INS_MAX: Threshold = Threshold::new(8192);
 /// A few services have a row group in each flushed file, and in about so many merged ones.
-const SCANNED_STAND_INS_MAX: usize = 32;
+const SCANNED_STAND_INS_MAX: Threshold = Threshold::new(32);
 
 impl Scan {
     /// Its partial results, if stand-ins are worth asking for some of its times.
@@ -160,12 +160,12 @@ impl Scan {
         let (all_rows, services) = (rows(&files), self.filter.services());
         // Rows that were dated ahead may have been merged long ago.
         let (mut merged, flushed): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.covered);
-        if flushed.len() > STAND_INS_MAX || rows(&merged) > all_rows / 4.0 {
+        if flushed.len() > STAND_INS_MAX.get() || rows(&merged) > all_rows / 4.0 {
             return Ok(None);
         }
         let mut answer = self.ask_homes(flushed, true).await?;
         let is_too_much = match &services {
-            Some(_) => answer.left.len() > SCANNED_STAND_INS_MAX,
+            Some(_) => answer.left.len() > SCANNED_STAND_INS_MAX.get(),
             None => rows(&answer.left) > all_rows / 2.0,
         };
         if let Some(names) = services {

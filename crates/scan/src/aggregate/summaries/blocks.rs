@@ -15,15 +15,15 @@ use stratum_model::{Digest, Entry, Extent, Kind};
 use stratum_summary::{Gap, Grouping, SummaryFooter, Term, TermCounts, TermReader, Tile};
 
 use super::{SummaryScan, segments::Object};
-use crate::{QueryError, Result, aggregate::Cached};
+use crate::{QueryError, Result, Threshold, aggregate::Cached};
 
 /// One read has about 1 MB at most, and takes 2 ms to add up.
-const BLOCKS_PER_READ_MAX: usize = 32;
+const BLOCKS_PER_READ_MAX: Threshold = Threshold::new(32);
 /// Of one object.
 const READS_AT_ONCE_MAX: usize = 8;
 const OBJECTS_AT_ONCE_MAX: usize = 64;
 /// With more, pieces take nearly as long to add as to work out.
-const SERVICES_IN_PIECES_MAX: usize = 16;
+const SERVICES_IN_PIECES_MAX: Threshold = Threshold::new(16);
 
 /// The counts of some terms, and what they lack.
 pub(super) struct Counted {
@@ -105,7 +105,7 @@ impl SummaryScan {
         let terms = Vec::from_iter(&self.plan.terms);
         let all = Counting::new(tile, &terms, grouping, memory);
         let are_small = !(grouping.by_service && grouping.by_period)
-            || (grouping.services).is_some_and(|it| it.len() <= SERVICES_IN_PIECES_MAX);
+            || (grouping.services).is_some_and(|it| it.len() <= SERVICES_IN_PIECES_MAX.get());
         let by_position = (0..terms.len()).into_group_map_by(|&it| terms[it].position());
         let mut reads = Vec::new();
         for (entry, (&position, numbers)) in parts.iter().cartesian_product(&by_position) {
@@ -172,10 +172,12 @@ impl SummaryScan {
             }
         }
         let wanted = Vec::from_iter(wanted.into_values());
-        let fetches = wanted.chunks(BLOCKS_PER_READ_MAX).map(|blocks| async move {
-            let extents = Vec::from_iter(blocks.iter().map(|it| it.0));
-            Ok::<_, QueryError>((blocks, self.fetch_extents(entry, &extents).await?))
-        });
+        let fetches = wanted
+            .chunks(BLOCKS_PER_READ_MAX.get())
+            .map(|blocks| async move {
+                let extents = Vec::from_iter(blocks.iter().map(|it| it.0));
+                Ok::<_, QueryError>((blocks, self.fetch_extents(entry, &extents).await?))
+            });
         let mut fetched = stream::iter(fetches.collect_vec()).buffer_unordered(READS_AT_ONCE_MAX);
         let mut reader = TermReader::new(tile, counting.terms, counting.grouping);
         while let Some((blocks, bytes)) = fetched.try_next().await? {

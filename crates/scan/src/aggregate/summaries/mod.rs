@@ -47,15 +47,16 @@ pub use self::task::{SegmentSums, SegmentTask};
 pub(super) use self::terms::time_column;
 use super::{Aggregation, Cached, weighted::Weighted};
 use crate::{
-    Compiler, QueryError, Result, Scan, evaluate::Formula, producer::produce, search::as_regex,
+    Compiler, QueryError, Result, Scan, Threshold, evaluate::Formula, producer::produce,
+    search::as_regex,
 };
 
 /// A month of whole days, with the finer tiles at its ends.
 const TILES_AT_ONCE_MAX: usize = 40;
 /// Among more services, or more bytes of segments, the counts of terms are likely to save more than their
 /// round trips take.
-const SHAPES_FIRST_SERVICES_MAX: usize = 8;
-const SHAPES_FIRST_BYTES_MAX: usize = 64 << 20;
+const SHAPES_FIRST_SERVICES_MAX: Threshold = Threshold::new(8);
+const SHAPES_FIRST_BYTES_MAX: Threshold = Threshold::new(64 << 20);
 
 pub(crate) struct SummaryScan {
     scan: Scan,
@@ -339,9 +340,10 @@ impl SummaryScan {
     /// Whether terms could only narrow what is put to shapes, and that is little anyway.
     async fn tries_shapes_first(&self, tile: Tile) -> bool {
         match &self.services {
-            Some(names) if names.len() <= SHAPES_FIRST_SERVICES_MAX => {
+            Some(names) if names.len() <= SHAPES_FIRST_SERVICES_MAX.get() => {
                 // The step that needs a footer will meet any error again.
-                let is_little = |bytes: Result<_>| bytes.unwrap_or(0) <= SHAPES_FIRST_BYTES_MAX;
+                let is_little =
+                    |bytes: Result<_>| bytes.unwrap_or(0) <= SHAPES_FIRST_BYTES_MAX.get();
                 !self.plan.has_one_condition() && is_little(self.segment_bytes(tile, names).await)
             }
             _ => false,

@@ -19,11 +19,11 @@ use super::{
     sums::Sums,
     task::{Room, SegmentSums, SegmentTask, WantedSegment},
 };
-use crate::{QueryError, Result, Scan, aggregate::Cached, reducer::Batcher};
+use crate::{QueryError, Result, Scan, Threshold, aggregate::Cached, reducer::Batcher};
 
-const TASK_BYTES_MAX: usize = 2 << 20;
+const TASK_BYTES_MAX: Threshold = Threshold::new(2 << 20);
 /// The segments of more would crowd the cache.
-const CACHED_SERVICES_MAX: usize = 16;
+const CACHED_SERVICES_MAX: Threshold = Threshold::new(16);
 const TASKS_AT_ONCE_MAX: usize = 48;
 /// At least. It tells the scheduler early of a search that reads every service's.
 const CPU_PER_SEGMENT: Duration = Duration::from_micros(200);
@@ -118,7 +118,10 @@ impl SummaryScan {
         asked: &Asked,
         objects: &[Object],
     ) -> Result<(Vec<TimedSums>, Vec<TimedTask>)> {
-        let (query, are_kept) = (&self.scan.query, asked.names.len() <= CACHED_SERVICES_MAX);
+        let (query, are_kept) = (
+            &self.scan.query,
+            asked.names.len() <= CACHED_SERVICES_MAX.get(),
+        );
         let cache = query
             .resources
             .aggregate_cache
@@ -140,7 +143,7 @@ impl SummaryScan {
                     }
                     // One that has a home is a task by itself, so that the home is the same for any range.
                     let bytes = match entry.bytes() {
-                        LARGE_SEGMENT_BYTES_MIN.. => TASK_BYTES_MAX,
+                        LARGE_SEGMENT_BYTES_MIN.. => TASK_BYTES_MAX.get(),
                         bytes => bytes.max(1),
                     };
                     let segment = WantedSegment {
@@ -160,7 +163,7 @@ impl SummaryScan {
                             are_kept,
                         };
                         tasks.push((task, Vec::new()));
-                        room = TASK_BYTES_MAX;
+                        room = TASK_BYTES_MAX.get();
                     }
                     room -= bytes;
                     let (task, times) = tasks.last_mut().expect("one was begun");

@@ -24,7 +24,7 @@ use super::{
     terms::time_column,
 };
 use crate::{
-    Result,
+    Result, Threshold,
     aggregate::{percentile::Histograms, weighted::Weighted},
     evaluate::Columns,
 };
@@ -33,7 +33,7 @@ use crate::{
 const BYTES_PER_SHAPE: usize = 192;
 
 /// A tile that asks so many has work for every core by itself.
-const WIDE_SERVICES_MIN: usize = 128;
+const WIDE_SERVICES_MIN: Threshold = Threshold::new(128);
 
 /// Rows that the query cannot tell apart. One of them stands for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -153,7 +153,7 @@ fn segment_names(tile: Tile, wanted: &Pending) -> Vec<(SegmentName, Periods)> {
 impl SummaryScan {
     /// Asks the segments of the undecided services, or those of all services if all are undecided.
     pub(super) async fn ask_shapes(self: &Arc<Self>, tile: Tile, wanted: &Pending) -> Result<Step> {
-        let is_wide = wanted.by_service.len() >= WIDE_SERVICES_MIN;
+        let is_wide = wanted.by_service.len() >= WIDE_SERVICES_MIN.get();
         let _turn = OptionFuture::from(is_wide.then(|| self.wide_tiles.acquire())).await;
         let names = segment_names(tile, wanted);
         let parts = self.parts(tile, names.iter().map(|it| it.0.position()));

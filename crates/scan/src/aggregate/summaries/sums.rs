@@ -10,7 +10,7 @@ use super::{
     patterns::Content,
 };
 use crate::{
-    AggregateCache, Result,
+    AggregateCache, Result, Threshold,
     aggregate::{
         Cached,
         histogram::{Rounded, write_state},
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// More take nearly as long to add as to work out.
-const CACHED_ROWS_MAX: usize = 32_768;
+const CACHED_ROWS_MAX: Threshold = Threshold::new(32_768);
 
 #[derive(Default)]
 pub(super) struct Sums {
@@ -76,7 +76,7 @@ impl Sums {
     }
 
     pub fn remember(self: Arc<Self>, cache: &AggregateCache, key: Digest) -> Result<Arc<Self>> {
-        match self.rows.len() <= CACHED_ROWS_MAX {
+        match self.rows.len() <= CACHED_ROWS_MAX.get() {
             true => cache.insert(key, self),
             false => Ok(self),
         }

@@ -15,10 +15,10 @@ use stratum_summary::{
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{SummaryScan, classes::Classified, patterns::Content, sums::Sums};
-use crate::{Lease, QueryError, ReadAhead, Result, aggregate::Cached};
+use crate::{Lease, QueryError, ReadAhead, Result, Threshold, aggregate::Cached};
 
 /// So much takes 3 ms to transfer. Few smaller segments have projections, so most of one is needed anyway.
-const SMALL_SEGMENT_BYTES_MAX: usize = 256 << 10;
+const SMALL_SEGMENT_BYTES_MAX: Threshold = Threshold::new(256 << 10);
 /// While it is added up, and then as a row of [`Sums`].
 const BYTES_PER_SUM: usize = 96;
 /// A decoded header, with the classes of its labels, for each of its stored bytes.
@@ -189,7 +189,7 @@ impl SummaryScan {
         };
         let reads_templates = self.plan.search_count() > 0 || self.plan.reads_patterns();
         let mut extents = Vec::from_iter(entries.iter().filter_map(|&entry| match entry.bytes() {
-            ..=SMALL_SEGMENT_BYTES_MAX => Some(entry.body()),
+            bytes if bytes <= SMALL_SEGMENT_BYTES_MAX.get() => Some(entry.body()),
             ..LARGE_SEGMENT_BYTES_MIN if reads_templates || entry.name().service().is_none() => {
                 Some(entry.body())
             }
@@ -304,7 +304,7 @@ impl SummaryScan {
         };
         if self.plan.search_count() == 0 {
             Ok(Arc::default())
-        } else if segment.bytes() <= SMALL_SEGMENT_BYTES_MAX {
+        } else if segment.bytes() <= SMALL_SEGMENT_BYTES_MAX.get() {
             judge.await
         } else {
             let key = self.key_of_truths(source.summary, segment);

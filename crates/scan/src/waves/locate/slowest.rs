@@ -22,15 +22,15 @@ use stratum_plan::{
 use stratum_summary::DurationBucket;
 
 use super::{Counted, Locator, Narrowing, Question, Step, bucket_start, is_among};
-use crate::Result;
+use crate::{Result, Threshold};
 
 /// So many services' hours are counted first, and this many times more each time after that.
-const FIRST_BATCH: usize = 256;
+const FIRST_BATCH: Threshold = Threshold::new(256);
 const GROWTH: usize = 4;
 /// The first tier has so many times the spans that are wanted.
 const FIRST_TIER: usize = 3;
 /// Up to so many slow spans are sooner read than their services' segments.
-const READ_SPANS_MAX: u64 = 1500;
+const READ_SPANS_MAX: Threshold<u64> = Threshold::new(1500);
 /// A bound tells only so many of a place's slowest durations apart.
 const BOUND_BUCKETS_MAX: usize = 4;
 /// If so many waves have given no bar, few spans pass, and they are counted without one.
@@ -87,7 +87,7 @@ impl Locator<'_> {
                 hours
             }
         };
-        if places.iter().map(segments).sum::<u64>() <= FIRST_BATCH as u64 {
+        if places.iter().map(segments).sum::<u64>() <= FIRST_BATCH.get() as u64 {
             return Ok(None);
         }
         let narrowing = Narrowing::to(&places);
@@ -141,7 +141,7 @@ impl Locator<'_> {
     pub(super) fn are_loose(&self, bounds: &[Counted]) -> bool {
         let bar = self.top_k.bar();
         let reaching = bounds.iter().take_while(|it| promise(it) >= bar);
-        reaching.map(|it| it.0.rows).sum::<u64>() > READ_SPANS_MAX
+        reaching.map(|it| it.0.rows).sum::<u64>() > READ_SPANS_MAX.get()
     }
 
     /// The places of the slowest spans that pass in `times`, by the hour.
@@ -166,7 +166,7 @@ impl Locator<'_> {
         };
         let mut places = Vec::from_iter(unsettled.iter().map(unknown));
         let mut left = Vec::from_iter(bounds.iter().unique_by(|it| (it.0.times, &it.0.service)));
-        let mut batch = FIRST_BATCH;
+        let mut batch = FIRST_BATCH.get();
         loop {
             let bar = bucket_start(self.top_k.bar());
             left.retain(|it| it.1 >= Some(bar));

@@ -1,0 +1,49 @@
+//! Sizes at which a scan changes how it works, and never what it answers.
+//!
+//! Most are far beyond the data of any test, so the code behind them would never run in one. Random
+//! tests therefore shrink them, and compare every answer with a plain scan's
+//! (`query/src/tests/thresholds.rs`).
+
+use std::{cell::Cell, panic::Location};
+
+thread_local! {
+    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// For tests. On this thread, about half of the thresholds become tiny, as the seed decides.
+pub fn shrink_thresholds(seed: u64) {
+    SEED.set(Some(seed));
+}
+
+/// Every answer must be the same at any value from 1 up to this one.
+#[derive(Clone, Copy)]
+pub(crate) struct Threshold<T = usize> {
+    value: T,
+    declared_at: &'static Location<'static>,
+}
+
+impl<T: Copy + TryInto<u64> + TryFrom<u64>> Threshold<T> {
+    #[track_caller]
+    pub const fn new(value: T) -> Self {
+        let declared_at = Location::caller();
+        Self { value, declared_at }
+    }
+
+    #[inline]
+    pub fn get(self) -> T {
+        let shrunk = SEED.get().and_then(|seed| self.shrunk(seed));
+        shrunk.unwrap_or(self.value)
+    }
+
+    /// It has up to half of the value's digits.
+    #[cold]
+    fn shrunk(self, seed: u64) -> Option<T> {
+        let place = (seed, self.declared_at.file(), self.declared_at.line());
+        let [coin, digits, ..] = (ahash::RandomState::with_seeds(1, 2, 3, 4))
+            .hash_one(place)
+            .to_be_bytes();
+        let value: u64 = self.value.try_into().ok()?;
+        let shrunk = (value as f64).powf(f64::from(digits) / 510.0).round();
+        T::try_from(shrunk as u64).ok().filter(|_| coin < 128)
+    }
+}
