@@ -481,6 +481,13 @@ impl Search {
         request
     }
 
+    /// A service and its count, busiest first. They are the stored ones, whatever a step parses.
+    pub fn busiest_services(&self, times: TimeRange, limit: usize) -> ScanRequest {
+        self.counts_by(times, Fixed::Service.into())
+            .ordered_by([SortKey::descending(1), SortKey::ascending(0)])
+            .limited_to(limit)
+    }
+
     /// A step's start, a level or status, and a count.
     pub fn histogram(&self, times: TimeRange, steps: Steps) -> ScanRequest {
         let step = Scalar::TimeBucket {

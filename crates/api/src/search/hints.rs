@@ -78,7 +78,7 @@ impl Route for HintsRequest {
             .take(ORIGINS_MAX);
         let origins = Vec::from_iter(origins.map(|it| it.name.clone()));
         let services = context
-            .scan(everything.values(times, "service", "", SERVICES_MAX))
+            .scan(everything.busiest_services(times, SERVICES_MAX))
             .await?;
         let services: Vec<_> = services
             .column(0)

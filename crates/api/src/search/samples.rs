@@ -233,7 +233,7 @@ async fn shortlist(
     let mut sides = Vec::new();
     for times in ranges {
         let table = context
-            .scan_matches(move |it| it.values(times, "service", "", GROUPS_MAX))
+            .scan_matches(move |it| it.busiest_services(times, GROUPS_MAX))
             .await?;
         let services = table
             .column(0)

@@ -596,3 +596,16 @@ async fn a_rounded_search_says_if_it_ends_early_and_never_does_so_for_an_id() {
     assert_eq!(cells(&answer, "/body"), ["declined"]);
     assert_eq!(answer.get("ends_early"), None);
 }
+
+#[tokio::test]
+async fn every_route_answers_after_a_step_that_may_parse_a_service() {
+    let bed = bed_with(&[(r#"{"service": ["a", "b"], "user": "x"}"#, "", ""); 20]).await;
+    for step in ["parse json", "parse logfmt"] {
+        let request = json!({ "query": format!("| {step}"), "from": "now-5m" });
+        let answer = ask(&bed, "/difference", request.clone()).await;
+        assert_eq!(answer["selection"]["total"], 20, "{step}");
+        for route in ["/suspects", "/hints", "/fields", "/histogram", "/patterns"] {
+            ask(&bed, route, request.clone()).await;
+        }
+    }
+}

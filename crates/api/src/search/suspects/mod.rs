@@ -116,7 +116,7 @@ impl Route for SuspectsRequest {
         context.resolve(selected).await?;
         let is_everything =
             context.search.unresolved().is_none() && *context.search.predicate() == Predicate::TRUE;
-        let by_service = move |it: &Search| it.values(selected, "service", "", GROUPS_MAX);
+        let by_service = move |it: &Search| it.busiest_services(selected, GROUPS_MAX);
         let matches = context.scan_matches(by_service).await?;
         let only_matching = self.only_matching == Some(true) && !is_everything;
         let matched = matches
