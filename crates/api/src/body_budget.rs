@@ -1,4 +1,4 @@
-//! The memory for the bodies of queries, from their first byte until their replies begin.
+//! The memory for the bodies of queries and changes, from their first byte until their replies begin.
 //!
 //! A body is charged as it arrives, so one that is announced and never sent costs nothing.
 
@@ -31,7 +31,8 @@ pub async fn charge(
     request: Request,
     next: Next,
 ) -> Response {
-    let (Kind::Query(_), Some(principal)) = (policy.kind, request.extensions().get::<Principal>())
+    let (Kind::Query(_) | Kind::Control(_), Some(principal)) =
+        (policy.kind, request.extensions().get::<Principal>())
     else {
         return next.run(request).await;
     };
@@ -49,7 +50,7 @@ pub async fn charge(
     if holding.lock().is_some() {
         return response;
     }
-    let message = "too many large queries are being received: try again";
+    let message = "too many large requests are being received: try again";
     let failure = Failure::new(StatusCode::TOO_MANY_REQUESTS, message);
     (policy.refuse)(failure, &HeaderMap::new())
 }

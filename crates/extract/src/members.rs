@@ -211,6 +211,8 @@ fn collect<'a>(
 
 /// The items of a valid list, or the keys and values of a valid map in turn.
 fn children(json: &str) -> impl Iterator<Item = &str> {
+    // Every walk comes here once for each level, at which it reads the rest of its text again.
+    stratum_memory::checkpoint();
     let mut rest = &json[1..json.len() - 1];
     std::iter::from_fn(move || {
         rest = rest.trim_start_matches([',', ':', ' ', '\t', '\n', '\r']);
@@ -234,6 +236,18 @@ mod tests {
     fn check(value: &str, path: &str, expected: &[&str]) {
         let texts = members_of_value(value, path).into_iter().map(Member::text);
         assert_eq!(Vec::from_iter(texts), expected);
+    }
+
+    #[test]
+    fn a_query_can_be_stopped_within_one_value() {
+        let meter = stratum_memory::Meter::with_limit(usize::MAX);
+        let mut has_ended = false;
+        let work = || {
+            meter.stop(stratum_memory::Stopped::Abandoned);
+            members_of_value("[[[1]]]", "");
+            has_ended = true;
+        };
+        assert!(meter.run(work).is_err() && !has_ended);
     }
 
     #[test]

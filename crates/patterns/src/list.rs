@@ -29,6 +29,8 @@ impl PatternList {
         let patterns = Vec::from_iter(patterns.map(str::to_owned));
         let mut nodes = vec![Node::default()];
         for (number, pattern) in patterns.iter().enumerate() {
+            // A node takes a hundred times the bytes of a short word.
+            stratum_memory::checkpoint();
             let (mut at, mut rest) = (0, pattern.as_str());
             while let Some((piece, after)) = split_piece(rest) {
                 let new = nodes.len();
@@ -97,6 +99,18 @@ mod tests {
     use regex::Regex;
 
     use super::*;
+
+    #[test]
+    fn a_query_can_be_stopped_while_it_builds_the_list() {
+        let meter = stratum_memory::Meter::with_limit(usize::MAX);
+        let mut has_ended = false;
+        let work = || {
+            meter.stop(stratum_memory::Stopped::Abandoned);
+            PatternList::new(["a b"].into_iter());
+            has_ended = true;
+        };
+        assert!(meter.run(work).is_err() && !has_ended);
+    }
 
     proptest! {
         #[test]

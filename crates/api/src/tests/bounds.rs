@@ -232,6 +232,20 @@ async fn unfinished_bodies_are_bounded_and_keep_out_nobody_else() {
     assert_eq!(reply.status, 200);
 }
 
+#[tokio::test(start_paused = true)]
+async fn so_are_the_unfinished_bodies_of_changes() {
+    let node = small_node().await;
+    for line in ["PUT /api/v1/saved/searches/a", "POST /api/v1/purges"] {
+        let unfinished = |()| {
+            let start = stream::iter([Ok::<_, Infallible>(vec![b' '; 2_000_000])]);
+            let body = Body::from_stream(start.chain(stream::once(pending())));
+            Box::pin(send(&node, line, &[], body))
+        };
+        let (refused, ..) = futures::future::select_all([(); 5].map(unfinished)).await;
+        assert_eq!(refused.status, 429, "{line}");
+    }
+}
+
 #[tokio::test]
 async fn patterns_of_more_texts_than_the_node_can_hold_come_from_a_sample() {
     let node = node_of_mebibytes(32).await;
