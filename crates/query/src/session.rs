@@ -263,7 +263,7 @@ fn traced(
 ) -> BoxStream<'static, Result<RecordBatch>> {
     let span = span!(
         "scan",
-        request = format!("{:.2000}", scan.request.to_string())
+        request = crate::slow_log::without_literals(&scan.request.to_string())
     );
     if span.is_disabled() {
         return batches;

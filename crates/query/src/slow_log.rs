@@ -102,11 +102,7 @@ impl<'a> Stopwatch<'a> {
     fn outcome(&self) -> String {
         match &self.outcome {
             Some(Ok(())) => "answered".to_owned(),
-            // Their messages may quote a value.
-            Some(Err(QueryError::Invalid(_))) => "invalid".to_owned(),
-            Some(Err(QueryError::TooLarge(_))) => "too large".to_owned(),
-            Some(Err(QueryError::Internal(_))) => "stopped by a bug".to_owned(),
-            Some(Err(error)) => error.to_string(),
+            Some(Err(error)) => without_values(error),
             None => "abandoned".to_owned(),
         }
     }
@@ -114,7 +110,7 @@ impl<'a> Stopwatch<'a> {
     fn line(&self, elapsed: Duration) -> Line {
         let millis = |time: Duration| time.as_millis() as u64;
         let (tenant, kind, outcome) = (self.tenant.clone(), self.kind, self.outcome());
-        let text = self.sql.map(|sql| without_literals(shortened(sql)));
+        let text = self.sql.map(without_literals);
         let (spent, query) = (self.waits.take(), self.query.lock().take());
         let query = query.as_ref();
         let stats = query.map(|it| it.stats(elapsed)).unwrap_or_default();
@@ -165,11 +161,21 @@ fn shortened(text: &str) -> &str {
     &text[..text.floor_char_boundary(TEXT_BYTES_MAX)]
 }
 
+/// The messages of some errors may quote a value.
+pub(crate) fn without_values(error: &QueryError) -> String {
+    match error {
+        QueryError::Invalid(_) => "invalid".to_owned(),
+        QueryError::TooLarge(_) => "too large".to_owned(),
+        QueryError::Internal(_) => "stopped by a bug".to_owned(),
+        error => error.to_string(),
+    }
+}
+
 /// Keeps bare words, operators and spaces, and has a `?` for each other token. It ends where the
 /// text cannot be read, as in a string that is not closed.
-fn without_literals(sql: &str) -> String {
+pub(crate) fn without_literals(sql: &str) -> String {
     let mut tokens = Vec::new();
-    (Tokenizer::new(&Grammar, sql).tokenize_with_location_into_buf(&mut tokens)).ok();
+    (Tokenizer::new(&Grammar, shortened(sql)).tokenize_with_location_into_buf(&mut tokens)).ok();
     let is_operator = |letter: char| letter.is_ascii_punctuation() && !"'\"`$".contains(letter);
     let masked = tokens.into_iter().map(|it| {
         let text = it.token.to_string();

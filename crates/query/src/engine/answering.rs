@@ -26,7 +26,7 @@ use crate::{
     present,
     progress::{Progress, RecordedQuery, Watch},
     session::{Scans, Session},
-    slow_log::{RequestLog, Stopwatch},
+    slow_log::{RequestLog, Stopwatch, without_literals, without_values},
 };
 
 /// Boxed, or each route would compile a query's whole future again, and prove again that it is `Send`.
@@ -130,8 +130,7 @@ impl Engine {
             query.answer(query.run(snapshot, async {}, work).await)
         };
         let run = self.meter().scope(Box::pin(run)).map(|outcome| outcome?);
-        let span =
-            span!("query", kind = terms.kind, %tenant, text = format!("{:.2000}", terms.text));
+        let span = span!("query", kind = terms.kind, %tenant, text = sql.map(without_literals));
         let answer = match timeout_at(started + timeout, run)
             .instrument(span.clone())
             .await
@@ -146,7 +145,7 @@ impl Engine {
         };
         stopwatch.stop(answer.as_ref().map(drop));
         if let Err(error) = &answer {
-            stratum_telemetry::fail(&span, error);
+            stratum_telemetry::fail(&span, without_values(error));
         }
         let outcome = if answer.is_ok() { "answered" } else { "failed" };
         metrics::histogram!("stratum_query_seconds", "kind" => terms.kind, "outcome" => outcome)

@@ -104,3 +104,37 @@ async fn a_write_and_a_query_are_each_one_trace_across_nodes_and_workers() {
     let waterfall: Value = waterfall.await.unwrap().json().await.unwrap();
     assert!(waterfall["data"][0]["spans"].as_array().unwrap().len() > steps.len());
 }
+
+#[tokio::test]
+async fn no_span_keeps_a_value_that_was_asked_for() {
+    const CARD: &str = "4111111111111111";
+    let mut bed = Bed::single().await;
+    let traced = node("query").flag("trace-to", bed.client(0).url());
+    bed.cluster.add(traced.flag("trace-share", 1)).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let client = bed.client(1);
+    let sql = |sql: String| client.post("/api/v1/sql").json(&json!({ "sql": sql }));
+    for request in [
+        client
+            .post("/api/v1/search")
+            .json(&json!({ "query": CARD })),
+        sql(format!("SELECT * FROM logs WHERE body = '{CARD}'")),
+        sql(format!("SELECT CAST('x{CARD}' AS int)")),
+        client.get(&format!("/api/traces?service=a&tag=card:{CARD}")),
+    ] {
+        let reply = request.send().await.unwrap();
+        let header = reply.headers()["traceresponse"].to_str().unwrap();
+        check(
+            &bed,
+            header.split('-').nth(1).unwrap(),
+            &[("stratum", "query", 1)],
+        )
+        .await;
+    }
+    assert!(
+        !bed.rows("SELECT * FROM spans")
+            .await
+            .to_string()
+            .contains(CARD)
+    );
+}
