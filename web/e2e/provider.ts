@@ -17,6 +17,10 @@ export class IdentityProvider {
   /** Another site than the nodes' 127.0.0.1, so that the browser's rules for cookies apply. */
   issuer = "";
   tamper = (token: string) => token;
+  /** More claims for its userinfo endpoint. */
+  userinfo = {};
+  /** What it publishes in place of its own signing key. */
+  publishedKey?: KeyObject;
 
   async listen() {
     await once(this.server.listen(0, "127.0.0.1"), "listening");
@@ -30,10 +34,10 @@ export class IdentityProvider {
     const provider = new Provider(this.issuer, {
       clients: [{ ...CLIENT, redirect_uris: sites.map((site) => `${site}/auth/callback`) }],
       jwks: { keys: [this.key.export({ format: "jwk" })] },
-      claims: { email: ["email"], groups: ["groups"] },
+      claims: { email: ["email", "email_verified"], groups: ["groups"] },
       findAccount: (_, sub) => ({
         accountId: sub,
-        claims: () => ({ sub, email: `${sub}@example.com`, groups: groupsOf[sub] }),
+        claims: () => ({ sub, email: `${sub}@example.com`, groups: groupsOf[sub], ...this.userinfo }),
       }),
       pkce: { required: () => true },
       // Its own pages load a font from the internet.
@@ -45,6 +49,10 @@ export class IdentityProvider {
         await next();
         const tokens = context.body as { id_token?: string } | undefined;
         if (tokens?.id_token) tokens.id_token = this.tamper(tokens.id_token);
+        if (context.path === "/jwks" && this.publishedKey) {
+          const [own] = (context.body as { keys: object[] }).keys;
+          context.body = { keys: [{ ...own, n: this.publishedKey.export({ format: "jwk" }).n }] };
+        }
       } else if (typeof context.query.name !== "string") {
         context.body = '<form><input name="name" aria-label="Name"></form>';
       } else {

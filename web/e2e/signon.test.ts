@@ -21,6 +21,8 @@ writeFileSync(
   `key = [{ sha256 = "${createHash("sha256").update("quill").digest("hex")}", tenant = "shop", scopes = ["write"] }]
   group = [
     { name = "sre", tenant = "shop", scopes = ["read", "admin"] },
+    { name = "billing", tenant = "shop", scopes = ["admin"] },
+    { name = "privacy", tenant = "shop", scopes = ["purge"] },
     { name = "team-cart", tenant = "shop", scopes = ["read"], services = ["cart*"] },
   ]\n`,
 );
@@ -83,6 +85,56 @@ test("someone in no listed group is not let in, and someone who is revoked is pu
   expect(await statusWith(value)).toBe(200);
   appendFileSync(keys, '[[person]]\nname = "leaver@example.com"\nrevoked = true\n');
   await expect.poll(() => statusWith(value)).toBe(403);
+});
+
+/** Signs in with more claims in the ID token, and gives a way to call the API with that session. */
+async function signInWith(name: string, claims: object, key = provider.publishedKey) {
+  onTestFinished(() => void (provider.tamper = (token) => token));
+  provider.tamper = (token) => provider.rewrite(token, claims, key);
+  const headers = { authorization: `Bearer ${(await sessionOf(await signIn(name)))?.value}` };
+  return async (path: string, body?: object) => {
+    const request = { headers, method: body ? "POST" : "GET", body: JSON.stringify(body) };
+    return (await fetch(`${cluster.pageUrl}/api/v1/${path}`, request)).json();
+  };
+}
+
+test("each scope reaches the services of the groups that give it, and no others", async () => {
+  const ask = await signInWith("ann", { groups: ["billing", "team-cart"] });
+  expect((await ask("usage?service=payments")).patterns ?? []).toEqual([]);
+  expect((await ask("usage?service=cart")).patterns).toHaveLength(1);
+  expect((await ask("me")).services).toEqual(["cart*"]);
+});
+
+test("scopes of two groups add up on one route", async () => {
+  const sample = async (...groups: string[]) => {
+    const ask = await signInWith("ann", { groups });
+    return (await ask("purges", { query: "paid", signal: "logs", from: "now-1h", dry_run: true })).sample ?? [];
+  };
+  expect(await sample("privacy", "sre")).toHaveLength(2);
+  expect(JSON.stringify(await sample("privacy", "team-cart"))).not.toContain("payments");
+});
+
+test("a person is revoked by their address or their sub, wherever the provider states those", async () => {
+  for (const [sub, revoked] of Object.entries({ first: "first@example.com", second: "second" })) {
+    const ask = await signInWith(sub, { groups: ["sre"] });
+    expect((await ask("me")).subject).toBe(`user:${sub}@example.com`);
+    appendFileSync(keys, `[[person]]\nname = "${revoked}"\nrevoked = true\n`);
+    await expect.poll(async () => JSON.stringify(await ask("me"))).toContain("has been revoked");
+  }
+});
+
+test("an address that userinfo calls unverified is not the name", async () => {
+  onTestFinished(() => void (provider.userinfo = {}));
+  provider.userinfo = { email_verified: false };
+  const ask = await signInWith("operator", { email: "operator@example.com" });
+  expect((await ask("me")).subject).toBe("user:operator");
+});
+
+test("the provider's new signing key counts at once", async () => {
+  onTestFinished(() => void (provider.publishedKey = undefined));
+  await signIn("operator");
+  provider.publishedKey = newSigningKey();
+  expect((await (await signInWith("operator", {}))("me")).subject).toBe("user:operator@example.com");
 });
 
 test("forged, expired and replayed tokens are refused", async () => {

@@ -39,7 +39,7 @@ pub use self::affinity::pass_to_home_if_busy;
 use crate::{
     AppState,
     access::{
-        Principal, Scope,
+        Principal, Scope, Scopes,
         policy::{Delivery, Kind, Policy},
     },
     body::read_bytes,
@@ -100,13 +100,13 @@ struct Envelope {
     body: Bytes,
     tenant: Tenant,
     person: String,
-    is_admin: bool,
     has_key: bool,
     spent: Duration,
     /// They count only at [`FILTERED_PATH`].
     services: Vec<String>,
 }
-message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 6 is_admin, 7 has_key, 8 person, 9 spent, 10 services });
+// 6 is retired.
+message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 7 has_key, 8 person, 9 spent, 10 services });
 
 /// Marks a request that a peer has let in. No client can set it.
 #[derive(Clone)]
@@ -226,7 +226,6 @@ async fn forward(
         body,
         tenant: principal.tenant.clone(),
         person: principal.person.to_string(),
-        is_admin: principal.may(Scope::Admin),
         has_key: principal.subject.is_some(),
         spent,
         services: principal.services.patterns().unwrap_or_default().to_vec(),
@@ -280,15 +279,13 @@ pub fn peer_routes(routes: Router) -> Router {
 }
 
 fn open(envelope: Envelope, is_filtered: bool) -> Option<Request> {
+    let services = is_filtered.then_some(envelope.services).into();
     let principal = Principal {
         tenant: envelope.tenant,
         // The node that let it in knows who it is.
         subject: envelope.has_key.then(|| "peer".into()),
-        scopes: [Scope::Read]
-            .into_iter()
-            .chain(envelope.is_admin.then_some(Scope::Admin))
-            .collect(),
-        services: is_filtered.then_some(envelope.services).into(),
+        scopes: Scopes::reaching([Scope::Read], &services),
+        services,
         person: envelope.person.into(),
         // With no quota, since the node that let it in is counting it.
         ..Principal::default()
@@ -322,7 +319,6 @@ mod tests {
             body: body.to_string().into(),
             tenant: Tenant::default(),
             person: String::new(),
-            is_admin: false,
             has_key: false,
             services: Vec::new(),
             spent: Duration::ZERO,

@@ -1,4 +1,4 @@
-//! Records how each request ended: in the metrics, and in the log if an export was not stored.
+//! Records how each request ended: in the metrics, in the audit trail, and in the log if an export was not stored.
 //!
 //! It stands outside every route, so it also sees requests that match none. The outcome is the final
 //! one, which is not always the reply's status:
@@ -31,6 +31,7 @@ use tonic::Code;
 
 use crate::{
     access::policy::{Kind, Policy},
+    audit,
     failure::Failure,
 };
 
@@ -64,6 +65,16 @@ fn dropped(status: u16) -> metrics::Counter {
 #[derive(Clone, Default)]
 pub struct LateFailure(pub Arc<OnceLock<u16>>);
 
+/// Among a request's extensions. It takes the request's entry in the audit trail, to end it with the outcome.
+#[derive(Clone, Default)]
+pub struct Audited(Arc<Mutex<Option<audit::Entry>>>);
+
+impl Audited {
+    pub fn set(&self, entry: audit::Entry) {
+        *self.0.lock() = Some(entry);
+    }
+}
+
 pub async fn record(mut request: Request, next: Next) -> Response {
     let kind = request.extensions().get().map(|it: &Policy| it.kind);
     let mut record = Record {
@@ -77,7 +88,9 @@ pub async fn record(mut request: Request, next: Next) -> Response {
         status: HUNG_UP,
         failure: None,
         late: LateFailure::default(),
+        audited: Audited::default(),
     };
+    request.extensions_mut().insert(record.audited.clone());
     request.extensions_mut().insert(record.late.clone());
     let mut response = next.run(request).await;
     let status = status_of(&response);
@@ -86,6 +99,9 @@ pub async fn record(mut request: Request, next: Next) -> Response {
         || response.headers().contains_key(CONTENT_LENGTH);
     if is_whole || status != 200 {
         record.status = status;
+        if let Some(stored) = record.end_audit() {
+            stored.await;
+        }
         return response;
     }
     let record = Some(record);
@@ -93,7 +109,7 @@ pub async fn record(mut request: Request, next: Next) -> Response {
 }
 
 /// As far as its head tells, in whichever protocol.
-pub fn status_of(response: &Response) -> u16 {
+fn status_of(response: &Response) -> u16 {
     match response.extensions().get::<Failure>() {
         Some(failure) => failure.status.as_u16(),
         None => grpc_status(response.headers()).unwrap_or(response.status().as_u16()),
@@ -127,9 +143,19 @@ struct Record {
     status: u16,
     failure: Option<Failure>,
     late: LateFailure,
+    audited: Audited,
 }
 
 impl Record {
+    fn final_status(&self) -> u16 {
+        self.late.0.get().copied().unwrap_or(self.status)
+    }
+
+    fn end_audit(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let entry = self.audited.0.lock().take()?;
+        Some(entry.finish(self.final_status()))
+    }
+
     /// The path of an export of logs or spans. Any POST that no route takes counts as one.
     fn export_path(&self) -> Option<&str> {
         let path = self.posted_to.as_ref()?.path();
@@ -166,7 +192,8 @@ impl Record {
 
 impl Drop for Record {
     fn drop(&mut self) {
-        self.status = self.late.0.get().copied().unwrap_or(self.status);
+        self.status = self.final_status();
+        self.end_audit();
         let route = self.route.as_ref().map_or("unknown", MatchedPath::as_str);
         count(route, self.status, self.started);
         if let Some(path) = self.export_path() {

@@ -143,6 +143,10 @@ impl AppState {
         self.0.leaving.store(true, Relaxed);
     }
 
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.0.leaving.load(Relaxed)
+    }
+
     /// Whether a load balancer seems to be sending requests here on the strength of `/ready`.
     pub fn is_behind_balancer(&self) -> bool {
         self.0.said_ready.lock()[0].is_some_and(|at| at.elapsed() < WATCHED_WITHIN)
@@ -150,7 +154,7 @@ impl AppState {
 
     /// The answer to a load balancer's check.
     pub(crate) fn answer_check(&self) -> Result<(), Failure> {
-        if self.0.leaving.load(Relaxed) {
+        if self.is_leaving() {
             return Err(Failure::unavailable("this node is shutting down"));
         }
         self.0.gate.check_usable()?;

@@ -223,7 +223,8 @@ impl Ingester {
     }
 
     fn check_room(&self, tenant: &Tenant, is_small: bool) -> Result<(), WriteError> {
-        if self.batcher.draining.is_cancelled() {
+        // The events of a node's last answers come after its last exports.
+        if self.batcher.draining.is_cancelled() && *tenant != Tenant::of_audit_trail() {
             Err(WriteError::unavailable("this node is shutting down"))
         } else if self.decoding[usize::from(is_small)].is_behind(tenant) {
             Err(DECODING_IS_BEHIND)

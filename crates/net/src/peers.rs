@@ -41,6 +41,7 @@ pub struct Peers {
     server: Arc<ServerConfig>,
     keys: Arc<NodeKeys>,
     handshakes_max: usize,
+    connections_max: usize,
     /// Zero, which every node accepts, for callers whose messages carry the token themselves.
     place: Arc<AtomicU64>,
 }
@@ -96,6 +97,7 @@ impl Peers {
             server,
             keys,
             handshakes_max: Listening::default().anonymous_max,
+            connections_max: Listening::default().connections_max,
             place: Arc::default(),
         }
     }
@@ -104,6 +106,14 @@ impl Peers {
     pub fn with_handshakes_max(self, handshakes_max: usize) -> Self {
         Self {
             handshakes_max,
+            ..self
+        }
+    }
+
+    /// [`Self::serve`] holds no more descriptors, whether or not their connections have sent anything.
+    pub fn with_descriptors_max(self, descriptors_max: usize) -> Self {
+        Self {
+            connections_max: self.connections_max.min(descriptors_max),
             ..self
         }
     }
@@ -138,6 +148,7 @@ impl Peers {
             tls: Some(self.server),
             node_keys: Some(self.keys),
             anonymous_max: self.handshakes_max,
+            connections_max: self.connections_max,
             ..Listening::default()
         };
         listening

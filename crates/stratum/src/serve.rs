@@ -5,6 +5,7 @@ use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duratio
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use futures::FutureExt;
 use stratum_api::{AppState, Parts, Queries, Syslog};
 use stratum_catalog::{Catalog, CatalogError, Level};
 use stratum_compact::Compactor;
@@ -30,14 +31,15 @@ use crate::{
     store_settings, vitals,
 };
 
-// Together these stay under the 30 s that Kubernetes allows by default.
+// A stop stays under the 30 s that Kubernetes allows by default.
 const FLUSH_TIME_MAX: Duration = Duration::from_secs(15);
 /// Of that time, how long a node goes on serving once its `/ready` fails. HAProxy takes 6 s to notice,
 /// and what it answers for a node that has gone is nothing that every SDK retries.
 const NOTICE_TIME: Duration = Duration::from_secs(8);
 /// Of that time too, how long syslog that has arrived may take to be stored.
 const SYSLOG_TIME_MAX: Duration = Duration::from_secs(12);
-const AUDIT_TIME_MAX: Duration = Duration::from_secs(2);
+/// From the signal. It leaves the last events at least 3 s after the last answers.
+const AUDIT_END: Duration = Duration::from_secs(23);
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_ANSWERS_TIME_MAX: Duration = Duration::from_secs(5);
 /// A slow read from the bucket stays under it, and a query that meets a paused node is late by no
@@ -131,11 +133,6 @@ impl Server {
             .unwrap_or(peer.local_addr()?.to_string());
         let audit = (flags.audit || flags.oidc_issuer.is_some())
             .then(|| stratum_api::AuditWriter::start(node.clone(), host));
-        let flush_audit = async || {
-            if let Some(audit) = &audit {
-                within(AUDIT_TIME_MAX, "the audit trail", audit.flush()).await;
-            }
-        };
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         if !stratum_ui::is_built() {
             tracing::info!("this binary was built without the web UI; `make build` includes it");
@@ -182,26 +179,35 @@ impl Server {
             let time_left = SYSLOG_TIME_MAX.saturating_sub(signalled.elapsed());
             within(time_left, "the last of syslog", syslog).await;
         }
-        flush_audit().await;
         if let Some(ingester) = &running.ingester {
             let time_left = FLUSH_TIME_MAX.saturating_sub(signalled.elapsed());
             within(time_left, "the last flushes", ingester.drain()).await;
         }
         closing.cancel();
+        let last_answers =
+            within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()).shared();
+        if let Some(audit) = &audit {
+            last_answers.clone().await;
+            let trail = async {
+                audit.close().await;
+                audit.until_peers_have_closed(&running.catalog).await;
+            };
+            let time_left = AUDIT_END.saturating_sub(signalled.elapsed());
+            within(time_left, "the audit trail", trail).await;
+        }
         tokio::join!(
             within(
                 HANDOVER_TIME_MAX,
                 "the catalog's handover",
                 running.catalog.shutdown()
             ),
-            within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()),
             within(
                 HANDOVER_TIME_MAX,
                 "the states of alerts",
                 futures::future::OptionFuture::from(running.alerts)
             ),
+            last_answers,
         );
-        flush_audit().await;
         Ok(())
     }
 
@@ -275,7 +281,10 @@ impl Server {
         }
         // Until the process ends, since a leader that is leaving still has peers to answer.
         let handshakes_max = access::anonymous_connections_max(self.memory_bytes);
-        let peers = catalog.peers().with_handshakes_max(handshakes_max);
+        let peers = catalog
+            .peers()
+            .with_handshakes_max(handshakes_max)
+            .with_descriptors_max(machine::open_files_max() as usize / 8);
         let serve_peers = peers.serve(peer, peer_routes);
         self.background.catalog.spawn(serve_peers);
 

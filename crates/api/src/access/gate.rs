@@ -15,12 +15,12 @@ use stratum_model::Tenant;
 use tokio::time::Instant;
 
 use super::{
-    Principal, browser,
+    Principal, Scopes, Services, browser,
     keys::{Key, KeyHash, Keys, Scope, hash_of},
     limits::{Quota, Usage},
     pending::PendingKeys,
     roles::{self, AccessRole},
-    sign_on::{Session, SignOn},
+    sign_on::{Person, Session, SignOn},
 };
 use crate::failure::Failure;
 
@@ -106,12 +106,12 @@ impl Gate {
         let Mode::Keys(keyed, pending) = &self.mode else {
             return Vec::new();
         };
-        let mut writers = HashSet::clone(&*pending.in_file().await);
+        let mut writers = Arc::unwrap_or_clone(pending.in_file().await.unwrap_or_default());
         writers.extend(keyed.lock().keys.writers());
         Vec::from_iter(writers)
     }
 
-    /// Whether this request may have a key for writing that has yet to reach this node.
+    /// Whether this request may have a key whose right to write has yet to reach this node.
     pub(super) async fn awaits_key(&self, headers: &HeaderMap, catalog: Option<&Catalog>) -> bool {
         let (Mode::Keys(keyed, pending), Ok(secret)) =
             (&self.mode, secret_for(headers, &[Scope::Write]))
@@ -119,24 +119,24 @@ impl Gate {
             return false;
         };
         let key = hash_of(&secret);
-        let is_revoked = {
+        let is_settled = {
             let keyed = keyed.lock();
-            keyed.ever_listed.contains(&key) && keyed.keys.find(&secret).is_none()
+            match keyed.keys.find(&secret) {
+                Some(known) => (headers.get(TENANT)).is_some_and(|it| it != known.tenant.as_str()),
+                None => keyed.ever_listed.contains(&key),
+            }
         };
-        !is_revoked && pending.may_have(&key, catalog).await
+        !is_settled && pending.may_have(&key, catalog).await
     }
 
     /// Those of a person's groups that give them a role. It fails if there is none.
-    pub(super) fn listed_groups(
-        &self,
-        person: &str,
-        mut groups: Vec<String>,
-    ) -> Result<Vec<String>, Failure> {
+    pub(super) fn listed_groups(&self, person: &Person) -> Result<Vec<String>, Failure> {
         let Mode::Keys(keyed, _) = &self.mode else {
             return Ok(Vec::new());
         };
         let keyed = keyed.lock();
-        let roles = keyed.roles_of(person, &groups)?;
+        let roles = keyed.roles_of(person)?;
+        let mut groups = person.groups.clone();
         groups.retain(|group| roles.iter().any(|it| it.name == *group));
         Ok(groups)
     }
@@ -185,7 +185,7 @@ impl Gate {
         }
         browser::check_origin(headers, "a node without keys does not answer")?;
         Ok(Principal {
-            scopes: Scope::ALL.into(),
+            scopes: Scopes::reaching(Scope::ALL, &Services::default()),
             ..Principal::default()
         })
     }
@@ -211,10 +211,14 @@ impl Keyed {
         }
     }
 
-    fn roles_of(&self, person: &str, groups: &[String]) -> Result<Vec<&AccessRole>, Failure> {
-        let roles = Some(self.keys.roles_of(person, groups)).filter(|it| !it.is_empty());
-        let message =
-            || format!("{person} is in no group that this Stratum lets in, or has been revoked");
+    fn roles_of(&self, person: &Person) -> Result<Vec<&AccessRole>, Failure> {
+        let roles = Some(self.keys.roles_of(person)).filter(|it| !it.is_empty());
+        let message = || {
+            format!(
+                "{} is in no group that this Stratum lets in, or has been revoked",
+                person.name
+            )
+        };
         roles.ok_or_else(|| Failure::new(StatusCode::FORBIDDEN, message()))
     }
 
@@ -234,9 +238,14 @@ impl Keyed {
             ));
         }
         let mut principal = match (session, self.keys.find(secret).map(Key::role)) {
-            (Some(Session { name, groups, .. }), _) => {
-                let roles = self.roles_of(&name, &groups)?;
-                roles::principal(format!("user:{name}").into(), &roles, tenant, scopes)
+            (Some(Session { person, .. }), _) => {
+                let roles = self.roles_of(&person)?;
+                roles::principal(
+                    format!("user:{}", person.name).into(),
+                    &roles,
+                    tenant,
+                    scopes,
+                )
             }
             (None, Some(role)) => roles::principal(
                 format!("key:{}", role.name).into(),
@@ -250,7 +259,7 @@ impl Keyed {
                 ));
             }
         };
-        if !principal.scopes.is_empty() {
+        if principal.require(scopes).is_ok() {
             principal.quota = Quota {
                 limits: self.keys.limits(&principal.tenant),
                 usage: self

@@ -15,7 +15,7 @@ use http_body_util::BodyExt;
 use stratum_net::{authenticate, discard};
 
 use super::{
-    Principal,
+    Principal, Scopes,
     keys::Scope,
     limits::RunningQuery,
     person::person_of,
@@ -27,7 +27,7 @@ use crate::{
     body::{EXPORT_TIME_MAX, REQUEST_TIME_MAX},
     failure::Failure,
     forwarding::Forwarded,
-    outcome,
+    outcome::Audited,
 };
 
 /// Marks a request that may only read and write, unless it has a key.
@@ -37,6 +37,7 @@ pub struct AdminNeedsKey;
 pub async fn check(
     State(node): State<AppState>,
     Extension(policy): Extension<Policy>,
+    Extension(audited): Extension<Audited>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -66,22 +67,27 @@ pub async fn check(
         Ok(principal) => principal,
         Err(failure) => return refuse(&node, policy, failure, request).await,
     };
-    let entry = is_recorded
-        .then(|| node.audit().begin(&principal, policy.kind, &request))
-        .flatten();
-    let admitted = admit(principal, policy.kind, &mut request);
-    if let (Some(entry), Ok(_)) = (&entry, &admitted) {
-        entry.watch(&mut request);
+    let mut entry = None;
+    if is_recorded
+        && let Some(action) = node
+            .audit()
+            .action_of(&principal, policy.kind, request.method())
+    {
+        node.audit().until_room_for(&principal.subject).await;
+        entry = node.audit().begin(action, &principal, &request);
     }
-    let response = match admitted {
+    let admitted = admit(principal, policy.kind, &mut request);
+    if let Some(entry) = entry {
+        if admitted.is_ok() {
+            entry.watch(&mut request);
+        }
+        audited.set(entry);
+    }
+    match admitted {
         Ok(None) => next.run(request).await,
         Ok(Some(query)) => (next.run(request).await).map(|body| hold_while_streaming(body, query)),
         Err(failure) => refuse(&node, policy, failure, request).await,
-    };
-    if let Some(entry) = entry {
-        entry.finish(outcome::status_of(&response)).await;
     }
-    response
 }
 
 fn admit(
@@ -91,7 +97,7 @@ fn admit(
 ) -> Result<Option<RunningQuery>, Failure> {
     principal.require(kind.scopes())?;
     if principal.subject.is_none() && request.extensions().get::<AdminNeedsKey>().is_some() {
-        principal.scopes = [Scope::Read, Scope::Write].into();
+        principal.scopes = Scopes::reaching([Scope::Read, Scope::Write], &principal.services);
         if principal.require(kind.scopes()).is_err() {
             let message = "a node without keys answers this only on the port of --http";
             return Err(Failure::new(StatusCode::FORBIDDEN, message));
@@ -121,13 +127,13 @@ async fn refuse(
 ) -> Response {
     let gate = node.gate();
     if policy.kind == Kind::Write
-        && failure.status == StatusCode::UNAUTHORIZED
+        && [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&failure.status)
         && gate
             .awaits_key(request.headers(), node.catalog().ok())
             .await
     {
         failure = Failure::unavailable(
-            "this key is not in this node's --keys, but may be new and on its way",
+            "this node's --keys does not let this key write, but a change may be on its way",
         );
     }
     let mut response = (policy.refuse)(failure, request.headers());

@@ -11,7 +11,7 @@ use serde::{
 use sha2::{Digest, Sha256};
 use stratum_model::Tenant;
 
-use super::{Services, limits::Limits, roles::AccessRole};
+use super::{Services, limits::Limits, roles::AccessRole, sign_on::Person};
 use crate::audit;
 
 /// None implies another.
@@ -178,15 +178,12 @@ impl Keys {
     }
 
     /// Those that a person has by being in these groups, in the order of the file.
-    pub(super) fn roles_of(&self, person: &str, groups: &[String]) -> Vec<&AccessRole> {
-        let is_revoked = self
-            .revoked_people
-            .iter()
-            .any(|it| it.eq_ignore_ascii_case(person));
+    pub(super) fn roles_of(&self, person: &Person) -> Vec<&AccessRole> {
+        let is_revoked = self.revoked_people.iter().any(|it| person.is_called(it));
         Vec::from_iter(
             self.groups
                 .iter()
-                .filter(|it| !is_revoked && groups.contains(&it.name)),
+                .filter(|it| !is_revoked && person.groups.contains(&it.name)),
         )
     }
 

@@ -36,10 +36,14 @@ async fn me(State(node): State<AppState>, principal: Principal) -> Json<Me> {
         .tenants
         .iter()
         .filter(|it| node.audit().is_on() || **it != audit::tenant());
+    let readable = principal.scopes.reach(Scope::Read);
     Json(Me {
         subject: principal.subject.as_deref().map(str::to_owned),
         tenant: principal.tenant.to_string(),
         tenants: tenants.map(ToString::to_string).collect(),
-        services: principal.services.patterns().map(Vec::from),
+        services: readable
+            .unwrap_or(&principal.services)
+            .patterns()
+            .map(Vec::from),
     })
 }

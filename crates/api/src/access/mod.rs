@@ -4,7 +4,7 @@
 //! and the engine is had only in exchange for one ([`crate::AppState::query_within`]). So a route that
 //! was left outside the guard refuses everyone, and no query can forget a limit to some services.
 
-mod browser;
+pub mod browser;
 mod gate;
 pub mod guard;
 mod keys;
@@ -23,6 +23,6 @@ pub use self::{
     keys::{InvalidKeys, Key, Keys, Scope},
     limits::Quota,
     pending::key_routes,
-    principal::Principal,
+    principal::{Principal, Scopes},
     services::Services,
 };

@@ -19,8 +19,9 @@ pub struct Principal {
     pub tenant: Tenant,
     /// Those that it could have chosen.
     pub tenants: Arc<[Tenant]>,
-    pub scopes: Arc<[Scope]>,
-    /// The engine adds these to every scan. A route that tells of services in any other way must test them itself.
+    pub scopes: Scopes,
+    /// Those that the route's own scopes reach. The engine adds them to every scan. A route that tells of
+    /// services in any other way must test them itself.
     pub services: Services,
     /// Queries are admitted, and memory is shared, fairly among a tenant's people. A client can choose
     /// this, so it decides nothing else.
@@ -28,14 +29,37 @@ pub struct Principal {
     pub quota: Quota,
 }
 
+/// The scopes that someone has in one tenant, each with the services that it reaches.
+#[derive(Clone, Default)]
+pub struct Scopes(Arc<[(Scope, Services)]>);
+
+impl Scopes {
+    /// Each of these reaches the same `services`.
+    pub fn reaching(scopes: impl IntoIterator<Item = Scope>, services: &Services) -> Self {
+        Self::from_iter(scopes.into_iter().map(|it| (it, services.clone())))
+    }
+
+    /// `None` if they lack the scope.
+    pub fn reach(&self, scope: Scope) -> Option<&Services> {
+        self.0.iter().find(|it| it.0 == scope).map(|it| &it.1)
+    }
+}
+
+impl FromIterator<(Scope, Services)> for Scopes {
+    fn from_iter<I: IntoIterator<Item = (Scope, Services)>>(scopes: I) -> Self {
+        Self(scopes.into_iter().collect())
+    }
+}
+
 impl Principal {
+    /// Whether the scope reaches all that this request can see.
     pub fn may(&self, scope: Scope) -> bool {
-        self.scopes.contains(&scope)
+        (self.scopes.reach(scope)).is_some_and(|it| it.covers(&self.services))
     }
 
     /// One of `scopes` is enough.
     pub fn require(&self, scopes: &[Scope]) -> Result<(), Failure> {
-        if scopes.iter().any(|scope| self.may(*scope)) {
+        if scopes.iter().any(|it| self.scopes.reach(*it).is_some()) {
             return Ok(());
         }
         let is_key = self

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde::Deserialize;
 use stratum_model::Tenant;
 
-use super::{Principal, Scope, Services};
+use super::{Principal, Scope, Scopes, Services};
 use crate::audit;
 
 /// As a `[[group]]` states it.
@@ -31,7 +31,7 @@ impl AccessRole {
     }
 }
 
-/// For a route that takes any of the `wanted` scopes. It has no scope if no role grants one of those.
+/// For a route that takes any of the `wanted` scopes.
 /// Without a `tenant` it is that of the first role, so that all routes agree.
 pub fn principal(
     subject: Arc<str>,
@@ -51,13 +51,18 @@ pub fn principal(
     let roles = roles.iter().copied().chain(&auditor);
     let tenants: Arc<[_]> = roles.clone().map(|it| it.tenant.clone()).unique().collect();
     let tenant = tenant.or(tenants.first().cloned()).unwrap_or_default();
-    let fitting =
-        roles.filter(|role| role.tenant == tenant && wanted.iter().any(|it| role.grants(*it)));
-    let is_granted = |scope: &Scope| fitting.clone().any(|role| role.grants(*scope));
+    let with_reach = |scope| {
+        let granting = roles
+            .clone()
+            .filter(|it| it.tenant == tenant && it.grants(scope));
+        granting.clone().next()?;
+        Some((scope, Services::union(granting.map(|it| &it.services))))
+    };
+    let scopes = Scopes::from_iter(Scope::ALL.into_iter().filter_map(with_reach));
     Principal {
         subject: Some(subject),
-        scopes: Scope::ALL.into_iter().filter(is_granted).collect(),
-        services: Services::union(fitting.map(|it| &it.services)),
+        services: Services::union(wanted.iter().filter_map(|it| scopes.reach(*it))),
+        scopes,
         tenant,
         tenants,
         ..Principal::default()

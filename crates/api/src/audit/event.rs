@@ -43,7 +43,7 @@ pub struct Event {
     began: Instant,
     took: Duration,
     action: &'static str,
-    subject: Option<Arc<str>>,
+    pub subject: Option<Arc<str>>,
     client: Option<IpAddr>,
     request: Option<(Tenant, Method, MatchedPath)>,
     pub status: u16,
@@ -126,17 +126,16 @@ impl Event {
         2 * size_of::<Self>() + self.name.len() + self.asked.len()
     }
 
-    /// `now` is the cluster's time.
-    pub fn to_log(&self, now: Nanos, redactor: &mut Redactor) -> LogRecord {
-        let time = now - nanos(self.began.elapsed());
+    /// `now` is the cluster's time, with the moment at which it was read.
+    pub fn to_log(&self, now: (Nanos, Instant), redactor: &mut Redactor) -> LogRecord {
+        let time = now.0 - nanos(now.1 - self.began) + nanos(self.began - now.1);
         let subject = self.subject.as_deref().unwrap_or("anonymous");
         let route = self
             .request
             .as_ref()
             .map(|(_, method, route)| format!("{method} {}", route.as_str()));
-        // What has been saved under a name has that name in the bucket anyway.
         let name = match self.is_a_change() && self.status < 300 {
-            true => self.name.clone(),
+            true => redactor.redact_title(&self.name),
             false => redactor.redact(&self.name),
         };
         let asked = redactor.redact(&self.asked);

@@ -1,17 +1,20 @@
 //! The audit trail: who asked what, and who changed what. journal/audit-trail.md has the reasons.
 //!
 //! 1. The guard begins an [`Entry`] for each query, change and refusal of someone who is known.
-//! 2. When that ends, however it does, its event joins a queue in memory.
+//!    It first waits until their earlier events leave room for it.
+//! 2. When that ends, however it does, `outcome` gives it its status, and its event joins the `queue`.
 //! 3. The `writer` stores the queue every few seconds, as logs of a tenant that only administrators read.
 //!    The answer to a change waits for that.
 //!
 //! Invariant: no text that a client chose is stored unless it has passed through `redact`.
 
 mod event;
+mod queue;
 mod redact;
 mod writer;
 
 use std::{
+    collections::HashMap,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -33,11 +36,11 @@ use serde_json::json;
 use stratum_model::Tenant;
 use tokio::{
     sync::{Notify, oneshot},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 pub use self::writer::{AuditWriter, audit_routes};
-use self::{event::Event, redact::Redactor};
+use self::{event::Event, queue::Queue, redact::Redactor};
 use crate::{
     AppState,
     access::{
@@ -47,14 +50,12 @@ use crate::{
     body::read_json,
     failure::Failure,
     openapi::DescribedRouter,
+    outcome::HUNG_UP,
 };
 
-/// Three minutes of 100 queries a second. Beyond it, the events of queries are dropped and counted.
-const QUEUE_BYTES_MAX: usize = 8 << 20;
-/// Changes have this much more, so that a flood of queries hides none.
-const RESERVE_BYTES: usize = 1 << 20;
-/// A queue of this size is stored at once.
-const BATCH_BYTES: usize = 1 << 20;
+/// If the writer has not been heard from for this long, nothing can be stored. Requests then no longer wait
+/// for room, and events that do not fit are dropped and counted.
+const OUTAGE_AFTER: Duration = Duration::from_secs(10);
 /// After this a change is answered all the same: it has been made, and may be what ends an outage.
 const CHANGE_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -66,17 +67,29 @@ pub fn tenant() -> Tenant {
 /// A node's events that have yet to be stored.
 #[derive(Default)]
 pub struct Trail {
+    /// Until the last events of a node that is stopping have been stored.
+    needs_ingester: AtomicBool,
     is_on: AtomicBool,
-    queue: Mutex<Queue>,
+    state: Mutex<Unstored>,
     is_urgent: Notify,
 }
 
 #[derive(Default)]
-struct Queue {
-    events: Vec<Event>,
-    bytes: usize,
-    /// Dropped once the events are stored.
+struct Unstored {
+    /// By the numbers of their entries.
+    under_way: HashMap<u64, UnderWay>,
+    entries: u64,
+    queue: Queue,
+    /// Dropped once the queue's events are stored.
     waiting: Vec<oneshot::Sender<()>>,
+    /// When the writer last had nothing in hand that it had yet to store.
+    caught_up_at: Option<Instant>,
+}
+
+struct UnderWay {
+    event: Event,
+    body: Arc<Mutex<Vec<u8>>>,
+    asked: Asked,
 }
 
 /// Among a request's extensions, for a handler whose protocol the trail cannot read. It takes what was asked.
@@ -86,9 +99,13 @@ pub struct Asked(pub Arc<OnceLock<String>>);
 /// A request that is under way. It is recorded when this is dropped, so hanging up hides nothing.
 pub struct Entry {
     trail: Arc<Trail>,
-    event: Option<Event>,
-    body: Arc<Mutex<Vec<u8>>>,
-    asked: Asked,
+    number: u64,
+}
+
+impl Unstored {
+    fn is_in_outage(&self) -> bool {
+        (self.caught_up_at).is_none_or(|it| it.elapsed() >= OUTAGE_AFTER)
+    }
 }
 
 impl Trail {
@@ -96,23 +113,29 @@ impl Trail {
         self.is_on.load(Relaxed)
     }
 
-    /// `None` for a write of records, which are their own trail.
-    pub fn begin(
-        self: &Arc<Self>,
+    /// `None` if such a request is not recorded, as for a write of records, which are their own trail.
+    pub fn action_of(
+        &self,
         principal: &Principal,
         kind: Kind,
-        request: &Request,
-    ) -> Option<Entry> {
+        method: &Method,
+    ) -> Option<&'static str> {
         let action = match kind {
             _ if !self.is_on() => return None,
             Kind::Public | Kind::Write => return None,
             Kind::Query(_) => event::QUERY,
-            Kind::Control(_) if request.method().is_safe() => event::LOOK,
+            Kind::Control(_) if method.is_safe() => event::LOOK,
             Kind::Control(_) => event::CHANGE,
         };
-        if action == event::LOOK && principal.require(kind.scopes()).is_ok() {
-            return None;
-        }
+        (action != event::LOOK || principal.require(kind.scopes()).is_err()).then_some(action)
+    }
+
+    pub fn begin(
+        self: &Arc<Self>,
+        action: &'static str,
+        principal: &Principal,
+        request: &Request,
+    ) -> Option<Entry> {
         let route = request.extensions().get::<MatchedPath>()?.clone();
         let mut event = Event::new(action, principal.subject.clone(), request.extensions());
         event.set_request(
@@ -121,12 +144,22 @@ impl Trail {
             route,
             request.uri(),
         );
-        Some(Entry {
-            trail: self.clone(),
-            event: Some(event),
-            body: Arc::default(),
-            asked: Asked::default(),
-        })
+        let (body, asked) = Default::default();
+        let mut state = self.state.lock();
+        state.entries += 1;
+        let (trail, number) = (self.clone(), state.entries);
+        state
+            .under_way
+            .insert(number, UnderWay { event, body, asked });
+        Some(Entry { trail, number })
+    }
+
+    /// Holds back whoever makes events faster than they are stored, so that none need be dropped.
+    pub async fn until_room_for(&self, subject: &Option<Arc<str>>) {
+        let must_wait = |it: &Unstored| !it.queue.has_room_for(subject) && !it.is_in_outage();
+        while must_wait(&self.state.lock()) {
+            timeout(OUTAGE_AFTER / 10, self.flush()).await.ok();
+        }
     }
 
     /// For a person whom the provider has vouched for.
@@ -147,19 +180,35 @@ impl Trail {
     }
 
     fn push(&self, event: Event) {
-        let (mut queue, bytes) = (self.queue.lock(), event.bytes());
-        let reserve = if event.is_a_change() {
-            RESERVE_BYTES
-        } else {
-            0
-        };
-        if queue.bytes + bytes > QUEUE_BYTES_MAX + reserve {
-            return writer::count("dropped", 1);
+        let mut state = self.state.lock();
+        state.queue.push(event);
+        if state.is_in_outage() {
+            writer::count("dropped", state.queue.shed());
         }
-        queue.bytes += bytes;
-        queue.events.push(event);
-        if queue.bytes >= BATCH_BYTES {
+        if state.queue.is_due() {
             self.is_urgent.notify_one();
+        }
+    }
+
+    /// Returns whether it was a change. Only the first call for an entry counts.
+    fn end(&self, entry: u64, status: u16) -> bool {
+        let Some(mut request) = self.state.lock().under_way.remove(&entry) else {
+            return false;
+        };
+        request.event.status = status;
+        request
+            .event
+            .end(&request.body.lock(), request.asked.0.get());
+        let is_a_change = request.event.is_a_change();
+        self.push(request.event);
+        is_a_change
+    }
+
+    /// For a node that is about to exit, and so to cut off the requests that are still under way.
+    fn end_all(&self) {
+        let entries = Vec::from_iter(self.state.lock().under_way.keys().copied());
+        for entry in entries {
+            self.end(entry, StatusCode::SERVICE_UNAVAILABLE.as_u16());
         }
     }
 
@@ -167,9 +216,9 @@ impl Trail {
     async fn flush(&self) {
         let (waiting, stored) = oneshot::channel();
         {
-            let mut queue = self.queue.lock();
-            queue.waiting.retain(|it| !it.is_closed());
-            queue.waiting.push(waiting);
+            let mut state = self.state.lock();
+            state.waiting.retain(|it| !it.is_closed());
+            state.waiting.push(waiting);
         }
         self.is_urgent.notify_one();
         stored.await.ok();
@@ -179,8 +228,12 @@ impl Trail {
 impl Entry {
     /// Only for a request that a handler will read, within its bounds. The body of any other may have no end.
     pub fn watch(&self, request: &mut Request) {
-        request.extensions_mut().insert(self.asked.clone());
-        let copy = self.body.clone();
+        let state = self.trail.state.lock();
+        let Some(own) = state.under_way.get(&self.number) else {
+            return;
+        };
+        request.extensions_mut().insert(own.asked.clone());
+        let copy = own.body.clone();
         let copying = std::mem::take(request.body_mut()).map_frame(move |frame| {
             copy.lock()
                 .extend_from_slice(frame.data_ref().map_or(&[], |it| it));
@@ -189,25 +242,20 @@ impl Entry {
         *request.body_mut() = Body::new(copying);
     }
 
-    pub async fn finish(mut self, status: u16) {
-        let trail = self.trail.clone();
-        let is_a_change = self.event.as_mut().is_some_and(|event| {
-            event.status = status;
-            event.is_a_change()
-        });
-        drop(self);
-        if is_a_change {
-            timeout(CHANGE_WAIT_MAX, trail.flush()).await.ok();
+    /// Records it at once. For a change, the future waits until that has been stored.
+    pub fn finish(self, status: u16) -> impl Future<Output = ()> {
+        let is_a_change = self.trail.end(self.number, status);
+        async move {
+            if is_a_change {
+                timeout(CHANGE_WAIT_MAX, self.trail.flush()).await.ok();
+            }
         }
     }
 }
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        if let Some(mut event) = self.event.take() {
-            event.end(&self.body.lock(), self.asked.0.get());
-            self.trail.push(event);
-        }
+        self.trail.end(self.number, HUNG_UP);
     }
 }
 

@@ -1,11 +1,17 @@
 //! Stores a node's events, as one export of OTLP every few seconds. A node that does not ingest sends
 //! it to one that does. It is sent until it is acknowledged, under one idempotency key.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use axum::{Extension, Router, body::Body, extract::Request, routing::post};
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::{Request, State},
+    routing::post,
+};
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use futures::future::join_all;
+use http::{StatusCode, header::CONTENT_TYPE};
 use opentelemetry_proto::tonic::{
     common::v1::any_value::Value::StringValue,
     logs::v1::{LogsData, ResourceLogs, ScopeLogs},
@@ -13,8 +19,9 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use rand::seq::IteratorRandom;
+use stratum_catalog::{Catalog, NodeInfo};
 use stratum_model::{Nanos, Signal};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tower::ServiceExt;
 
@@ -25,6 +32,7 @@ use super::{
 use crate::{AppState, access::Principal, otlp};
 
 const PATH: &str = "/peer/audit/v1";
+const CLOSING_PATH: &str = "/peer/audit/closing/v1";
 /// A node that is killed loses the events of the queries of this long. Each batch costs a file.
 const PERIOD: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -39,17 +47,39 @@ pub struct AuditWriter {
 impl AuditWriter {
     /// `host` is what its events call this node.
     pub fn start(node: AppState, host: String) -> Self {
-        node.audit()
-            .is_on
-            .store(true, std::sync::atomic::Ordering::Relaxed);
+        let trail = node.audit();
+        trail.is_on.store(true, Relaxed);
+        trail.needs_ingester.store(true, Relaxed);
+        trail.state.lock().caught_up_at = Some(Instant::now());
         count("dropped", 0);
         let _task = AbortOnDropHandle::new(tokio::spawn(write(node.clone(), host)));
         Self { node, _task }
     }
 
-    /// Waits until all events so far are stored.
-    pub async fn flush(&self) {
-        self.node.audit().flush().await;
+    /// For a node that has given its last answers. Waits until all their events are stored.
+    pub async fn close(&self) {
+        let trail = self.node.audit();
+        trail.end_all();
+        trail.flush().await;
+        trail.needs_ingester.store(false, Relaxed);
+    }
+
+    /// Waits for the peers that are stopping too, since they may need this node to store their last events.
+    pub async fn until_peers_have_closed(&self, catalog: &Catalog) {
+        let until_closed = async |peer: NodeInfo| {
+            let ask = || {
+                catalog
+                    .peers()
+                    .post(&peer.address, CLOSING_PATH)
+                    .timeout(RETRY_PAUSE)
+                    .send()
+            };
+            while (ask().await).is_ok_and(|it| it.status() == StatusCode::ACCEPTED) {
+                sleep(RETRY_PAUSE / 20).await;
+            }
+        };
+        let peers = catalog.nodes().await.unwrap_or_default();
+        join_all(peers.into_iter().map(until_closed)).await;
     }
 }
 
@@ -60,7 +90,18 @@ pub fn audit_routes(node: AppState) -> Router {
         ..Principal::default()
     };
     let export = post(otlp::http::handle).layer((Extension(Signal::Logs), Extension(principal)));
-    Router::new().route(PATH, export).with_state(node)
+    Router::new()
+        .route(PATH, export)
+        .route(CLOSING_PATH, post(closing))
+        .with_state(node)
+}
+
+/// A 202 while the node is stopping, and has yet to store its last events.
+async fn closing(State(node): State<AppState>) -> StatusCode {
+    match node.is_leaving() && node.audit().needs_ingester.load(Relaxed) {
+        true => StatusCode::ACCEPTED,
+        false => StatusCode::OK,
+    }
 }
 
 pub(super) fn count(outcome: &'static str, events: usize) {
@@ -75,17 +116,17 @@ async fn write(node: AppState, host: String) {
         let Some(clock) = node.catalog().ok().and_then(|it| it.clock().ok()) else {
             continue;
         };
-        let super::Queue {
-            events,
-            waiting: _waiting,
-            ..
-        } = std::mem::take(&mut *trail.queue.lock());
+        let now = (clock.now, Instant::now());
+        let (events, _waiting) = {
+            let mut state = trail.state.lock();
+            state.caught_up_at = Some(Instant::now());
+            (state.queue.take(), std::mem::take(&mut state.waiting))
+        };
         if events.is_empty() {
             continue;
         }
         let (length, redactor, host) = (events.len(), Redactor::of(&node), host.clone());
-        let encoding =
-            tokio::task::spawn_blocking(move || encode(&events, redactor, host, clock.now));
+        let encoding = tokio::task::spawn_blocking(move || encode(&events, redactor, host, now));
         let Ok(export) = encoding.await else {
             count("dropped", length);
             continue;
@@ -102,7 +143,7 @@ async fn write(node: AppState, host: String) {
     }
 }
 
-fn encode(events: &[Event], mut redactor: Redactor, host: String, now: Nanos) -> Bytes {
+fn encode(events: &[Event], mut redactor: Redactor, host: String, now: (Nanos, Instant)) -> Bytes {
     let attributes = [("service.name", "audit".to_owned()), ("host.name", host)];
     let resource = Resource {
         attributes: attributes

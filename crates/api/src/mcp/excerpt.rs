@@ -4,11 +4,12 @@
 
 use std::{collections::BTreeMap, fmt};
 
+use itertools::Itertools;
 use serde::{
-    Deserializer,
+    Deserializer, Serialize, Serializer,
     de::{IgnoredAny, SeqAccess, Visitor},
 };
-use serde_json::{Map, Value, value::RawValue};
+use serde_json::{Value, value::RawValue};
 
 /// About 6,000 tokens.
 const LIST_BYTES_MAX: usize = 20_000;
@@ -38,12 +39,14 @@ pub fn excerpt(answer: &[u8], list: &str) -> serde_json::Result<String> {
     let answer: BTreeMap<&str, &RawValue> = serde_json::from_slice(answer)?;
     let json_of = |name: &str| answer.get(name).map_or("null", |it| it.get());
     let says_something = |name: &&str| !["null", "false"].contains(&json_of(name));
-    let mut told = Map::new();
+    let mut told = Vec::new();
     for name in KEPT.into_iter().filter(says_something) {
-        let mut value: Value = serde_json::from_str(json_of(name))?;
-        shorten(&mut value);
+        let value: Value = serde_json::from_str(json_of(name))?;
         if !(value.as_array()).is_some_and(|all| all.iter().all(Value::is_null)) {
-            told.insert(name.to_owned(), value);
+            told.push((
+                name.to_owned(),
+                Exact::shortened(answer[name], value, &mut false)?,
+            ));
         }
     }
     let first =
@@ -61,22 +64,23 @@ pub fn excerpt(answer: &[u8], list: &str) -> serde_json::Result<String> {
     ];
     let cuts = Vec::from_iter(cuts.into_iter().flatten());
     if !cuts.is_empty() {
-        told.insert("cut".to_owned(), cuts.join(" ").into());
+        told.push(("cut".to_owned(), Exact::Text(cuts.join(" "))));
     }
-    told.insert(list.to_owned(), first.items.into());
-    let told = Some(serde_json::to_string(&told)?).filter(|it| it.len() <= 2 * LIST_BYTES_MAX);
+    told.push((list.to_owned(), Exact::List(first.items)));
+    let told = Some(serde_json::to_string(&Exact::Object(told))?)
+        .filter(|it| it.len() <= 2 * LIST_BYTES_MAX);
     told.ok_or_else(|| serde::de::Error::custom("the answer has too many columns"))
 }
 
 /// The start of a list. The rest is only counted, since as a tree it could take gigabytes.
 #[derive(Default)]
-struct First {
-    items: Vec<Value>,
+struct First<'a> {
+    items: Vec<Exact<'a>>,
     left_out: usize,
     is_shortened: bool,
 }
 
-impl<'de> Visitor<'de> for First {
+impl<'de> Visitor<'de> for First<'de> {
     type Value = Self;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -88,10 +92,10 @@ impl<'de> Visitor<'de> for First {
         const ITEM_BYTES_MAX: usize = 2 << 20;
         let mut bytes = 0;
         while let Some(json) = list.next_element::<&RawValue>()? {
-            let json = Some(json.get()).filter(|it| it.len() <= ITEM_BYTES_MAX);
-            let mut item = json.and_then(|it| serde_json::from_str::<Value>(it).ok());
-            let is_shortened = item.as_mut().is_some_and(shorten);
-            bytes += item.as_ref().map_or(0, |it| it.to_string().len() + 1);
+            let text = Some(json.get()).filter(|it| it.len() <= ITEM_BYTES_MAX);
+            let (shape, mut is_shortened) = (text.and_then(|it| it.parse().ok()), false);
+            let item = shape.and_then(|it| Exact::shortened(json, it, &mut is_shortened).ok());
+            bytes += serde_json::to_string(&item).map_or(0, |it| it.len() + 1);
             let Some(item) = item.filter(|_| bytes <= LIST_BYTES_MAX) else {
                 self.left_out = 1;
                 while list.next_element::<IgnoredAny>()?.is_some() {
@@ -106,22 +110,52 @@ impl<'de> Visitor<'de> for First {
     }
 }
 
-/// Drops an object's nulls too. Returns whether a text was cut.
-fn shorten(value: &mut Value) -> bool {
-    match value {
-        Value::String(text) if text.len() > TEXT_BYTES_MAX => {
-            text.truncate(text.floor_char_boundary(TEXT_BYTES_MAX));
-            text.push('…');
-            true
-        }
-        Value::Array(items) => items.iter_mut().fold(false, |any, it| shorten(it) | any),
-        Value::Object(members) => {
-            members.retain(|_, it| !it.is_null());
-            members
-                .values_mut()
-                .fold(false, |any, it| shorten(it) | any)
-        }
-        _ => false,
+/// JSON whose numbers are kept as their text. A [`Value`] would round them to a float's digits.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Exact<'a> {
+    Text(String),
+    List(Vec<Self>),
+    #[serde(serialize_with = "as_map")]
+    Object(Vec<(String, Self)>),
+    Other(&'a RawValue),
+}
+
+fn as_map<S: Serializer>(members: &[(String, Exact)], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_map(members.iter().map(|(name, value)| (name, value)))
+}
+
+impl<'a> Exact<'a> {
+    /// Cuts long texts, and drops an object's nulls. `shape` is the same JSON, parsed.
+    fn shortened(json: &'a RawValue, shape: Value, is_cut: &mut bool) -> serde_json::Result<Self> {
+        Ok(match shape {
+            Value::String(text) if text.len() > TEXT_BYTES_MAX => {
+                *is_cut = true;
+                Self::Text(format!(
+                    "{}…",
+                    &text[..text.floor_char_boundary(TEXT_BYTES_MAX)]
+                ))
+            }
+            Value::Array(shapes) => {
+                let items = serde_json::from_str::<Vec<_>>(json.get())?
+                    .into_iter()
+                    .zip(shapes);
+                Self::List(
+                    items
+                        .map(|it| Self::shortened(it.0, it.1, is_cut))
+                        .try_collect()?,
+                )
+            }
+            Value::Object(shapes) => {
+                let members: BTreeMap<String, &RawValue> = serde_json::from_str(json.get())?;
+                let kept = shapes.into_iter().filter(|it| !it.1.is_null());
+                let shortened = |(name, shape)| {
+                    Self::shortened(members[&name], shape, is_cut).map(|it| (name, it))
+                };
+                Self::Object(kept.map(shortened).try_collect()?)
+            }
+            _ => Self::Other(json),
+        })
     }
 }
 
@@ -135,6 +169,13 @@ mod tests {
         let text = excerpt(answer.to_string().as_bytes(), "rows").unwrap();
         assert!(text.len() < LIST_BYTES_MAX + 500);
         text.parse().unwrap()
+    }
+
+    #[test]
+    fn numbers_keep_every_digit() {
+        let answer =
+            r#"{"total":89014103211118510721,"rows":[[1234567890123456.78,{"b":1.10,"a":[2]}]]}"#;
+        assert_eq!(excerpt(answer.as_bytes(), "rows").unwrap(), answer);
     }
 
     #[test]

@@ -11,13 +11,13 @@ mod trace_tree;
 use std::sync::Arc;
 
 use axum::{
-    body::Body,
+    body::{Body, Bytes},
     extract::{Request, State},
     response::{IntoResponse, Response},
 };
 use http::{
-    HeaderValue, Method,
-    header::{ACCEPT, HOST},
+    HeaderValue, Method, StatusCode,
+    header::{ACCEPT, CONTENT_TYPE, HOST},
 };
 use rmcp::transport::streamable_http_server::{
     StreamableHttpServerConfig, StreamableHttpService, session::never::NeverSessionManager,
@@ -29,6 +29,7 @@ use crate::{
     AppState,
     access::{
         Principal,
+        browser::check_origin,
         policy::{Delivery, Kind, Policy},
     },
     body::{parse_json, read_bytes},
@@ -37,6 +38,9 @@ use crate::{
 };
 
 type Message = Map<String, Value>;
+
+/// They are answered in turn, in one place among the tenant's concurrent queries.
+const BATCH_MESSAGES_MAX: usize = 32;
 
 /// Adds the one.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
@@ -56,7 +60,7 @@ async fn call(
     let (mut head, body) = request.into_parts();
     // Held to the same limits as any query's body.
     let body = read_bytes(body).await?;
-    parse_json::<Message>(&body)?;
+    check_origin(&head.headers, "MCP does not answer")?;
     // `rmcp` demands both headers. The guard has judged the host, and every reply is plain JSON.
     let either = HeaderValue::from_static("application/json, text/event-stream");
     head.headers.insert(ACCEPT, either);
@@ -73,6 +77,34 @@ async fn call(
     };
     let sessions = Arc::new(NeverSessionManager::default());
     let server = StreamableHttpService::new(move || Ok(tools.clone()), sessions, config);
-    let request = Request::from_parts(head, Body::from(body));
-    Ok(server.handle(request).await.into_response())
+    let answer =
+        |message: Bytes| server.handle(Request::from_parts(head.clone(), Body::from(message)));
+    if !body.trim_ascii_start().starts_with(b"[") {
+        parse_json::<Message>(&body)?;
+        return Ok(answer(body).await.into_response());
+    }
+
+    // The revision 2025-03-26 lets a client send several messages as one batch.
+    let batch: Vec<Message> = parse_json(&body)?;
+    if !(1..=BATCH_MESSAGES_MAX).contains(&batch.len()) {
+        return Err(Failure::invalid(format!(
+            "a batch has 1 to {BATCH_MESSAGES_MAX} messages"
+        )));
+    }
+    let mut answers = Vec::new();
+    for message in batch {
+        let reply = answer(Value::Object(message).to_string().into())
+            .await
+            .into_response();
+        match reply.status() {
+            StatusCode::OK => answers.push(read_bytes(reply.into_body()).await?),
+            StatusCode::ACCEPTED => {}
+            _ => return Ok(reply),
+        }
+    }
+    if answers.is_empty() {
+        return Ok(StatusCode::ACCEPTED.into_response());
+    }
+    let list = [b"[", &answers.join(&b',')[..], b"]"].concat();
+    Ok(([(CONTENT_TYPE, "application/json")], list).into_response())
 }

@@ -8,6 +8,7 @@
 //! Nodes keep nothing of a session, unless it is ended early (`sign_outs`). The seal's key is derived from
 //! the client's secret, which is not in the bucket, and the cluster's, which the provider does not have.
 
+mod claims;
 mod provider;
 mod routes;
 mod seal;
@@ -22,7 +23,10 @@ use http::{HeaderMap, StatusCode, header::COOKIE};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-pub use self::routes::{LOGIN_PATH, routes};
+pub use self::{
+    claims::Person,
+    routes::{LOGIN_PATH, routes},
+};
 use self::{
     provider::Provider,
     seal::{Seal, Sealed, Seconds},
@@ -54,13 +58,13 @@ pub struct SignOn {
     opened: OnceLock<(Seal, Arc<SignOuts>)>,
 }
 
-/// Someone whom the provider has vouched for.
+/// One sign-in.
 #[derive(Serialize, Deserialize)]
 pub struct Session {
     id: u64,
-    pub name: String,
-    /// Only those that the file of keys listed then, since a cookie is small.
-    pub groups: Vec<String>,
+    /// With only the groups that the file of keys listed then, since a cookie is small.
+    #[serde(flatten)]
+    pub person: Person,
 }
 
 impl Sealed for Session {

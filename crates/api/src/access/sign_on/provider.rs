@@ -10,7 +10,7 @@ use openidconnect::{
     AdditionalClaims, AsyncHttpClient, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
     EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce,
     OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, Scope, TokenResponse,
-    UserInfoClaims,
+    UserInfoClaims, UserInfoError,
     core::{CoreAuthenticationFlow, CoreClient, CoreGenderClaim, CoreProviderMetadata},
 };
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,11 @@ use serde_json::{Map, Value};
 use tokio::{sync::Mutex, time::Instant};
 use url::{Host, Url};
 
-use super::SignOnConfig;
+use super::{Person, SignOnConfig, claims::Claims};
 use crate::failure::Failure;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
-/// Anyone can begin to sign in, and must not be able to flood the provider. Its new signing keys wait no longer.
+/// Anyone can begin to sign in, and must not be able to flood the provider.
 const DISCOVERY_LIFETIME: Duration = Duration::from_secs(10);
 
 type Client = CoreClient<
@@ -89,7 +89,10 @@ impl Provider {
 
     /// Where to send a browser that is to come back to `callback`.
     pub async fn begin(&self, callback: Url) -> Result<(Url, Challenge), Failure> {
-        let (metadata, callback) = (self.discover().await?, RedirectUrl::from_url(callback));
+        let (metadata, callback) = (
+            self.discover(DISCOVERY_LIFETIME).await?,
+            RedirectUrl::from_url(callback),
+        );
         // Some refuse a scope that they do not know, and give groups without one.
         let offered = metadata.scopes_supported().into_iter().flatten();
         let scopes: Vec<Scope> = offered
@@ -117,13 +120,12 @@ impl Provider {
         ))
     }
 
-    /// The name and the groups of whoever was given this `code`.
-    pub async fn finish(
-        &self,
-        code: String,
-        challenge: Challenge,
-    ) -> Result<(String, Vec<String>), Failure> {
-        let client = self.client(self.discover().await?, challenge.callback);
+    /// Whoever was given this `code`.
+    pub async fn finish(&self, code: String, challenge: Challenge) -> Result<Person, Failure> {
+        let client = self.client(
+            self.discover(DISCOVERY_LIFETIME).await?,
+            challenge.callback.clone(),
+        );
         let exchange = client
             .exchange_code(AuthorizationCode::new(code))
             .map_err(refused)?;
@@ -131,45 +133,49 @@ impl Provider {
         let tokens = exchange.request_async(&self.http).await.map_err(refused)?;
         let no_token = || Failure::new(StatusCode::UNAUTHORIZED, "the provider gave no ID token");
         let token = tokens.id_token().ok_or_else(no_token)?;
+        // It may have just changed its signing key. Only a code that it has accepted gets this far.
+        let client = self.client(self.discover(Duration::ZERO).await?, challenge.callback);
         let verified = token
             .claims(&client.id_token_verifier(), &challenge.nonce)
             .map_err(refused)?;
-
-        let mut email = (verified.email().cloned(), verified.email_verified());
-        let mut groups =
-            payload_of(&token.to_string()).and_then(|mut it| it.remove(&self.groups_claim));
-        // The standard leaves all but the subject to this endpoint.
         let subject = verified.subject();
-        if groups.is_none()
+        let mut claims = Claims {
+            email: verified.email().map(|it| it.to_string()),
+            is_email_verified: verified.email_verified(),
+            groups: payload_of(&token.to_string()).and_then(|it| self.groups_in(&it)),
+        };
+
+        // The standard leaves all but the subject to this endpoint.
+        if !claims.is_complete()
             && let Ok(request) =
                 client.user_info(tokens.access_token().clone(), Some(subject.clone()))
         {
-            let info: UserInfoClaims<OtherClaims, CoreGenderClaim> =
-                request.request_async(&self.http).await.map_err(refused)?;
-            groups = info
-                .additional_claims()
-                .all
-                .get(&self.groups_claim)
-                .cloned();
-            if email.0.is_none() {
-                email = (info.email().cloned(), info.email_verified());
+            let info: Result<UserInfoClaims<OtherClaims, CoreGenderClaim>, _> =
+                request.request_async(&self.http).await;
+            match info {
+                Ok(info) => claims.add(Claims {
+                    email: info.email().map(|it| it.to_string()),
+                    is_email_verified: info.email_verified(),
+                    groups: self.groups_in(&info.additional_claims().all),
+                }),
+                // It tells this client no more than the token does.
+                Err(UserInfoError::Response(
+                    StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN,
+                    ..,
+                )) if claims.groups.is_some() => {}
+                Err(error) => return Err(refused(error)),
             }
         }
-        let name = match email {
-            (Some(address), None | Some(true)) => address.to_string(),
-            _ => subject.to_string(),
+        Ok(claims.into_person(subject.to_string()))
+    }
+
+    fn groups_in(&self, claims: &Map<String, Value>) -> Option<Vec<String>> {
+        let groups = match claims.get(&self.groups_claim)? {
+            Value::Null => return None,
+            Value::Array(all) => &all[..],
+            one => std::slice::from_ref(one),
         };
-        let groups = match groups {
-            Some(Value::Array(all)) => all,
-            one => Vec::from_iter(one),
-        };
-        Ok((
-            name,
-            groups
-                .iter()
-                .filter_map(|it| Some(it.as_str()?.to_owned()))
-                .collect(),
-        ))
+        Some(groups.iter().filter_map(Value::as_str).map_into().collect())
     }
 
     fn client(&self, metadata: CoreProviderMetadata, callback: RedirectUrl) -> Client {
@@ -177,12 +183,9 @@ impl Provider {
         CoreClient::from_provider_metadata(metadata, id, Some(secret)).set_redirect_uri(callback)
     }
 
-    async fn discover(&self) -> Result<CoreProviderMetadata, Failure> {
+    async fn discover(&self, age_max: Duration) -> Result<CoreProviderMetadata, Failure> {
         let mut last = self.discovered.lock().await;
-        if let Some((_, found)) = last
-            .as_ref()
-            .filter(|it| it.0.elapsed() < DISCOVERY_LIFETIME)
-        {
+        if let Some((_, found)) = last.as_ref().filter(|it| it.0.elapsed() < age_max) {
             return found.clone();
         }
         let found = CoreProviderMetadata::discover_async(self.issuer.clone(), &self.http).await;

@@ -22,7 +22,7 @@ use serde_json::json;
 use url::Url;
 
 use super::{
-    SESSION_COOKIE, Session, SignOn, cookie,
+    Person, SESSION_COOKIE, Session, SignOn, cookie,
     provider::Challenge,
     seal::{self, Sealed, Seconds},
 };
@@ -148,18 +148,20 @@ async fn callback(node: &AppState, head: &Parts) -> Result<Response, Failure> {
             answer.error.unwrap_or_default()
         ))
     };
-    let (name, groups) = sign_on
+    let person = sign_on
         .provider
         .finish(answer.code.ok_or_else(declined)?, challenge)
         .await?;
 
-    let groups = node.gate().listed_groups(&name, groups);
+    let groups = node.gate().listed_groups(&person);
     node.audit()
-        .note_session("sign-in", &name, head, groups.as_ref().err());
+        .note_session("sign-in", &person.name, head, groups.as_ref().err());
     let session = Session {
         id: rand::random(),
-        groups: groups?,
-        name,
+        person: Person {
+            groups: groups?,
+            ..person
+        },
     };
     let lifetime = sign_on.config.session_lifetime;
     let expires = seal::after(lifetime);
@@ -224,7 +226,7 @@ async fn token(State(node): State<AppState>, body: Body) -> Result<Json<Token>, 
     let token = seal.make(&session, expires);
     Ok(Json(Token {
         token,
-        name: session.name,
+        name: session.person.name,
         expires,
     }))
 }
@@ -237,7 +239,7 @@ async fn logout(State(node): State<AppState>, head: Parts) -> Result<Response, F
     {
         sign_outs.add(session.id, expires).await?;
         node.audit()
-            .note_session("sign-out", &session.name, &head, None);
+            .note_session("sign-out", &session.person.name, &head, None);
     }
     let cookie = set_cookie(
         &sign_on.site(&head)?,

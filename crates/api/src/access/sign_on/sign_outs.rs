@@ -1,7 +1,7 @@
 //! Sessions that were ended before they expire. Each is an object, `cluster/sign-outs/EXPIRY-ID`.
 //!
-//! A node lists them only while sessions are being used, and behind a request's back unless its list is
-//! old. If the bucket does not answer, the last list stands: an outage must not lock engineers out.
+//! If the bucket does not answer, the last list stands: an outage must not lock engineers out. So a node
+//! keeps listing them from its start, whether or not anyone asks. A request waits only if the list is old.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use futures::{
 use object_store::{ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use stratum_saved::Library;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::seal::{self, Seconds};
 use crate::failure::Failure;
@@ -44,11 +44,18 @@ struct Listing {
 impl SignOuts {
     pub fn new(library: Arc<Library>) -> Arc<Self> {
         let (ended, last_listing) = Default::default();
-        Arc::new(Self {
+        let sign_outs = Arc::new(Self {
             library,
             ended,
             last_listing,
-        })
+        });
+        let weak = Arc::downgrade(&sign_outs);
+        tokio::spawn(async move {
+            while weak.upgrade().map(|it| it.recent_listing()).is_some() {
+                sleep(REFRESH_PERIOD).await;
+            }
+        });
+        sign_outs
     }
 
     pub async fn add(self: &Arc<Self>, id: u64, expires: Seconds) -> Result<(), Failure> {
@@ -127,18 +134,36 @@ impl SignOuts {
 
 #[cfg(test)]
 mod tests {
+    use stratum_store::faulty::{Fault, FaultyStore};
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_loses_the_bucket_before_its_first_session_goes_by_what_it_saw() {
+        let bucket = Arc::new(FaultyStore::default());
+        let library = Arc::new(Library::new(bucket.clone()));
+        let [own, idle] = [(); 2].map(|()| SignOuts::new(library.clone()));
+        sleep(AGE_MAX).await;
+        own.add(7, seal::now()).await.unwrap();
+        sleep(AGE_MAX).await;
+        bucket.fail_under(Some((FOLDER, Fault::Error)));
+        assert_eq!(
+            (idle.has(7).await, idle.has(8).await),
+            (Ok(true), Ok(false))
+        );
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_sign_out_holds_at_once_on_its_node_and_soon_on_the_others() {
         let library = Arc::new(Library::new(stratum_store::Store::in_memory().raw()));
-        let [own, busy, idle] = [(); 3].map(|()| SignOuts::new(library.clone()));
+        let [own, busy] = [(); 2].map(|()| SignOuts::new(library.clone()));
         assert_eq!(
             (own.has(7).await, busy.has(7).await),
             (Ok(false), Ok(false))
         );
         own.add(7, seal::now()).await.unwrap();
-        assert_eq!((own.has(7).await, idle.has(7).await), (Ok(true), Ok(true)));
+        let new = SignOuts::new(library.clone());
+        assert_eq!((own.has(7).await, new.has(7).await), (Ok(true), Ok(true)));
         tokio::time::advance(AGE_MAX).await;
         assert_eq!(
             (busy.has(7).await, busy.has(8).await),

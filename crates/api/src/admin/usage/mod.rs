@@ -144,7 +144,8 @@ async fn usage(
     let price = Some(asked.price.unwrap_or(PRICE_DEFAULT)).filter(|it| (0.0..1e9).contains(it));
     let price = price.ok_or_else(|| Failure::invalid("`price` is a number such as 0.023"))?;
     let (catalog, is_admin) = (node.catalog()?.clone(), principal.may(Admin));
-    let may_read = principal.may(Read);
+    let readable = principal.scopes.reach(Read).zip(asked.service.as_ref());
+    let may_read = readable.is_some_and(|(readable, service)| readable.contains(service));
     node.query(&principal, async move |queries| {
         let own = queries.tenant.clone();
         let meter = Meter::new(&catalog, queries).await?;
@@ -163,7 +164,7 @@ async fn usage(
             snapshot: meter.snapshot.number().0,
             stale: meter.snapshot.is_stale(),
             total: total(&services),
-            patterns: match services.first().filter(|_| only.is_some() && may_read) {
+            patterns: match services.first().filter(|_| may_read) {
                 Some(service) => by_pattern(&meter, times, service).await?,
                 None => Vec::new(),
             },

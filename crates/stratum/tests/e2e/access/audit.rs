@@ -1,5 +1,8 @@
 //! The audit trail.
 
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use futures::future::join_all;
 use serde_json::{Value, json};
 use stratum_lab::client::Client;
 
@@ -90,4 +93,126 @@ async fn it_tells_administrators_who_asked_and_changed_what_and_keeps_no_value()
         ])
     );
     assert!(!read("SELECT * FROM logs").await.to_string().contains(CARD));
+}
+
+/// Nodes that keep a trail, with the keys of `ann`, `bob` and `root`.
+async fn audited(roles: &[&str]) -> (Bed, [String; 3], KeyFile) {
+    let keys = KeyFile::new();
+    let secrets = [
+        ("ann", "read,edit,write"),
+        ("bob", "read"),
+        ("root", "admin"),
+    ]
+    .map(|(name, scopes)| keys.add_with("shop", scopes, &["--name", name]));
+    let nodes = roles
+        .iter()
+        .map(|it| keys.node(it).env("STRATUM_AUDIT", "true"));
+    (Bed::start(nodes).await, secrets, keys)
+}
+
+async fn await_events(root: &Client, condition: &str, count_min: u64) {
+    let sql = format!("SELECT count(*) FROM logs WHERE {condition}");
+    let count = async || {
+        let answer: Value = in_trail(root, &sql).send().await.ok()?.json().await.ok()?;
+        answer["rows"][0][0].as_u64()
+    };
+    let what = format!("{count_min} events have {condition}");
+    eventually(&what, count, |it| *it >= Some(count_min)).await;
+}
+
+const OF_ANNS_ANSWERS: &str =
+    "attributes['subject'] = 'key:ann' AND attributes['status_code'] = '200'";
+
+/// Whether it got an answer. `None` if the node has gone.
+async fn search(client: &Client) -> Option<bool> {
+    let reply = client.post("/api/v1/search").json(&json!({})).send().await;
+    Some(reply.ok()?.status().is_success())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_answer_of_nodes_that_are_stopping_leaves_its_event() {
+    for roles in [&["all"][..], &["query", "all"]] {
+        let (mut bed, [ann, _, root], _keys) = audited(roles).await;
+        let (ann, answers) = (client(&bed, 0, &ann), AtomicU64::new(0));
+        let ask = async |()| {
+            while let Some(is_answered) = search(&ann).await {
+                answers.fetch_add(is_answered.into(), Relaxed);
+            }
+        };
+        let stop = async {
+            eventually(
+                "some are answered",
+                async || answers.load(Relaxed),
+                |it| *it > 20,
+            )
+            .await;
+            join_all(bed.cluster.nodes.iter_mut().map(|it| it.terminate())).await
+        };
+        tokio::join!(join_all([(); 4].map(ask)), stop);
+        bed.cluster.start_stopped().await.unwrap();
+        await_events(
+            &client(&bed, 0, &root),
+            OF_ANNS_ANSWERS,
+            answers.into_inner(),
+        )
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_long_requests_costs_nobody_an_event() {
+    let (bed, secrets, _keys) = audited(&["all"]).await;
+    let [ann, bob, root] = secrets.each_ref().map(|key| client(&bed, 0, key));
+    let (long, is_over) = (
+        json!({ "query": "a,".repeat(20_000) }),
+        AtomicBool::new(false),
+    );
+    let flood = async {
+        let send = async |()| {
+            for _ in 0..50 {
+                status(bob.post("/api/v1/search/steps").json(&long)).await;
+            }
+        };
+        join_all([(); 16].map(send)).await;
+        is_over.store(true, Relaxed);
+    };
+    let mut answers = 0;
+    tokio::join!(flood, async {
+        while !is_over.load(Relaxed) {
+            answers += u64::from(search(&ann).await.unwrap());
+        }
+    });
+    await_events(&root, OF_ANNS_ANSWERS, answers).await;
+}
+
+#[tokio::test]
+async fn an_event_has_the_failure_that_its_reply_carries_within_a_200() {
+    let (bed, secrets, _keys) = audited(&["all"]).await;
+    let [ann, _, root] = secrets.each_ref().map(|key| client(&bed, 0, key));
+    assert_eq!(
+        status(ann.post("/api/v1/lines?service=a").body("text")).await,
+        200
+    );
+    let sql = "SELECT CAST(body AS int) FROM logs";
+    let params = json!({ "name": "sql", "arguments": { "sql": sql } });
+    let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": params });
+    assert_eq!(status(ann.post("/mcp").json(&call)).await, 200);
+    let url = format!("grpc://{}", bed.cluster.nodes[0].grpc());
+    super::over_flight(&secrets[0], &[&url, "stream", sql, "0"]);
+    for route in ["%/mcp", "%FlightService%"] {
+        let failed =
+            format!("attributes['route'] LIKE '{route}' AND attributes['status_code'] = '400'");
+        await_events(&root, &failed, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_value_in_the_name_of_a_saved_search_is_not_kept() {
+    let (bed, secrets, _keys) = audited(&["all"]).await;
+    let [ann, _, root] = secrets.each_ref().map(|key| client(&bed, 0, key));
+    for value in [CARD, "user_4821", "carol@example.com"] {
+        let save = ann.put(&format!("/api/v1/saved/searches/Leak {value}"));
+        assert_eq!(status(save.json(&json!({ "query": "error" }))).await, 200);
+    }
+    await_events(&root, "body LIKE '%{name} Leak ? error'", 3).await;
 }

@@ -92,3 +92,22 @@ async fn only_the_nodes_own_page_is_answered() {
     .await;
     assert_eq!(bed.count("logs").await, 4);
 }
+
+#[tokio::test]
+async fn mcp_takes_a_batch_and_no_call_from_another_origin() {
+    let keys = super::KeyFile::new();
+    let key = keys.add("shop", "read");
+    let bed = Bed::start([keys.node("all")]).await;
+    let call = || super::client(&bed, 0, &key).post("/mcp");
+    let batch = serde_json::json!([
+        { "jsonrpc": "2.0", "id": 1, "method": "ping" },
+        { "jsonrpc": "2.0", "method": "notifications/initialized" },
+        { "jsonrpc": "2.0", "id": 2, "method": "tools/list" },
+    ]);
+    let foreign = call().header("origin", "https://other.example");
+    assert_eq!(super::status(foreign.json(&batch[0])).await, 403);
+    let reply = call().json(&batch).send().await.unwrap();
+    let answers: [serde_json::Value; 2] = reply.json().await.unwrap();
+    assert_eq!(answers.each_ref().map(|it| &it["id"]), [1, 2]);
+    assert!(answers[1]["result"]["tools"].is_array());
+}

@@ -331,3 +331,55 @@ async fn stalled_exports_make_room_for_another_tenants_large_batch() {
     }
     panic!("the batch was refused every time");
 }
+
+#[tokio::test]
+async fn silent_connections_to_the_peer_port_leave_descriptors_for_the_rest() {
+    let [http, peer] = [(); 2].map(|()| stratum_lab::cluster::Port::reserve().unwrap());
+    let script = format!(
+        r#"ulimit -n 512; exec "$0" serve --store . --memory 1GiB --grpc 127.0.0.1:0 --http {} --peer {}"#,
+        http.address(),
+        peer.address()
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let mut shell = tokio::process::Command::new("sh");
+    shell
+        .args(["-c", &script, crate::bed::BINARY])
+        .stderr(std::process::Stdio::null());
+    let _node = shell
+        .current_dir(&folder)
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let client = reqwest::Client::builder()
+        .no_proxy()
+        .pool_max_idle_per_host(0)
+        .build()
+        .unwrap();
+    let is_ready = async || {
+        let reply = client
+            .get(format!("http://{}/ready", http.address()))
+            .send()
+            .await;
+        reply.is_ok_and(|it| it.status().is_success())
+    };
+    eventually("it is ready", is_ready, |it| *it).await;
+    let mut silent = Vec::new();
+    for _ in 0..600 {
+        silent.push(open(peer.address(), b"").await);
+    }
+    until_closed(&mut silent[0]).await;
+    let metrics = async || {
+        let reply = client
+            .get(format!("http://{}/metrics", http.address()))
+            .send()
+            .await;
+        reply
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
+            .contains("reason=\"crowded\"")
+    };
+    eventually("some have made way", metrics, |it| *it).await;
+    assert!(is_ready().await);
+}

@@ -229,6 +229,35 @@ async fn an_export_is_told_to_retry_until_its_key_has_reached_the_node() {
 }
 
 #[tokio::test]
+async fn an_export_is_told_to_retry_while_its_scope_is_on_its_way_or_a_peer_is_silent() {
+    let (ahead, behind) = (KeyFile::new(), KeyFile::new());
+    let promoted = behind.add("acme", "read");
+    let listed = std::fs::read_to_string(behind.path()).unwrap();
+    std::fs::write(ahead.path(), listed.replace("read", "write")).unwrap();
+    let (new, reader) = (ahead.add("acme", "write"), behind.add("acme", "read"));
+    let bed = Bed::start([behind.node("all"), ahead.node("ingest")]).await;
+    for (key, expected) in [(&promoted, 503), (&reader, 403)] {
+        let ask = async || export(&bed, 0, key).await;
+        eventually("the peer has answered", ask, |it| *it == expected).await;
+    }
+    bed.cluster.nodes[1].pause();
+    // Until the last poll is too old to go by.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(export(&bed, 0, &new).await, 503);
+}
+
+#[tokio::test]
+async fn an_export_is_told_to_retry_while_a_mistake_keeps_its_key_from_being_loaded() {
+    let (keys, edited) = (KeyFile::new(), KeyFile::new());
+    keys.add("acme", "write");
+    let bed = Bed::start([keys.node("all")]).await;
+    let new = edited.add("acme", "write");
+    edited.append("[limits.acme]\nconcurent_queries = 5");
+    std::fs::rename(edited.path(), keys.path()).unwrap();
+    assert_eq!(export(&bed, 0, &new).await, 503);
+}
+
+#[tokio::test]
 async fn a_key_is_known_by_its_sha256() {
     let keys = KeyFile::new();
     let abc = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";

@@ -124,7 +124,7 @@ async fn upgrade_beside_paused_old_nodes(cluster: &mut Cluster, old: &Path) {
     let names = |node: usize| said.contains(&cluster.nodes[node].advertised());
     assert!(!is_done && names(standby) && !names(0), "{said}");
     let [level, level_max] = levels(cluster).await;
-    assert_eq!(level, 0);
+    assert_eq!(level, level_max - 1);
 
     cluster.nodes[standby..].iter().for_each(|it| it.pause());
     let is_done = |outcome: &(bool, String)| outcome.0;
