@@ -44,7 +44,7 @@ export function UsagePage({ range, service }: { range: Range; service?: string }
       {usage.records === 0 ? (
         <Notice title="Nothing is stored in this range" />
       ) : service ? (
-        <Amounts of="Pattern" rows={usage.patterns} total={usage.bytes}>
+        <Amounts of="Pattern" rows={usage.patterns} total={usage.monthly_cost}>
           {(it) => (
             <span className="mono" title={it.pattern}>
               {it.signal === "spans" && <span className="muted">span </span>}
@@ -53,12 +53,12 @@ export function UsagePage({ range, service }: { range: Range; service?: string }
           )}
         </Amounts>
       ) : (
-        <Amounts of="Service" rows={found} total={usage.bytes}>
+        <Amounts of="Service" rows={found} total={usage.monthly_cost}>
           {({ service }) => <Link to={changed({ service })}>{service}</Link>}
         </Amounts>
       )}
       {usage.tenants.length > 1 && !service && (
-        <Amounts of="Tenant" rows={usage.tenants} total={sum(usage.tenants.map((it) => it.bytes))}>
+        <Amounts of="Tenant" rows={usage.tenants} total={sum(usage.tenants.map((it) => it.monthly_cost))}>
           {(it) => it.tenant}
         </Amounts>
       )}
@@ -69,12 +69,14 @@ export function UsagePage({ range, service }: { range: Range; service?: string }
 interface Props<Row> {
   of: string;
   rows: Row[];
-  /** The bytes of which each row shows its share. */
+  /** The cost of which each row shows its share. */
   total: number;
   children(row: Row): ReactNode;
 }
 
 function Amounts<Row extends api.Amount>({ of, rows, total, children: name }: Props<Row>) {
+  const dearest = rows.toSorted((a, b) => b.monthly_cost - a.monthly_cost).slice(0, SHOWN_MAX);
+  const barOf = (row: Row) => cssShare(row.monthly_cost / (dearest[0]!.monthly_cost || 1));
   return (
     <>
       <table className="amounts" aria-label={`${of}s`}>
@@ -83,25 +85,27 @@ function Amounts<Row extends api.Amount>({ of, rows, total, children: name }: Pr
             <th>{of}</th>
             <td>Records</td>
             <td>Bytes</td>
-            <td>Share</td>
+            <td>Of the cost</td>
             <td>A month</td>
           </tr>
         </thead>
         <tbody>
-          {rows.slice(0, SHOWN_MAX).map((it, index) => (
+          {dearest.map((it, index) => (
             <tr key={index}>
-              <th className="clip" style={{ backgroundSize: `${cssShare(it.bytes / (rows[0]!.bytes || 1))} 22px` }}>
+              <th className="clip" style={{ backgroundSize: `${barOf(it)} 22px` }}>
                 {name(it)}
               </th>
               <td>{whole(it.records)}</td>
               <td>{bytes(it.bytes)}</td>
-              <td>{percent(it.bytes / (total || 1))}</td>
+              <td>{percent(it.monthly_cost / (total || 1))}</td>
               <td>{dollars(it.monthly_cost)}</td>
             </tr>
           ))}
         </tbody>
       </table>
-      {rows.length > SHOWN_MAX && <p className="list-end">{whole(rows.length - SHOWN_MAX)} more. Type to find one.</p>}
+      {rows.length > SHOWN_MAX && (
+        <p className="list-end">{whole(rows.length - SHOWN_MAX)} more cost no more than these. Type to find one.</p>
+      )}
     </>
   );
 }

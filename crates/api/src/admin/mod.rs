@@ -3,6 +3,7 @@
 mod purges;
 mod retention;
 mod usage;
+mod visible_rules;
 
 use axum::{Json, extract::State, response::IntoResponse};
 use http::{Method, header::CONTENT_TYPE};

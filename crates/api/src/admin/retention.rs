@@ -12,7 +12,7 @@ use stratum_model::{Expiry, RetentionPolicy, RetentionRule, Selector, Signal, Te
 use stratum_plan::Predicate;
 use stratum_search::{Search, format_retention, parse_retention};
 
-use super::usage::Meter;
+use super::{usage::Meter, visible_rules::as_seen_by};
 use crate::{
     AppState,
     access::{
@@ -220,7 +220,12 @@ async fn get(State(node): State<AppState>, principal: Principal) -> Result<Json<
         node.catalog()?.confirmed_retention_policy().await?;
     // They name tenants and services.
     let is_own = |it: &RetentionRule| it.tenant.as_ref().is_none_or(|it| *it == principal.tenant);
-    rules.retain(|it| principal.may(Admin) || is_own(it) && !principal.services.is_limited());
+    rules.retain(|it| principal.may(Admin) || is_own(it));
+    if let Some(own) = principal.services.patterns()
+        && !principal.may(Admin)
+    {
+        rules = Vec::from_iter(rules.into_iter().filter_map(|it| as_seen_by(own, it)));
+    }
     Ok(Json(RetentionPolicy { default, rules }.into()))
 }
 
