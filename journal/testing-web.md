@@ -19,8 +19,6 @@ Real nodes on the stand-in for S3, real clients, and Chromium. The promises were
 - A key that has gained `write` on a peer gets a 403 where the change has not arrived.
 - SQL cannot name the order of arrival. So the statement that a search shows orders equal times otherwise, and its `LIMIT` may pick other rows among them.
 - Within a request, logs without an observed time come before those of the same time that have one.
-- In Live, a row that is stamped two minutes ahead is listed but not counted. A copied link has and counts it.
-- A click on a map's member whose key is empty finds nothing.
 
 ## What held
 

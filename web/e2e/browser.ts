@@ -68,6 +68,16 @@ export async function search(page: Page, query: string) {
   await page.keyboard.press("Enter");
 }
 
+export const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+
+export async function copyLink(page: Page) {
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await page.getByRole("button", { name: "Copy a link" }).click();
+  const read = () => page.evaluate(() => navigator.clipboard.readText());
+  await expect.poll(read).toContain(page.url().split("?")[0]);
+  return read();
+}
+
 export const address = (path: string, params: Record<string, string>) => `${path}?${new URLSearchParams(params)}`;
 
 /** The cells of a table that are drawn. */

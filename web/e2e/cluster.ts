@@ -43,6 +43,13 @@ export class Cluster {
     }
   }
 
+  /** Saves a document at a path such as `alerts/Errors`. */
+  async save(path: string, document: object) {
+    const init = { method: "PUT", body: JSON.stringify(document) };
+    const response = await fetch(`${this.pageUrl}/api/v1/saved/${path}`, init);
+    if (!response.ok) throw new Error(`${path}: ${await response.text()}`);
+  }
+
   private async node(variables: Record<string, string>): Promise<string> {
     const flags = ["--store", "s3://page/test", "--memory", "2GiB", "--cache-size", "256MiB"];
     const ports = ["--http", ANY_PORT, "--grpc", ANY_PORT, "--peer", ANY_PORT];

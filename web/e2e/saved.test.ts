@@ -2,7 +2,7 @@
 
 import type { Page } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
-import { address, expectTotal, setUp } from "./browser";
+import { address, expectTotal, press, setUp } from "./browser";
 import { logs } from "./otlp";
 
 const { cluster, open } = setUp();
@@ -17,8 +17,6 @@ beforeAll(async () => {
     await cluster.send("/v1/logs", logs({ "service.name": service }, lines));
   }
 });
-
-const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
 
 async function openDialog(q: string) {
   const page = await open(address("/logs", { q }));

@@ -2,7 +2,7 @@
 
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { address, cells, expectTotal, results, search, setUp } from "./browser";
+import { address, cells, copyLink, expectTotal, results, search, setUp } from "./browser";
 import { settledTotal, totalAfter } from "./clicking";
 import { logs } from "./otlp";
 
@@ -23,14 +23,6 @@ const send = (service: string, ...times: number[]) =>
   );
 const inMinutes = (...minutes: number[]) => minutes.map((minute) => START_MS + minute * MINUTE_MS);
 const paramsOf = (url: string) => Object.fromEntries(new URL(url).searchParams);
-
-async function copyLink(page: Page) {
-  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
-  await page.getByRole("button", { name: "Copy a link" }).click();
-  const read = () => page.evaluate(() => navigator.clipboard.readText());
-  await expect.poll(read).toContain(page.url().split("?")[0]);
-  return read();
-}
 
 const openLink = (link: string) => open(link.slice(cluster.pageUrl.length));
 
@@ -138,4 +130,13 @@ test("Live follows a search that was sorted", async () => {
   await page.getByText("0 arrived").waitFor();
   await send("sorted", Date.now());
   await expect.poll(() => results(page).count()).toBe(2);
+});
+
+test("Live counts a row that a fast clock has stamped ahead", async () => {
+  await send("ahead", Date.now() - 7 * MINUTE_MS);
+  const page = await open("/logs?q=service:ahead&live=1&from=now-15m");
+  await page.getByText("0 arrived").waitFor();
+  await send("ahead", Date.now() + 10 * MINUTE_MS);
+  await expect.poll(() => results(page).count()).toBe(2);
+  await expectTotal(page, "2 logs");
 });

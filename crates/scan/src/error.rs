@@ -4,6 +4,7 @@ use arrow::error::ArrowError;
 use datafusion::{
     common::{SchemaError, human_readable_size},
     error::DataFusionError,
+    sql::sqlparser::parser::ParserError::{ParserError, TokenizerError},
 };
 use stratum_catalog::CatalogError;
 use stratum_format::FormatError;
@@ -195,6 +196,11 @@ impl From<DataFusionError> for QueryError {
                 Self::Invalid(format!(
                     "a name for two expressions is not supported: both are called {name}. Give them aliases, or if they differ only in a cast, make that in a subquery"
                 ))
+            }
+            DataFusionError::SQL(error, _)
+                if let ParserError(why) | TokenizerError(why) = &**error =>
+            {
+                Self::Invalid(format!("SQL error: {why}"))
             }
             DataFusionError::ExecutionJoin(_) => Self::Internal(root.to_string()),
             _ if is_of_the_disk(root) => of_a_spill(&root.to_string()),

@@ -5,11 +5,14 @@ import "./alerts.css";
 import { useQuery } from "@tanstack/react-query";
 import * as api from "../api/saved";
 import { filtersOf } from "../records/filters";
+import { useEditing } from "../saved/drafts";
 import { useSaved } from "../saved/queries";
+import { exactDuration } from "../time/format";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { figure, whole } from "../ui/numbers";
 import { amend, Link, useRoute } from "../url/navigation";
 import { AlertList } from "./AlertList";
+import { judgesDuration } from "./limits";
 import { RuleEditor } from "./RuleEditor";
 
 const POLL_MS = 10_000;
@@ -32,26 +35,13 @@ export function Alerts() {
     </p>
   );
 
-  const chosen = rules.data.find((it) => it.name === params.name);
-  if (chosen || params.q) {
-    const signal = params.signal === "spans" ? "spans" : "logs";
-    const blank: api.AlertRule = { query: params.q!, signal, filters: filtersOf(params), window: "5m", every: "30s" };
-    const status = chosen && statusOf(chosen.name);
+  if (params.name || params.q) {
+    const stored = rules.data.find((it) => it.name === params.name);
+    const id = JSON.stringify(params.name ?? [params.q, params.signal, params.filters]);
     return (
       <div className="scrolls saved-page">
         {unknown}
-        <RuleEditor
-          key={chosen?.name ?? params.q}
-          item={chosen ?? { name: "", document: blank }}
-          badge={<State of={status} />}
-        >
-          {status && status.firing.length + status.history.length > 0 && (
-            <>
-              <h3>Its alerts</h3>
-              <AlertList label="Its alerts" alerts={[...status.firing, ...status.history]} />
-            </>
-          )}
-        </RuleEditor>
+        <OneRule key={id} id={id} stored={stored} status={stored && statusOf(stored.name)} />
       </div>
     );
   }
@@ -104,11 +94,33 @@ export function Alerts() {
   );
 }
 
+/** The rule that the address names, or a new one of its search. */
+function OneRule({ id, stored, status }: { id: string; stored?: api.Item<"alerts">; status?: api.RuleStatus }) {
+  const { params } = useRoute();
+  const editing = useEditing("alerts", id, stored);
+  const signal = params.signal === "spans" ? "spans" : "logs";
+  const blank: api.AlertRule = { query: params.q!, signal, filters: filtersOf(params), window: "5m", every: "30s" };
+  const draft = editing.draft ?? (params.name ? stored : { name: "", document: blank });
+  if (!draft) return <Notice title="No rule has this name" />;
+  return (
+    <RuleEditor editing={editing} draft={draft} isNew={!params.name} badge={<State of={status} />}>
+      {status && status.firing.length + status.history.length > 0 && (
+        <>
+          <h3>Its alerts</h3>
+          <AlertList label="Its alerts" alerts={[...status.firing, ...status.history]} />
+        </>
+      )}
+    </RuleEditor>
+  );
+}
+
 /** Such as "above 50 or no data in 5m". */
-function conditionOf({ above, below, no_data, window }: api.AlertRule): string {
+function conditionOf(rule: api.AlertRule): string {
+  const { above, below, no_data, window } = rule;
+  const show = judgesDuration(rule) ? exactDuration : figure;
   const causes = [
-    above != null && `above ${figure(above)}`,
-    below != null && `below ${figure(below)}`,
+    above != null && `above ${show(above)}`,
+    below != null && `below ${show(below)}`,
     no_data && "no data",
   ];
   return `${causes.filter(Boolean).join(" or ")} in ${window}`;

@@ -5,33 +5,42 @@ import { useState, type ReactNode } from "react";
 import { pause } from "../api/request";
 import * as api from "../api/saved";
 import { onlyServices } from "../records/filters";
-import { exploreRoute, useChange } from "../saved/queries";
-import { duration } from "../time/format";
+import type { Editing } from "../saved/drafts";
+import { exploreRoute } from "../saved/queries";
+import { duration, lengthMs } from "../time/format";
 import { Choice } from "../ui/Choice";
 import { Loading } from "../ui/Notice";
 import { Link, navigate } from "../url/navigation";
 import { AlertList } from "./AlertList";
+import { LimitInput } from "./LimitInput";
+import { judgesDuration } from "./limits";
 import { RuleChart } from "./RuleChart";
 
 /** A preview is some hundred searches, so it waits longer for typing to end than one does. */
 const PREVIEW_PAUSE_MS = 700;
 
-export function RuleEditor({
-  item,
-  badge,
-  children,
-}: {
-  item: api.Item<"alerts">;
+interface Props {
+  editing: Editing<"alerts">;
+  /** What the form shows: the draft, if there is one. */
+  draft: api.Item<"alerts">;
+  isNew: boolean;
   badge: ReactNode;
   children: ReactNode;
-}) {
-  // It keeps the revision from which it was made.
-  const [draft, setDraft] = useState(item);
-  const change = useChange(() => navigate({ view: "alerts", params: {} }));
+}
+
+const showList = () => navigate({ view: "alerts", params: {} });
+
+export function RuleEditor({ editing, draft, isNew, badge, children }: Props) {
+  // Each makes the form anew, so that its fields forget what was typed.
+  const [cancels, setCancels] = useState(0);
+  const cancel = () => {
+    editing.cancel();
+    setCancels(cancels + 1);
+  };
   const rule = draft.document;
   // A search has no `services`, so it needs a filter to read what the rule does.
   const asSearch = rule.services ? { ...rule, filters: [...(rule.filters ?? []), onlyServices(rule.services)] } : rule;
-  const edit = (changes: Partial<api.AlertRule>) => setDraft({ ...draft, document: { ...rule, ...changes } });
+  const edit = (changes: Partial<api.AlertRule>) => editing.setDraft({ ...draft, document: { ...rule, ...changes } });
   const length = (key: "window" | "every" | "for", label: string) => (
     <label>
       {label}
@@ -43,28 +52,26 @@ export function RuleEditor({
     </label>
   );
   const limit = (key: "above" | "below", label: string) => (
-    <label title="A span's duration is in nanoseconds: 250 ms is 250e6">
-      {label}
-      <input
-        type="number"
-        step="any"
-        defaultValue={rule[key]}
-        onChange={({ target }) => edit({ [key]: target.value ? +target.value : undefined })}
-      />
-    </label>
+    <LimitInput
+      label={label}
+      value={rule[key]}
+      isDuration={judgesDuration(rule)}
+      onChange={(it) => edit({ [key]: it })}
+    />
   );
   return (
     <>
       <form
+        key={cancels}
         onSubmit={(event) => {
           event.preventDefault();
-          change.run(() => api.save("alerts", draft));
+          editing.save(draft, showList);
         }}
       >
         <div className="rule-row">
           {badge}
-          {item.revision ? (
-            <h1 className="saved-title grow clip">{item.name}</h1>
+          {!isNew ? (
+            <h1 className="saved-title grow clip">{draft.name}</h1>
           ) : (
             <input
               className="grow"
@@ -72,19 +79,24 @@ export function RuleEditor({
               placeholder="The rule's name"
               required
               value={draft.name}
-              onChange={({ target }) => setDraft({ ...draft, name: target.value })}
+              onChange={({ target }) => editing.setDraft({ ...draft, name: target.value })}
             />
           )}
-          {item.revision && (
-            <button
-              type="button"
-              onClick={() => confirm(`Delete ${item.name}?`) && change.run(() => api.remove("alerts", draft))}
-            >
+          {draft.revision && (
+            <button type="button" onClick={() => confirm(`Delete ${draft.name}?`) && editing.remove(draft, showList)}>
               Delete
             </button>
           )}
-          <button className="primary" disabled={change.isPending}>
-            Save
+          {editing.draft && (
+            <>
+              <span className="kind">Not saved yet</span>
+              <button type="button" onClick={cancel}>
+                Cancel
+              </button>
+            </>
+          )}
+          <button className="primary" disabled={editing.isPending}>
+            {editing.saveLabel}
           </button>
         </div>
         <div className="rule-row">
@@ -124,7 +136,7 @@ export function RuleEditor({
           </label>
         </div>
         <div className="rule-row">
-          <input
+          <textarea
             className="grow"
             aria-label="Description"
             placeholder="What it means, and what to do"
@@ -132,9 +144,9 @@ export function RuleEditor({
             onChange={({ target }) => edit({ description: target.value || undefined })}
           />
         </div>
-        {change.error && (
+        {editing.problem && (
           <p className="bad" role="alert">
-            {change.error.message}
+            {editing.problem}
           </p>
         )}
       </form>
@@ -164,10 +176,7 @@ function Preview({ rule }: { rule: api.AlertRule }) {
           options={["1h", "6h", "24h", "7d"].map((it) => [`now-${it}`, `Last ${it}`])}
           onChange={setFrom}
         />
-        <span className="muted">
-          {data &&
-            `${data.alerts.length === 0 ? "Never, judged" : "Judged"} every ${duration(data.step_ms * 1e6)}.${data.more ? " There may have been more." : ""}`}
-        </span>
+        <span className="muted">{data && verdictOf(data, rule)}</span>
       </div>
       {!hasCondition ? (
         <p className="muted">Give a number for Above or Below.</p>
@@ -180,4 +189,14 @@ function Preview({ rule }: { rule: api.AlertRule }) {
       )}
     </>
   );
+}
+
+/** A long preview skips windows, so it cannot say that the rule would never have fired. */
+function verdictOf({ alerts, more, step_ms }: api.RulePreview, { every }: api.AlertRule): string {
+  const step = duration(step_ms * 1e6);
+  const verdict =
+    step_ms > lengthMs(every)
+      ? `Judged only every ${step}. The rule is judged every ${every}, so it can fire at times that are not listed.`
+      : `${alerts.length === 0 ? "Never, judged" : "Judged"} every ${step}.`;
+  return more ? `${verdict} There may have been more.` : verdict;
 }

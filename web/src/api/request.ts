@@ -30,11 +30,18 @@ export class ApiError extends Error {
   }
 }
 
+/** An answer that is not Stratum's own. */
+export class ProxyError extends ApiError {}
+
 /** What every answer says about itself. */
 export interface Answer {
   snapshot: number;
   partial: boolean;
   stale: boolean;
+  /** The snapshot that was asked for has expired, so this is of the newest. */
+  isRenewed?: boolean;
+  /** Of a search: its rounded range was made to end before now. */
+  ends_early?: boolean;
   /** Of a search with `in_trace:` or `under:`: the times of the spans that they looked at. */
   related?: { from: string; to: string | null };
   stats: { elapsed_ms: number; bytes_read: number; requests: number; bytes_total?: number };
@@ -146,24 +153,26 @@ export async function requestJson<T>(path: string, signal: AbortSignal, body?: o
   return parse((await request(path, signal, body, onPreview)).text) as T;
 }
 
-/** Asks of the request's snapshot, or of the newest if that has expired. The answer says which it read. */
-export async function orNewest<Request extends { snapshot?: number }, Reply>(
+/** Asks of the request's snapshot. If that has expired, it asks of the newest, with the `changes`. */
+export async function orNewest<Request extends { snapshot?: number }, Reply extends Answer>(
   request: Request,
   ask: (request: Request) => Promise<Reply>,
+  changes?: Partial<Request>,
 ): Promise<Reply> {
   try {
     return await ask(request);
   } catch (error) {
     if (request.snapshot === undefined || !(error instanceof ApiError) || error.status !== 410) throw error;
-    return ask({ ...request, snapshot: undefined });
+    return { ...(await ask({ ...request, ...changes, snapshot: undefined })), isRenewed: true };
   }
 }
 
 function failure(status: number, text: string, stale: boolean): ApiError {
   try {
-    const { error, retryable, at } = JSON.parse(text);
+    // Jaeger's formats do not say whether to try again.
+    const { error, retryable = status === 503, at } = JSON.parse(text);
     return new ApiError(String(error ?? text), status, Boolean(retryable), at, stale);
   } catch {
-    return new ApiError(`Something in front of Stratum answered with status ${status}.`, status, status >= 500);
+    return new ProxyError(`Something in front of Stratum answered with status ${status}.`, status, status >= 500);
   }
 }

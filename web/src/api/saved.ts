@@ -17,6 +17,9 @@ interface Described {
 
 export type Panel = Searching & { title?: string; width?: number };
 
+/** Of a variable: every value. */
+export const ALL = "*";
+
 export interface Dashboard extends Described {
   refresh?: string;
   variables?: { field: string; default?: string }[];
@@ -66,6 +69,12 @@ export interface RuleStatus {
   history: Alert[];
 }
 
+export interface RulePreview {
+  alerts: Alert[];
+  more: boolean;
+  step_ms: number;
+}
+
 const pathOf = (kind: Kind, name: string) => `/api/v1/saved/${kind}/${encodeURIComponent(name)}`;
 const NEVER = new AbortController().signal;
 
@@ -76,23 +85,35 @@ const unchanged = ({ revision }: { revision?: number }): Record<string, string> 
 export const list = async <K extends Kind>(kind: K, signal: AbortSignal) =>
   (await requestJson<{ items: Item<K>[] }>(`/api/v1/saved/${kind}`, signal)).items;
 
-export async function save<K extends Kind>(kind: K, item: Item<K>) {
+/** Whether a stored document is the one that was sent. The server adds a limited caller's `services`. */
+export function isAsSent(stored: object, sent: object): boolean {
+  const inOrder = (_key: string, value: unknown) =>
+    value?.constructor === Object
+      ? Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)))
+      : value;
+  const added = "services" in stored && { services: stored.services };
+  return JSON.stringify(stored, inOrder) === JSON.stringify({ ...added, ...sent }, inOrder);
+}
+
+/** A change may have been made though its reply, or that of an earlier try, was lost. What is stored then decides. */
+async function change<K extends Kind>(kind: K, item: Item<K>, method: "PUT" | "DELETE") {
+  const sent = method === "PUT" ? item.document : undefined;
   try {
-    await request(pathOf(kind, item.name), NEVER, item.document, undefined, {
-      method: "PUT",
-      headers: unchanged(item),
-    });
+    await request(pathOf(kind, item.name), NEVER, sent, undefined, { method, headers: unchanged(item) });
   } catch (error) {
-    const isTaken = error instanceof ApiError && error.status === 412 && !item.revision;
-    throw isTaken ? new ApiError("That name is taken.", 412, false) : error;
+    if (!(error instanceof ApiError && (error.retryable || [404, 412].includes(error.status)))) throw error;
+    const all = await list(kind, NEVER).catch(() => undefined);
+    const stored = all?.find((it) => it.name === item.name);
+    if (all && (sent ? stored && isAsSent(stored.document, sent) : !stored)) return;
+    throw error.status === 412 && !item.revision ? new ApiError("That name is taken.", 412, false) : error;
   }
 }
 
-export const remove = <K extends Kind>(kind: K, item: Item<K>) =>
-  request(pathOf(kind, item.name), NEVER, undefined, undefined, { method: "DELETE", headers: unchanged(item) });
+export const save = <K extends Kind>(kind: K, item: Item<K>) => change(kind, item, "PUT");
+export const remove = <K extends Kind>(kind: K, item: Item<K>) => change(kind, item, "DELETE");
 
 export const ruleStatuses = async (signal: AbortSignal) =>
   (await requestJson<{ rules: RuleStatus[] }>("/api/v1/alerts", signal)).rules;
 
 export const previewRule = (rule: AlertRule, from: string, signal: AbortSignal) =>
-  requestJson<{ alerts: Alert[]; more: boolean; step_ms: number }>("/api/v1/alerts/preview", signal, { rule, from });
+  requestJson<RulePreview>("/api/v1/alerts/preview", signal, { rule, from });

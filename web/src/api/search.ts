@@ -1,7 +1,8 @@
 // `/api/v1/search` and the routes under it, as docs/interface.md describes them.
 
+import { isServerTime, justAfter } from "../time/format";
 import { mayRound, type Bounds, type Interval } from "../time/range";
-import { requestJson, type Answer, type OnPreview } from "./request";
+import { orNewest, requestJson, type Answer, type OnPreview } from "./request";
 import type { Table } from "./sql";
 
 export type Signal = "logs" | "spans";
@@ -19,12 +20,19 @@ export interface Scope {
   /** Lets the server widen the range to round times, which it can count far more cheaply. */
   round?: boolean;
   snapshot?: number;
+  /** As the answer that gave the snapshot has it. It is not sent. */
+  until?: string;
   allow_partial?: boolean;
 }
 
 export interface SearchAnswer extends Answer {
   from: string | null;
   to: string | null;
+  /**
+   * Added here: where the rows of its snapshot end. That is when it was first searched, or just after a listed row that
+   * a fast clock stamped later. A rounded `to` lies beyond this, in time that a newer snapshot would have filled.
+   */
+  until: string;
   sql: string;
   stats: Answer["stats"] & { now: string };
 }
@@ -61,6 +69,7 @@ export interface Page extends SearchAnswer {
 
 export interface Counts extends Bounds {
   snapshot?: number;
+  until?: string;
   step_ms: number;
   total: number;
   buckets: { time: string; counts: Record<string, number> }[];
@@ -163,10 +172,24 @@ interface Around {
   around_to?: string;
 }
 
+/** Every route outlives its snapshot in the same way: it reads the newest, and ends where the expired one did. */
 const route =
   <Extra, Reply extends SearchAnswer>(path: string) =>
-  (body: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>) =>
-    requestJson<Reply>(`/api/v1/search${path}`, signal, body, onPreview);
+  async (asked: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>): Promise<Reply> => {
+    const { until, ...body }: Scope = asked;
+    const ask = (body: Scope) => requestJson<Reply>(`/api/v1/search${path}`, signal, body, onPreview);
+    const answer = await orNewest(body, ask, reachesAhead(asked) ? { to: until, round: undefined } : {});
+    return { ...answer, until: (answer.snapshot === body.snapshot && until) || endOfRows(answer) };
+  };
+
+/** Whether a part of the range had yet to happen when its snapshot was first searched. */
+export const reachesAhead = ({ from, to, until = "" }: Bounds & { until?: string }) =>
+  Date.parse(from ?? "") < Date.parse(until) && !(Date.parse(to ?? "") <= Date.parse(until));
+
+function endOfRows({ stats, rows = [] }: SearchAnswer & { rows?: { time?: string }[] }): string {
+  const newest = rows.reduce((latest, { time = "" }) => (time > latest && isServerTime(time) ? time : latest), "");
+  return newest < stats.now ? stats.now : justAfter(newest);
+}
 
 export const search = route<{ limit: number; order?: "newest" | "oldest"; cursor?: string }, Page>("");
 export const histogram = route<{ buckets: number }, Counts & SearchAnswer>("/histogram");
@@ -190,7 +213,8 @@ export const rounded = (scope: Scope): Scope => ({ ...scope, round: mayRound(sco
 
 /** The scope that reads exactly what `answer` read, so that other answers agree with it. */
 export function pin(scope: Scope, answer: SearchAnswer): Scope {
-  const pinned = { ...scope, from: answer.from ?? undefined, to: answer.to ?? undefined, snapshot: answer.snapshot };
+  const { from, to, snapshot, until } = answer;
+  const pinned = { ...scope, from: from ?? undefined, to: to ?? undefined, snapshot, until };
   return { ...pinned, round: pinned.to !== undefined && mayRound(pinned) };
 }
 
@@ -208,4 +232,10 @@ export const compared = (scope: Scope, part: { from: string; to: string }): Scop
   round: undefined,
   around_from: scope.from,
   around_to: scope.to,
+});
+
+/** What changes in a request to get a later page, whose range must be that of the `first`. */
+export const after = (first: Page, cursor: string) => ({
+  cursor,
+  ...(first.isRenewed && { to: first.to ?? undefined }),
 });

@@ -1,11 +1,13 @@
 // One dashboard. The address holds what the viewer has chosen, and the document what it opens with.
 
 import "./dashboards.css";
-import { useState } from "react";
-import * as api from "../api/saved";
+import type * as api from "../api/saved";
+import { ALL } from "../api/saved";
 import { RangePicker } from "../overview/RangePicker";
 import { only } from "../records/filters";
-import { dashboardRoute, useChange } from "../saved/queries";
+import type { Editing } from "../saved/drafts";
+import { dashboardRoute } from "../saved/queries";
+import { lengthMs } from "../time/format";
 import { absolute, rangeOf, type Range } from "../time/range";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
@@ -14,20 +16,13 @@ import { amend, navigate, update, useRoute } from "../url/navigation";
 import { refresh } from "../url/route";
 import { Panel } from "./Panel";
 import { PanelTools } from "./PanelTools";
-import { ALL, Variable } from "./Variable";
+import { Variable } from "./Variable";
 
 const REFRESHES = ["off", "10s", "30s", "1m", "5m"];
-const UNIT_MS: Record<string, number> = { ms: 1, s: 1e3, m: 6e4, h: 36e5, d: 864e5 };
 
-/** Of a length such as `1m 30s`. 0 for `off`. */
-const milliseconds = (length: string) =>
-  [...length.matchAll(/([\d.]+)\s*(ms|[smhd])/g)].reduce((sum, [, count, unit]) => sum + +count! * UNIT_MS[unit!]!, 0);
-
-export function Board({ item }: { item: api.Item<"dashboards"> }) {
+export function Board({ item, editing }: { item: api.Item<"dashboards">; editing: Editing<"dashboards"> }) {
   const { params } = useRoute();
-  // It keeps the revision from which it was made.
-  const [draft, setDraft] = useState<typeof item>();
-  const change = useChange(() => setDraft(undefined));
+  const { draft, setDraft, problem } = editing;
   const board = (draft ?? item).document;
   const edit = (changes: Partial<api.Dashboard>) => setDraft({ ...draft!, document: { ...board, ...changes } });
 
@@ -42,15 +37,10 @@ export function Board({ item }: { item: api.Item<"dashboards"> }) {
   const save = () => {
     const defaults = variables.map(({ field, value }) => ({ field, default: value === ALL ? undefined : value }));
     const document = { ...board, ...range, refresh: every === "off" ? undefined : every, variables: defaults };
-    change.run(() => api.save("dashboards", { ...draft!, document }));
+    editing.save({ ...draft!, document });
   };
   const remove = () =>
-    confirm(`Delete ${item.name} for everyone?`) &&
-    change.run(
-      () => api.remove("dashboards", draft!),
-      () => navigate(dashboardRoute()),
-    );
-  const isOutdated = draft && draft.revision !== item.revision && !change.isPending;
+    confirm(`Delete ${item.name} for everyone?`) && editing.remove(draft!, () => navigate(dashboardRoute()));
   return (
     <>
       <div className="bar toolbar board-tools">
@@ -95,15 +85,13 @@ export function Board({ item }: { item: api.Item<"dashboards"> }) {
               }}
             />
           </label>
-          <span className={isOutdated || change.error ? "grow bad" : "grow muted"} role="status">
-            {isOutdated
-              ? "Someone else has saved this dashboard meanwhile. Cancel to see their version."
-              : (change.error?.message ?? "It will open with the range, refresh and values that are chosen now.")}
+          <span className={problem ? "grow bad" : "grow muted"} role="status">
+            {problem ?? "It will open with the range, refresh and values that are chosen now."}
           </span>
           <button onClick={remove}>Delete</button>
-          <button onClick={() => setDraft(undefined)}>Cancel</button>
-          <button className="primary" disabled={change.isPending || isOutdated} onClick={save}>
-            Save
+          <button onClick={editing.cancel}>Cancel</button>
+          <button className="primary" disabled={editing.isPending} onClick={save}>
+            {editing.saveLabel}
           </button>
         </div>
       )}
@@ -118,7 +106,7 @@ export function Board({ item }: { item: api.Item<"dashboards"> }) {
               panel={panel}
               added={filters}
               range={range}
-              refreshMs={milliseconds(every)}
+              refreshMs={lengthMs(every)}
               onZoom={(it) => setRange(absolute(it))}
             >
               {draft && <PanelTools panels={board.panels} index={index} onChange={(panels) => edit({ panels })} />}

@@ -1,4 +1,6 @@
 import "../saved/saved.css";
+import type { Item } from "../api/saved";
+import { useEditing } from "../saved/drafts";
 import { dashboardRoute, useSaved } from "../saved/queries";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural } from "../ui/numbers";
@@ -9,11 +11,10 @@ export function Dashboards() {
   const { name } = useRoute().params;
   const { data: all, error } = useSaved("dashboards");
   if (!all) return error ? <Failure error={error} /> : <Loading>Loading dashboards</Loading>;
-  const chosen = all.find((it) => it.name === name);
-  if (chosen) return <Board key={name} item={chosen} />;
-  if (name || all.length === 0)
+  if (name) return <Named key={name} name={name} stored={all.find((it) => it.name === name)} />;
+  if (all.length === 0)
     return (
-      <Notice title={name ? "No dashboard has this name" : "There is no dashboard yet"}>
+      <Notice title="There is no dashboard yet">
         <HowToMakeOne />
       </Notice>
     );
@@ -32,6 +33,17 @@ export function Dashboards() {
       <h3>A new dashboard</h3>
       <HowToMakeOne />
     </div>
+  );
+}
+
+function Named({ name, stored }: { name: string; stored?: Item<"dashboards"> }) {
+  const editing = useEditing("dashboards", name, stored);
+  const item = stored ?? editing.draft;
+  if (item) return <Board item={item} editing={editing} />;
+  return (
+    <Notice title="No dashboard has this name">
+      <HowToMakeOne />
+    </Notice>
   );
 }
 

@@ -9,9 +9,11 @@ import { rowsQuery } from "../records/steps";
 import { exploreRoute } from "../saved/queries";
 import { ResultChart, showMeasure } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
+import { Skipped } from "../table/Skipped";
 import type { Interval, Range } from "../time/range";
 import { Caveats } from "../ui/Cost";
 import { Loading } from "../ui/Notice";
+import { plural } from "../ui/numbers";
 import { Link } from "../url/navigation";
 import { fixedTo } from "../url/pin";
 import { refreshes } from "../url/route";
@@ -50,7 +52,13 @@ export function Panel({ panel, added, range, refreshMs, onZoom, children }: Prop
           </Link>
         )}
       </header>
+      {scope.filters!.length > 0 && (
+        <p className="aside" role="note">
+          Only <code>{scope.filters!.join(" ")}</code>
+        </p>
+      )}
       <Caveats answers={[data]} />
+      {data && !error && <Omissions answer={data} />}
       {error ? (
         <p className="aside bad" role="alert">
           {error.message}
@@ -67,6 +75,20 @@ export function Panel({ panel, added, range, refreshMs, onZoom, children }: Prop
         </div>
       )}
     </section>
+  );
+}
+
+function Omissions({ answer }: { answer: api.Page | api.StatsTable }) {
+  const isTable = "columns" in answer;
+  return (
+    <>
+      {isTable && <Skipped table={answer} />}
+      {(isTable ? answer.more : answer.next !== null) && (
+        <p className="aside" role="note">
+          The first {plural(answer.rows.length, "row")}. The title leads to the rest.
+        </p>
+      )}
+    </>
   );
 }
 

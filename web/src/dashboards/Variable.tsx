@@ -3,11 +3,9 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import { useId, useState } from "react";
 import { pause, TYPING_PAUSE_MS } from "../api/request";
+import { ALL } from "../api/saved";
 import * as api from "../api/search";
 import type { Range } from "../time/range";
-
-/** Stands for every value. */
-export const ALL = "*";
 
 interface Props {
   field: string;

@@ -14,13 +14,13 @@ import { SavedButton } from "../saved/SavedDialog";
 import { duration } from "../time/format";
 import { rangeOf, resolve, within, type Interval, type Range } from "../time/range";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost, Expired, SoFar } from "../ui/Cost";
+import { Caveats, Cost, SoFar } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading } from "../ui/Notice";
 import { plural, whole } from "../ui/numbers";
 import { useShortcuts } from "../ui/shortcuts";
 import { amend, askAgain, editSearch, Link, navigate, update, useRoute } from "../url/navigation";
-import { pinnedTo, readRange, snapshotOf, unpinned, writeRange } from "../url/pin";
+import { heldBy, pinnedTo, readRange, unpinned, writeRange } from "../url/pin";
 import { asTraceId, traceRoute, type Params } from "../url/route";
 import { setUnsent } from "../url/unsent";
 import { FieldList } from "./FieldList";
@@ -53,7 +53,7 @@ const TABS: [Tab, string][] = [
 
 export function Explore({ signal }: { signal: Signal }) {
   const { params } = useRoute();
-  const [query, range, snapshot] = [params.q ?? "", rangeOf(params), snapshotOf(params)];
+  const [query, range] = [params.q ?? "", rangeOf(params)];
   const isLive = Boolean(params.live) && !isOrdered(query);
   const filters = filtersOf(params);
   // All but the table is about the rows that go into it.
@@ -61,7 +61,7 @@ export function Explore({ signal }: { signal: Signal }) {
     ...{ signal, query: rowsQuery(query), filters, ...range },
     ...{ qualify_parsed: true, allow_partial: Boolean(params.partial) },
   };
-  const results = useResults({ ...scope, snapshot }, query, isLive);
+  const results = useResults({ ...scope, ...heldBy(params) }, query, isLive);
   const { pages, searching, first, pinned, rows, counts, histogram, answers } = results;
   const tableScope = pinned && scope.query !== query ? { ...pinned, query } : undefined;
   const table = useTable(tableScope);
@@ -152,7 +152,7 @@ export function Explore({ signal }: { signal: Signal }) {
           onSubmit={submit}
         />
         <SavedButton search={{ signal, query, filters }} range={readRange(params.range) ?? range} />
-        <RangeTools shown={results.shown} now={isLive ? undefined : first?.stats.now}>
+        <RangeTools shown={results.shown}>
           <button aria-label="Live" aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
             {isLive ? <i className="pulse" /> : <Icon name="play" />}
             <span className="wide-only">Live</span>
@@ -161,7 +161,6 @@ export function Explore({ signal }: { signal: Signal }) {
       </div>
       <Filters filters={filters} />
       <Caveats answers={answers} />
-      {!isLive && <Expired asked={snapshot} answer={first} />}
       {failure ? (
         <Refusal query={scope.query} error={failure} />
       ) : !pages.data && !searching ? (

@@ -154,6 +154,7 @@ function FieldValues({
         <p className="muted">The {values.length} commonest. The Chart tab counts them all.</p>
       )}
       {isOpen && exact.data?.partial && <p className="bad">Partial: these counts are too low.</p>}
+      {isOpen && exact.data?.isRenewed && <p className="muted">Counted just now, with any late records.</p>}
     </section>
   );
 }

@@ -50,7 +50,7 @@ export function Heatmap({ scope, counts, marked, onSelect }: Props) {
         </span>
         <SoFar preview={preview} />
         <span className="grow clip muted">Drag over a slow region to find its cause.</span>
-        <ExportButton table={data && (() => data)} isPartial={data?.partial} />
+        <ExportButton table={data && (() => data)} answers={[data]} />
       </div>
       <Cells heat={heat} peak={peak} marked={marked} onSelect={onSelect} />
     </>

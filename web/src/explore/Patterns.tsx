@@ -70,7 +70,7 @@ export function Patterns({ scope, elapsed, onNarrow }: Props) {
             : isCut &&
               `Only the ${whole(data.patterns.length)} commonest of ${plural(data.distinct, "pattern")}. Narrow the search to see the rest.`}
         </span>
-        <ExportButton table={exact && table} isPartial={data.partial} />
+        <ExportButton table={exact && table} answers={[data]} />
       </div>
       <div className="scrolls" role="list" aria-label="Patterns">
         {passing.slice(0, drawn).map(({ pattern, count, errors, counts, change, term }) => (

@@ -37,7 +37,7 @@ export function SpikePanel({ scope, counts, spike, band, showsSuspects, onNarrow
       : period(fromMs, toMs, zone);
   const choices = spikes.map((it): [string, Interval] => [name(it), it]);
   if (counts && showsSuspects) choices.push(["The whole range", allBars(counts)]);
-  const zoom = (also?: Params) => setRange({ ...spike, snapshot: scope?.snapshot }, also);
+  const zoom = (also?: Params) => setRange({ ...spike, snapshot: scope?.snapshot, until: scope?.until }, also);
   const showRows = (band: Band) =>
     zoom({ filters: writeFilters(withFilter(filtersOf(params), bandTerms(band))), as: undefined });
   const { fromMs, toMs } = resolve(spike, Date.now());

@@ -9,13 +9,14 @@ import { readSort, readStats, rowsQuery, withAllGroups, writeStats, type SimpleS
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
+import { Skipped } from "../table/Skipped";
 import { beside } from "../table/beside";
 import { useSorted, type Sorting } from "../table/sorting";
 import { absolute, type Interval } from "../time/range";
 import { Choice } from "../ui/Choice";
 import { Caveats, SoFar } from "../ui/Cost";
 import { Loading, Notice } from "../ui/Notice";
-import { plural, whole } from "../ui/numbers";
+import { whole } from "../ui/numbers";
 import { amend, editSearch, useRoute } from "../url/navigation";
 import { allRows } from "./export";
 import { Refusal } from "./Refusal";
@@ -98,18 +99,11 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
         />
         <ExportButton
           table={now.data && ((stop) => (isCut ? allRows(scope!, stop) : table!))}
-          isPartial={now.data?.partial || then.data?.partial}
+          answers={[now.data, then.data]}
         />
       </div>
       {remark && <p className="aside">{remark}</p>}
-      {now.data?.skipped.map(
-        (count, at) =>
-          Boolean(count) && (
-            <p key={at} className="aside" role="note">
-              <code>{now.data!.columns[at]}</code> leaves out {plural(count!, "value")} that it cannot read as a number.
-            </p>
-          ),
-      )}
+      <Skipped table={now.data} />
       {error ? (
         <Refusal query={query} error={error} />
       ) : !table || (now.preview && table.rows.length === 0) ? (

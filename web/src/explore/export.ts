@@ -1,6 +1,5 @@
 // Every row of a search, for a file. The list on the screen has only those that have been scrolled to.
 
-import { orNewest } from "../api/request";
 import * as api from "../api/search";
 import type { Piece } from "../table/ExportButton";
 
@@ -10,17 +9,17 @@ export const EXPORT_ROWS_MAX = 100_000;
 
 export async function* allRows(scope: api.Scope, stop: AbortSignal): AsyncGenerator<Piece> {
   const request = { ...scope, round: undefined, limit: PAGE_ROWS };
-  let page = await orNewest(request, (it) => api.search(it, stop));
-  const columns = page.keys;
+  const first = await api.search(request, stop);
+  const { keys: columns, isRenewed } = first;
   const types = columns.map((name) =>
     ["duration", "duration_ns"].includes(name) && scope.signal === "spans" ? "integer" : "text",
   );
-  for (let left = EXPORT_ROWS_MAX; ;) {
+  for (let page = first, left = EXPORT_ROWS_MAX; ;) {
     left -= page.rows.length;
     const rows = page.rows.map((row) => columns.map((name) => row[name]));
-    yield { columns, types, rows, partial: page.partial, isCut: page.next !== null };
+    yield { columns, types, rows, partial: page.partial, stale: page.stale, isRenewed, isCut: page.next !== null };
     if (page.next === null || left <= 0) return;
-    const next = { snapshot: undefined, cursor: page.next, limit: Math.min(PAGE_ROWS, left) };
+    const next = { snapshot: undefined, ...api.after(first, page.next), limit: Math.min(PAGE_ROWS, left) };
     page = await api.search({ ...request, ...next }, stop);
   }
 }

@@ -4,10 +4,9 @@
 import { keepPreviousData, skipToken, useInfiniteQuery, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { usePreview } from "../api/preview";
-import { orNewest } from "../api/request";
 import * as api from "../api/search";
 import { advance } from "../overview/counts";
-import { fromNanos, toNanos } from "../time/format";
+import { justAfter } from "../time/format";
 import { refreshes } from "../url/route";
 import { useTail } from "./tail";
 
@@ -32,13 +31,13 @@ export function useResults(asked: api.Scope, typed: string, isLive: boolean) {
     queryFn: ({ pageParam, signal }) =>
       pageParam.cursor
         ? api.search({ ...scope, snapshot: undefined, ...pageParam }, signal)
-        : orNewest(scope, (it) => api.search({ ...(isLive ? it : api.rounded(it)), ...pageParam }, signal, reportRows)),
-    initialPageParam: { limit: FIRST_PAGE_ROWS } as { limit: number; cursor?: string },
+        : api.search({ ...(isLive ? scope : api.rounded(scope)), ...pageParam }, signal, reportRows),
+    initialPageParam: { limit: FIRST_PAGE_ROWS } as { limit: number; cursor?: string; to?: string },
     getNextPageParam(last, all) {
       // Each page doubles what is there, so the further someone scrolls the less often they wait.
       const loaded = all.reduce((count, page) => count + page.rows.length, 0);
       const limit = Math.min(loaded, PAGE_ROWS_MAX, ROWS_MAX - loaded);
-      return last.next && limit > 0 ? { cursor: last.next, limit } : undefined;
+      return last.next && limit > 0 ? { ...api.after(all[0]!, last.next), limit } : undefined;
     },
     placeholderData: keepPreviousData,
   });
@@ -71,7 +70,7 @@ export function useResults(asked: api.Scope, typed: string, isLive: boolean) {
   const counts = useMemo(
     (): api.Counts | undefined =>
       counted && tail.last
-        ? { ...advance(counted, tail.arrivals, endMs, slides), snapshot: tail.last.snapshot }
+        ? { ...advance(counted, tail.arrivals, endMs, slides), snapshot: tail.last.snapshot, until: tail.last.until }
         : (preview ?? histogram.data),
     [histogram.data, preview, tail.arrivals],
   );
@@ -91,7 +90,8 @@ export function useResults(asked: api.Scope, typed: string, isLive: boolean) {
     if (!isLive || !pinned) return pinned;
     const { snapshot, stats } = tail.last ?? first!;
     const newest = rows.reduce((latest, { time }) => (time > latest ? time : latest), stats.now);
-    return { ...pinned, from: (counted && counts?.from) ?? pinned.from, to: fromNanos(toNanos(newest) + 1n), snapshot };
+    const to = justAfter(newest);
+    return { ...pinned, from: (counted && counts?.from) ?? pinned.from, to, snapshot, until: to };
   }, [pinned, counts, rows]);
   return {
     pages,

@@ -44,7 +44,7 @@ export function Histogram({ counts, marked, marks = [], onCompare }: Props) {
     const [first, last] = [indexAt(interval.fromMs), indexAt(interval.toMs)];
     const bars = { fromMs: startMs + first * stepMs, toMs: startMs + (last + 1) * stepMs };
     if (onCompare && (marked || shiftKey)) onCompare(bars);
-    else setRange({ ...within(bars, counts), snapshot: counts.snapshot });
+    else setRange({ ...within(bars, counts), snapshot: counts.snapshot, until: counts.until });
   };
 
   const tip = (ms: number) => {

@@ -1,7 +1,7 @@
 import { skipToken, useQuery } from "@tanstack/react-query";
 import type { ReactNode } from "react";
 import * as api from "../api/search";
-import { fromNanos, period, timeZone, toNanos } from "../time/format";
+import { justAfter, period, timeZone } from "../time/format";
 import { rangeOf } from "../time/range";
 import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
@@ -36,18 +36,19 @@ export function Bounds({ of }: { of?: { from: string | null; to: string | null }
 interface Props {
   /** What the figures on the screen are of. */
   shown?: api.Scope;
-  /** When they were asked for. */
-  now?: string;
   children?: ReactNode;
 }
 
 /** The right-hand end of a toolbar. */
-export function RangeTools({ shown, now, children }: Props) {
+export function RangeTools({ shown, children }: Props) {
   const { params } = useRoute();
-  const to = usePastEnd(shown, now);
+  const to = usePastEnd(shown);
   // "The last hour" would be another hour by the time that a colleague looked.
   const link = () => {
-    const pin = shown && { ...fixedTo({ ...shown, to }), live: undefined };
+    const pin = shown && {
+      ...fixedTo({ ...shown, to, until: to === shown.to ? shown.until : undefined }),
+      live: undefined,
+    };
     return location.origin + href(changed({ q: params.q, ...pin }));
   };
   return (
@@ -62,15 +63,15 @@ export function RangeTools({ shown, now, children }: Props) {
 
 /**
  * An end that gives the same rows as the scope's, without the time that had yet to happen. A link outlives its
- * snapshot, and that time then fills. It is `now`, unless a sender's fast clock has stamped a row later.
+ * snapshot, and that time then fills. It is when the search first ran, unless a fast clock has stamped a row later.
  */
-function usePastEnd(scope?: api.Scope, now?: string): string | undefined {
-  const { signal, from, to, snapshot } = scope ?? {};
+function usePastEnd(scope?: api.Scope): string | undefined {
+  const { signal, from, to, snapshot, until: now } = scope ?? {};
   const ahead = signal && from && to && now && from < now && now < to && { signal, query: "", from: now, to, snapshot };
   const { data, isError } = useQuery({
     queryKey: ["ahead", ahead],
     queryFn: ahead ? ({ signal }) => api.search({ ...ahead, limit: 1 }, signal) : skipToken,
   });
   if (!ahead || isError) return to;
-  return data && (data.rows[0] ? fromNanos(toNanos(data.rows[0].time) + 1n) : now);
+  return data && (data.rows[0] && !data.isRenewed ? justAfter(data.rows[0].time) : now);
 }

@@ -90,14 +90,15 @@ export function tally(arrivals: Arrivals, rows: Row[], stepMs: number): Arrivals
 const BUCKETS_MAX = 260;
 
 /**
- * Adds a live tail's rows, and buckets until the last one holds `nowMs`. If the range `slides`, as "the last hour"
- * does, it loses as many at its start.
+ * Adds a live tail's rows, and buckets until they hold `nowMs` and every row. If the range `slides`, as "the last
+ * hour" does, its start keeps pace with `nowMs`.
  */
 export function advance(counts: Counts, arrivals: Arrivals, nowMs: number, slides: boolean): Counts {
   const { buckets, step_ms } = counts;
   const firstMs = Date.parse(buckets[0]!.time);
-  const end = Math.max(buckets.length, Math.floor((nowMs - firstMs) / step_ms) + 1);
-  const start = slides ? end - buckets.length : 0;
+  const endAfter = (ms: number) => Math.max(buckets.length, Math.floor((ms - firstMs) / step_ms) + 1);
+  const end = endAfter([...arrivals.keys()].reduce((a, b) => Math.max(a, b), nowMs));
+  const start = slides ? endAfter(nowMs) - buckets.length : 0;
   const merged = 2 ** Math.max(0, Math.ceil(Math.log2((end - start) / BUCKETS_MAX)));
   const moved = Array.from({ length: Math.ceil((end - start) / merged) }, (_, index): Bucket => ({
     time: new Date(firstMs + (start + index * merged) * step_ms).toISOString(),

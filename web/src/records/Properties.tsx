@@ -3,7 +3,7 @@ import { CopyButton } from "../ui/CopyButton";
 import { IconButton } from "../ui/Icon";
 import { plural } from "../ui/numbers";
 import { only, onlyParsed, opposite } from "./filters";
-import { membersOf, parseNested } from "./members";
+import { isSearchable, membersOf, parseNested } from "./members";
 import { spellName, unquote } from "./query";
 import type { Property } from "./row";
 
@@ -49,7 +49,7 @@ function WithMembers({ property, ...actions }: LineProps) {
           key={place}
           className="member"
           property={{ key: key + place, name: spellName(unquote(name) + path), value, isMember: true }}
-          {...actions}
+          {...(isSearchable(path) && actions)}
         />
       ))}
       {members.length > MEMBERS_MAX && (

@@ -21,6 +21,9 @@ export function parseNested(text: string): object | undefined {
   }
 }
 
+/** A search reads a last key that is empty as the map itself, and `*` as all its members. */
+export const isSearchable = (path: string) => !/\.\*?$/.test(path);
+
 export function membersOf(value: unknown, path = "", place = ""): Member[] {
   if (value === null || value === undefined) return [];
   if (Array.isArray(value)) return value.flatMap((item, at) => membersOf(item, path, `${place}[${at}]`));

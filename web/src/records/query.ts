@@ -26,6 +26,12 @@ function split(query: string, isCut: (at: number) => boolean): string[] {
 /** The terms and keywords of a filter. */
 export const splitTerms = (filter: string) => split(filter, (at) => !filter[at]!.trim()).filter(Boolean);
 
+/** The items of a list, such as a step's measures. */
+export const splitList = (list: string) =>
+  split(list, (at) => list[at] === ",")
+    .map((item) => item.trim())
+    .filter(Boolean);
+
 /** A `|` within a word is part of it, unless a step's name follows. */
 const cutSteps = (query: string) =>
   split(query, (at) => STEP.test(query.slice(at)) || (/^\|(\s|$)/.test(query.slice(at)) && !query[at - 1]?.trim()));

@@ -1,8 +1,8 @@
 // Reads and writes the steps of a search's text, for the controls that stand for them.
 
-import { joinSteps, splitSteps } from "./query";
+import { joinSteps, splitList, splitSteps, splitTerms } from "./query";
 
-const keyword = (step: string) => /^\w*/.exec(step)![0];
+export const keyword = (step: string) => /^\w*/.exec(step)![0];
 const isTableStep = (step: string, index: number) => index > 0 && ["stats", "fields"].includes(keyword(step));
 const isStats = (step: string, index: number) => index > 0 && keyword(step) === "stats";
 
@@ -21,13 +21,25 @@ export function withAllGroups(query: string): string {
   return stats < 0 ? query : joinSteps(parts.filter((step, index) => index <= stats || keyword(step) === "fields"));
 }
 
-/** The query's groups in each `step` of time, without any later steps. Undefined if it has no `stats`. */
-export function byTime(query: string, step: string): string | undefined {
+/** The parts of the query's `stats` step as they were typed, and what stands before and after it. */
+export function statsOf(query: string) {
   const parts = splitSteps(query);
   const at = parts.findIndex(isStats);
   if (at < 0) return undefined;
-  const hasGroups = /\sby\s/i.test(parts[at]!.replace(/"(?:\\.|[^"\\])*"|\([^()]*\)/g, ""));
-  return joinSteps([...parts.slice(0, at), `${parts[at]}${hasGroups ? "," : " by"} time(${step})`]);
+  const words = splitTerms(parts[at]!.slice("stats".length));
+  const found = words.findIndex((word, index) => /^by$/i.test(word) && !/^as$/i.test(words[index - 1] ?? ""));
+  const by = found < 0 ? words.length : found;
+  const list = (start: number, end?: number) => splitList(words.slice(start, end).join(" "));
+  return { before: parts.slice(0, at), measures: list(0, by), groups: list(by + 1), after: parts.slice(at + 1) };
+}
+
+export const statsStep = (measures: string[], groups: string[]) =>
+  `stats ${measures.join(", ")}${groups.length > 0 ? ` by ${groups.join(", ")}` : ""}`;
+
+/** The query's groups in each `step` of time, without any later steps. Undefined if it has no `stats`. */
+export function byTime(query: string, step: string): string | undefined {
+  const stats = statsOf(query);
+  return stats && joinSteps([...stats.before, statsStep(stats.measures, [...stats.groups, `time(${step})`])]);
 }
 
 /** One measure, by at most one field and perhaps by time. What is absent is empty. */
@@ -56,8 +68,7 @@ const measureOf = ({ measure, of }: SimpleStats) => `${measure}(${/^[^"]*\/[-\d.
 
 /** The query with this `stats` step. If that replaces one, the other steps stay, and its sorts follow the change. */
 export function writeStats(query: string, next: SimpleStats): string {
-  const groups = [next.by, next.time].filter(Boolean).join(", ");
-  const [step, old] = [`stats ${measureOf(next)}${groups && ` by ${groups}`}`, readStats(query)];
+  const [step, old] = [statsStep([measureOf(next)], [next.by, next.time].filter(Boolean)), readStats(query)];
   if (!old) return withStats(query, step);
   const names = new Map([[old.by, next.by]]);
   if (measureOf(old) !== measureOf(next)) [measureOf(old), old.measure].forEach((it) => names.set(it, next.measure));
@@ -69,7 +80,7 @@ export function writeStats(query: string, next: SimpleStats): string {
 }
 
 /** A column whose new name is empty is left out, and so is a step that then lists none. A `where` stays as it is. */
-function withColumnsRenamed(step: string, names: Map<string, string>): string {
+export function withColumnsRenamed(step: string, names: Map<string, string>): string {
   if (!["sort", "fields"].includes(keyword(step))) return step;
   const listed = step.slice(keyword(step).length).match(/(?:"(?:\\.|[^"\\])*"|[^,"])+/g) ?? [];
   const columns = listed.flatMap((column) => {

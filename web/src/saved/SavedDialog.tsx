@@ -3,11 +3,12 @@
 import "./saved.css";
 import { useState } from "react";
 import * as api from "../api/saved";
-import { writeFilters } from "../records/filters";
-import type { Range } from "../time/range";
+import { only, writeFilters } from "../records/filters";
+import { timeZone } from "../time/format";
+import { describe, rangeOf, type Range } from "../time/range";
 import { Dialog } from "../ui/Dialog";
 import { IconButton } from "../ui/Icon";
-import { Link, navigate } from "../url/navigation";
+import { Link, navigate, sendTyped } from "../url/navigation";
 import { dashboardRoute, exploreRoute, useChange, useSaved } from "./queries";
 import { ruleQuery } from "./rule";
 
@@ -18,9 +19,13 @@ interface Props {
 
 export function SavedButton(props: Props) {
   const [isOpen, setOpen] = useState(false);
+  const open = () => {
+    sendTyped();
+    setOpen(true);
+  };
   return (
     <>
-      <IconButton icon="bookmark" label="Save or open" onClick={() => setOpen(true)} />
+      <IconButton icon="bookmark" label="Save or open" onClick={open} />
       {isOpen && <SavedDialog {...props} onClose={() => setOpen(false)} />}
     </>
   );
@@ -34,12 +39,13 @@ function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
     change.run(() =>
       api.save("searches", { ...existing, name, document: { ...existing?.document, ...search, ...range } }),
     );
+  const chosenBoard = dashboards.data?.find((it) => it.name === boardName);
   const addPanel = () => {
     const blank: api.Item<"dashboards"> = {
       name: boardName,
       document: { ...range, variables: [{ field: "service" }], panels: [] },
     };
-    const board = dashboards.data?.find((it) => it.name === boardName) ?? blank;
+    const board = chosenBoard ?? blank;
     const panels = [...board.document.panels, { title: name || undefined, ...search }];
     change.run(
       () => api.save("dashboards", { ...board, document: { ...board.document, panels } }),
@@ -70,6 +76,7 @@ function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
             <option key={it.name} value={it.name} />
           ))}
         </datalist>
+        {chosenBoard && <Differences board={chosenBoard.document} range={range} />}
         <p>
           <Link to={{ view: "alerts", params: rule }}>Make an alert rule of it</Link>
         </p>
@@ -102,4 +109,17 @@ function SavedDialog({ search, range, onClose }: Props & { onClose(): void }) {
       </div>
     </Dialog>
   );
+}
+
+/** Why a panel on this dashboard would show other figures than the search does here. */
+function Differences({ board, range }: { board: api.Dashboard; range: Range }) {
+  const [own, zone] = [rangeOf(board), timeZone.use()];
+  const filters = (board.variables ?? []).flatMap(({ field, default: value = api.ALL }) =>
+    value === api.ALL ? [] : only(field, value),
+  );
+  const causes = [
+    (own.from !== range.from || own.to !== range.to) && `has another range (${describe(own, zone)})`,
+    filters.length > 0 && `shows only ${filters.join(" ")}`,
+  ].filter(Boolean);
+  return causes.length > 0 && <p role="note">That dashboard {causes.join(", and ")}, so the figures will differ.</p>;
 }

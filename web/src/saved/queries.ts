@@ -14,16 +14,20 @@ export function useSaved<K extends api.Kind>(kind: K) {
 }
 
 /** Runs a change. After a refusal too the lists are read again, so the next try builds on what is there. */
-export function useChange(onDone?: () => void) {
+export function useChange() {
   const client = useQueryClient();
-  const { mutate, error, isPending } = useMutation({
+  const { mutateAsync, error, isPending, reset } = useMutation({
     mutationFn: (change: () => Promise<unknown>) => change(),
     onSettled: () => client.invalidateQueries({ queryKey: ["saved"] }),
     networkMode: "always",
   });
-  const run = (change: () => Promise<unknown>, onSuccess = onDone) =>
-    mutate(change, { onSuccess: () => onSuccess?.() });
-  return { run, error, isPending };
+  /** Gives whether it was made. `onSuccess` is called only if the view is still shown. */
+  const run = (change: () => Promise<unknown>, onSuccess?: () => void) =>
+    mutateAsync(change, { onSuccess }).then(
+      () => true,
+      () => false,
+    );
+  return { run, error, isPending, reset };
 }
 
 export const exploreRoute = ({ query, filters, signal }: api.Searching, range: Params): Route => ({

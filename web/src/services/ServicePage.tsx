@@ -11,11 +11,11 @@ import { term } from "../records/query";
 import { ResultChart } from "../table/ResultChart";
 import { duration } from "../time/format";
 import { rangeOf, within, type Interval } from "../time/range";
-import { Caveats, Cost, Expired } from "../ui/Cost";
+import { Caveats, Cost } from "../ui/Cost";
 import { Failure, Loading } from "../ui/Notice";
 import { percent, plural, rate, whole } from "../ui/numbers";
 import { changed, Link, navigate, useRoute } from "../url/navigation";
-import { snapshotOf, writeRange } from "../url/pin";
+import { heldBy, writeRange } from "../url/pin";
 import type { Route } from "../url/route";
 import { ERROR_SHARE_BAD } from "./health";
 import { useCalls, useOverview } from "./queries";
@@ -38,13 +38,12 @@ interface Line {
 
 export function ServicePage({ service }: { service: string }) {
   const { params } = useRoute();
-  const snapshot = snapshotOf(params);
   const [range, query] = [rangeOf(params), term("service", service)];
   const { overview, scope, elapsed, lengthMs } = useOverview({
     signal: "spans",
     query,
     ...range,
-    snapshot,
+    ...heldBy(params),
     allow_partial: Boolean(params.partial),
   });
   const latency = useTable(scope, [ENDPOINTS], "p50(duration), p95(duration) by time()");
@@ -103,10 +102,9 @@ export function ServicePage({ service }: { service: string }) {
         <Link className="button" to={explore("spans")}>
           Spans
         </Link>
-        <RangeTools shown={scope} now={overview.data?.stats.now} />
+        <RangeTools shown={scope} />
       </div>
       <Caveats answers={[...answers, links]} />
-      <Expired asked={snapshot} answer={overview.data} />
       {error ? (
         <Failure error={error} />
       ) : !overview.data ? (

@@ -11,14 +11,14 @@ import { ExportButton } from "../table/ExportButton";
 import { duration } from "../time/format";
 import { rangeOf } from "../time/range";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost, Expired } from "../ui/Cost";
+import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { compact, percent, plural, rate, whole } from "../ui/numbers";
 import { Sparkline } from "../ui/Sparkline";
 import { useShortcuts } from "../ui/shortcuts";
 import { amend, changed, Link, update, useRoute } from "../url/navigation";
-import { snapshotOf } from "../url/pin";
+import { heldBy } from "../url/pin";
 import { type Route } from "../url/route";
 import { ERROR_SHARE_BAD, rank, type Health, type Order, type Trend } from "./health";
 import { useHealth, useTrends } from "./queries";
@@ -35,11 +35,10 @@ export function Services() {
 
 function AllServices() {
   const { params } = useRoute();
-  const snapshot = snapshotOf(params);
   const signal = params.of === "logs" ? "logs" : "spans";
   const [range, filter, page] = [rangeOf(params), params.find ?? "", Number(params.page) || 0];
   const order = (["name", "rate", "errors", "p95"] as const).find((known) => known === params.order) ?? "worst";
-  const health = useHealth({ signal, query: "", ...range, snapshot, allow_partial: Boolean(params.partial) });
+  const health = useHealth({ signal, query: "", ...range, ...heldBy(params), allow_partial: Boolean(params.partial) });
   const { overview, scope, counts, p95s, services, lengthMs } = health;
   const matching = useMemo(() => {
     const named = services?.filter(({ service }) => service.toLowerCase().includes(filter.toLowerCase()));
@@ -101,10 +100,9 @@ function AllServices() {
           ]}
           onChange={(of) => update({ of, page: undefined })}
         />
-        <RangeTools shown={scope} now={overview.data?.stats.now} />
+        <RangeTools shown={scope} />
       </div>
       <Caveats answers={answers} />
-      <Expired asked={snapshot} answer={overview.data} />
       {error ? (
         <Failure error={error} />
       ) : !services || !overview.data ? (
@@ -177,7 +175,7 @@ function AllServices() {
             Next
           </button>
         )}
-        {!params.map && matching.length > 0 && <ExportButton table={table} isPartial={counts.data?.partial} />}
+        {!params.map && matching.length > 0 && <ExportButton table={table} answers={[counts.data, p95s.data]} />}
         <span className="grow clip bad">
           {lateError && `Some figures are missing; press r to ask again. ${lateError.message}`}
         </span>

@@ -3,7 +3,7 @@
 import { keepPreviousData, skipToken, useQuery } from "@tanstack/react-query";
 import { useMemo } from "react";
 import { fetchCalls } from "../api/calls";
-import { orNewest, pause, TYPING_PAUSE_MS } from "../api/request";
+import { pause, TYPING_PAUSE_MS } from "../api/request";
 import { elapsed, histogram, pin, rounded, type Scope } from "../api/search";
 import { runSql } from "../api/sql";
 import { refreshes } from "../url/route";
@@ -17,7 +17,7 @@ const BARS_PER_POINT = 2;
 export function useOverview(asked: Scope) {
   const overview = useQuery({
     queryKey: ["overview", asked, refreshes.use()],
-    queryFn: ({ signal }) => orNewest(asked, (it) => histogram({ ...rounded(it), buckets: BUCKETS }, signal)),
+    queryFn: ({ signal }) => histogram({ ...rounded(asked), buckets: BUCKETS }, signal),
   });
   const passed = overview.data && elapsed(overview.data);
   return {

@@ -83,8 +83,11 @@ export function TopBar() {
 function switchTo(view: View, route: Route, unsent?: string): Route {
   if (view === "dashboards" || view === "alerts" || view === "storage") return { view, params: {} };
   if (view === route.view) return changed({});
-  const { from, to, snapshot, range, q, filters } = route.params;
+  const { from, to, snapshot, until, range, q, filters } = route.params;
   const search = view === "logs" || view === "spans" ? { q: unsent?.trim() ?? q, filters } : {};
   // SQL has no use for them, and its own `snapshot` is of its statement.
-  return { view, params: { ...search, from, to, range, ...(![view, route.view].includes("sql") && { snapshot }) } };
+  return {
+    view,
+    params: { ...search, from, to, range, ...(![view, route.view].includes("sql") && { snapshot, until }) },
+  };
 }

@@ -1,4 +1,4 @@
-import { acceptCompletion, autocompletion, closeBrackets } from "@codemirror/autocomplete";
+import { acceptCompletion, autocompletion, closeBrackets, completionKeymap } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
 import { PostgreSQL, sql, SQLDialect } from "@codemirror/lang-sql";
 import { bracketMatching, HighlightStyle, syntaxHighlighting } from "@codemirror/language";
@@ -61,11 +61,19 @@ export function Editor({ text, onChange, onRun }: Props) {
     const keys = [
       { key: "Mod-Enter", run: () => (run(), true) },
       { key: "Tab", run: acceptCompletion },
+      // Enter always begins a line. People end one with a word that is complete as it is.
+      ...completionKeymap.filter(({ key }) => key !== "Enter"),
       { key: "Escape", run: (editor: EditorView) => (editor.contentDOM.blur(), true) },
     ];
     const extensions = [
       keymap.of([...keys, ...defaultKeymap, ...historyKeymap]),
-      [history(), lineNumbers(), bracketMatching(), closeBrackets(), autocompletion({ icons: false })],
+      [
+        history(),
+        lineNumbers(),
+        bracketMatching(),
+        closeBrackets(),
+        autocompletion({ icons: false, defaultKeymap: false }),
+      ],
       [
         sql({ dialect: DIALECT, schema: SCHEMA, upperCaseKeywords: true }),
         DIALECT.language.data.of({ autocomplete: COLUMNS }),

@@ -8,7 +8,7 @@ import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
 import { useSorted } from "../table/sorting";
 import { Choice } from "../ui/Choice";
-import { Caveats, Cost, Expired } from "../ui/Cost";
+import { Caveats, Cost } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural } from "../ui/numbers";
@@ -66,10 +66,9 @@ export default function SqlView() {
           ]}
           onChange={(as) => amend({ as })}
         />
-        <ExportButton table={table && (() => table)} isPartial={data?.partial} />
+        <ExportButton table={table && (() => table)} answers={[data]} />
       </div>
       <Caveats answers={[data]} />
-      <Expired asked={snapshot} answer={data} />
       {error ? (
         <Failure error={error} />
       ) : isFetching ? (

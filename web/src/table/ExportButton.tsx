@@ -1,12 +1,14 @@
 import { useEffect, useRef, useState } from "react";
 import type { Table } from "../api/sql";
+import type { Flaws } from "../ui/Cost";
 import { Icon } from "../ui/Icon";
 import { plural } from "../ui/numbers";
+import { useRoute } from "../url/navigation";
+import { href, refreshes } from "../url/route";
 import { csvRows, toCsv } from "./table";
 
 /** Some rows of a result. */
-export interface Piece extends Table {
-  partial?: boolean;
+export interface Piece extends Table, Flaws {
   /** Rows are left out after these. */
   isCut?: boolean;
 }
@@ -14,32 +16,41 @@ export interface Piece extends Table {
 interface Props {
   /** The whole result, or its pieces as they are read. */
   table?(stop: AbortSignal): Piece | AsyncIterable<Piece>;
-  isPartial?: boolean;
+  /** Those that the table is made of. */
+  answers?: (Flaws | undefined)[];
   title?: string;
 }
 
 /** Saves a result as a CSV file. If rows are missing from it, the page says so, and so does its name. */
-export function ExportButton({ table, isPartial, title }: Props) {
+export function ExportButton({ table, answers = [], title }: Props) {
   const [state, setState] = useState<{ isBusy?: boolean; text?: string }>({});
   const running = useRef<AbortController>(null);
   useEffect(() => () => running.current?.abort(), []);
+  // What it says of a file is no longer true of the next result.
+  useEffect(() => setState((it) => (it.isBusy ? it : {})), [href(useRoute()), refreshes.use()]);
 
   const download = async () => {
     const { signal } = (running.current = new AbortController());
     const [pieces, texts] = [table!(signal), [] as string[]];
-    let [count, partial, isCut] = [0, isPartial, false];
+    const flaws = [...answers];
+    let [count, isCut] = [0, false];
     setState({ isBusy: true });
     try {
       for await (const piece of Symbol.asyncIterator in pieces ? pieces : [pieces]) {
         texts.push(texts.length === 0 ? toCsv(piece) : csvRows(piece));
-        [count, partial, isCut] = [count + piece.rows.length, partial || piece.partial, Boolean(piece.isCut)];
+        flaws.push({ partial: piece.partial, stale: piece.stale, isRenewed: piece.isRenewed });
+        [count, isCut] = [count + piece.rows.length, Boolean(piece.isCut)];
         setState({ isBusy: true, text: `${plural(count, "row")} so far` });
       }
     } catch (error) {
       return setState({ text: signal.aborted ? undefined : `Nothing was saved: ${(error as Error).message}` });
     }
-    save(`stratum${partial ? "-partial" : ""}${isCut ? `-first-${count}` : ""}.csv`, texts);
-    setState({ text: isCut ? `Saved only the first ${plural(count, "row")}` : undefined });
+    const has = (flaw: keyof Flaws) => flaws.some((it) => it?.[flaw]);
+    const name = ["stratum", has("partial") && "partial", has("stale") && "stale", isCut && `first-${count}`];
+    save(`${name.filter(Boolean).join("-")}.csv`, texts);
+    const saved = `Saved ${isCut ? "only the first " : ""}${plural(count, "row")}`;
+    if (has("isRenewed")) setState({ text: `${saved}, with any late ones: the snapshot had expired` });
+    else setState({ text: isCut ? saved : undefined });
   };
   return (
     <>

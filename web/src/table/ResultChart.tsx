@@ -13,6 +13,7 @@ import {
   heightOf,
   isPartOfStep,
   toChart,
+  undrawnMeasures,
   type Bars,
   type Drawable,
   type Limits,
@@ -31,7 +32,21 @@ interface Props {
   limits?: Limits;
 }
 
-export function ResultChart({ table, ...rest }: Props) {
+export function ResultChart(props: Props) {
+  const undrawn = undrawnMeasures(props.table);
+  return (
+    <>
+      {undrawn.length > 0 && (
+        <p className="aside" role="note">
+          Only numbers are drawn. The table also has <code>{undrawn.join(", ")}</code>.
+        </p>
+      )}
+      <Drawing {...props} />
+    </>
+  );
+}
+
+function Drawing({ table, ...rest }: Props) {
   const { elapsed, limits } = rest;
   const chart = useMemo(
     () => toChart(table, elapsed, limits),
@@ -181,20 +196,31 @@ function LinePanel({
 }
 
 function BarChart({ chart: { labels, measures, omitted } }: { chart: Bars }) {
-  const lengthOf = (cell: unknown) => Math.abs(heightOf(cell) ?? 0);
-  const peaks = measures.map(({ cells, earlier }) => Math.max(...[...cells, ...earlier].map(lengthOf)) || 1);
+  const axes = measures.map(({ cells, earlier }) => {
+    const heights = [...cells, ...earlier].map((cell) => heightOf(cell) ?? 0);
+    const least = Math.min(0, ...heights);
+    return { least, length: Math.max(0, ...heights) - least || 1 };
+  });
   const bar = ({ isDuration, cells, earlier }: Bars["measures"][number], column: number, row: number) => {
-    const width = (cell: unknown) => ({ width: cssShare(lengthOf(cell) / peaks[column]!) });
+    const { least, length } = axes[column]!;
+    /** From zero to the cell, which for a negative one is leftwards. */
+    const extent = (cell: unknown) => {
+      const height = heightOf(cell) ?? 0;
+      return {
+        marginLeft: cssShare((Math.min(0, height) - least) / length),
+        width: cssShare(Math.abs(height) / length),
+      };
+    };
     return (
       <Fragment key={column}>
         <b className="number">{showMeasure(cells[row], isDuration)}</b>
         <span>
-          {cells[row] != null && <i style={{ ...width(cells[row]), background: `var(${seriesColor(column)})` }} />}
+          {cells[row] != null && <i style={{ ...extent(cells[row]), background: `var(${seriesColor(column)})` }} />}
           {earlier[row] != null && (
             <i
               className="earlier"
               title={showMeasure(earlier[row], isDuration) + EARLIER}
-              style={width(earlier[row])}
+              style={extent(earlier[row])}
             />
           )}
         </span>

@@ -1,12 +1,14 @@
 // A result as a chart.
 //
-// Every measure is drawn, on a scale of its own. Only durations of the same rows, such as a p50 and a p95, share one.
+// Every measure that is a number is drawn, on a scale of its own. Only durations of the same rows, such as a p50 and a
+// p95, share one.
 //
 // Invariant: every point is a cell of the answer, or a count of 0 that the answer vouches for. Points are joined only
 // where they are one step apart, so an answer that states no step, as SQL's does not, is drawn as dots.
 
 import type { Shape } from "../api/search";
 import type { Table } from "../api/sql";
+import { exactDuration } from "../time/format";
 import type { Interval } from "../time/range";
 import { sum } from "../ui/numbers";
 import { EARLIER } from "./beside";
@@ -98,6 +100,13 @@ function statedLayout(table: Drawable): Layout {
   };
 }
 
+/** The measures that have no height, such as `min(time)`. */
+export function undrawnMeasures(table: Drawable): string[] {
+  if (!table.roles) return [];
+  const { time, labels, measures } = statedLayout(table);
+  return table.columns.filter((_, at) => ![time, ...labels, ...measures].includes(at));
+}
+
 /** Numbers are measures, but for the first ones, if it takes those to tell the rows apart. */
 function layoutOfSql(table: Table): Layout {
   const time = table.types.findIndex((type) => type === "timestamp" || type === "date");
@@ -119,7 +128,11 @@ function isUnique({ rows }: Table, layout: Layout): boolean {
   return new Set(drawn.map((row) => `${timeOf(row, layout)} ${groupOf(row, layout)}`)).size === drawn.length;
 }
 
-const labelsOf = (row: unknown[], { labels }: Layout) => labels.map((at) => cellText(row[at] ?? "NULL"));
+/** A duration keeps all its digits, so that no two groups read alike. */
+const labelsOf = (row: unknown[], { labels }: Layout, { units }: Table) =>
+  labels.map((at) =>
+    units?.[at] === "ns" && row[at] != null ? exactDuration(Number(row[at]), " ") : cellText(row[at] ?? "NULL"),
+  );
 
 /** Each measure of this week, with the column that has it a week earlier, if any has. */
 function withEarlier({ columns }: Table, { measures }: Layout): number[][] {
@@ -136,7 +149,7 @@ function toBars(table: Table, layout: Layout): Bars {
     cells: rows.map((row) => row[at]),
     earlier: rows.map((row) => row[earlier]),
   }));
-  const labels = rows.map((row) => labelsOf(row, layout).join(" · "));
+  const labels = rows.map((row) => labelsOf(row, layout, table).join(" · "));
   return { kind: "bars", labels, measures, omitted: table.rows.length - rows.length };
 }
 
@@ -205,7 +218,7 @@ function toLines(table: Drawable, layout: Layout, elapsed: Interval | undefined,
     );
     const lines = largest.flatMap(({ key, rows, weeks, drawn }) =>
       drawn.toReversed().map((at) => ({
-        name: [...labelsOf(rows[0]!, layout), ...(namesMeasure ? [columns[at]] : [])].join(" · "),
+        name: [...labelsOf(rows[0]!, layout, table), ...(namesMeasure ? [columns[at]] : [])].join(" · "),
         color: colors.get(key)!,
         isEarlier: at !== weeks[0],
         cells: cellsOf(rows, at),

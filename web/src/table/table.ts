@@ -45,9 +45,12 @@ export function sortedBy<T extends Table>(table: T, order: string): T {
  * By its settings it may also begin a cell at a semicolon, a tab or a line break, even within quotes, and trim spaces.
  */
 const FORMULA = /^[\t\r]|[=+\-@＝＋－＠](?<=(?:^|[;\t\r\n])[" ]*.)/g;
+/** An attribute is text, even if it holds a number. Such a one is no formula. */
+const NEGATIVE = /^-\d+(\.\d+)?(e[+-]?\d+)?$/i;
 
 function csvField(cell: unknown, type?: string): string {
-  const text = isNumeric(type) ? cellText(cell) : cellText(cell).replace(FORMULA, "'$&");
+  const plain = cellText(cell);
+  const text = isNumeric(type) || NEGATIVE.test(plain) ? plain : plain.replace(FORMULA, "'$&");
   return /[",\r\n]/.test(text) || cell === "" ? `"${text.replaceAll('"', '""')}"` : text;
 }
 

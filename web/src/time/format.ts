@@ -33,8 +33,11 @@ export function period(fromMs: number, toMs: number, zone: Zone): string {
 
 /** Reads what `fullTime` writes, with or without its later parts, or RFC 3339. NaN if it is neither. */
 export function parseTime(text: string, zone: Zone): number {
-  const match = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))?(Z|[+-]\d\d:\d\d)?$/.exec(text.trim());
-  return match ? Date.parse(`${match[1]}T${match[2] ?? "00:00"}${match[3] ?? (zone === "utc" ? "Z" : "")}`) : NaN;
+  const [, date, hour = "0", rest = ":00", offset = zone === "utc" ? "Z" : ""] =
+    /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d?)(:\d\d(?::\d\d(?:\.\d+)?)?))?(Z|[+-]\d\d:\d\d)?$/.exec(text.trim()) ?? [];
+  // A browser reads November 31 as December 1.
+  if (!date || !new Date(date).toJSON()?.startsWith(date)) return NaN;
+  return Date.parse(`${date}T${hour.padStart(2, "0")}${rest}${offset}`);
 }
 
 export const isoTime = (ms: number) => new Date(ms).toISOString().replace(".000Z", "Z");
@@ -51,6 +54,11 @@ export function fromNanos(nanos: bigint): string {
   return `${seconds}.${String(nanos % 1_000_000_000n).padStart(9, "0")}Z`;
 }
 
+export const isServerTime = (text: string) => /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z$/.test(text);
+
+/** The end of a range whose last row has this time. */
+export const justAfter = (time: string) => fromNanos(toNanos(time) + 1n);
+
 const DURATION_UNITS = [
   ["d", 86_400e9],
   ["h", 3_600e9],
@@ -64,3 +72,23 @@ export function duration(nanos: number, digits = 3): string {
   const [unit, size] = DURATION_UNITS.find(([, size]) => Math.abs(nanos) >= size) ?? ["ns", 1];
   return nanos === 0 ? "0" : `${Number((nanos / size).toPrecision(digits))} ${unit}`;
 }
+
+/** Without rounding, as in `1.5ms`, `90s` or `2min`. */
+export function exactDuration(nanos: number, gap = ""): string {
+  const fits = (size: number) => Math.abs(nanos) >= size && nanos % (size > 1e9 ? size : size / 1000) === 0;
+  const [unit, size] = DURATION_UNITS.find(([, size]) => fits(size)) ?? ["ns", 1];
+  return nanos === 0 ? "0" : `${nanos / size}${gap}${unit}`;
+}
+
+/** The nanoseconds in a unit, as it is shown here or typed in a search. */
+export function unitNanos(unit: string): number | undefined {
+  const shown = unit.replace(/^m$/, "min").replace(/^[uμ]s$/, "µs");
+  return shown === "ns" ? 1 : DURATION_UNITS.find(([name]) => name === shown)?.[1];
+}
+
+/** Of a saved length such as `1m 30s`. 0 if the text has none. */
+export const lengthMs = (length = "") =>
+  [...length.matchAll(/([\d.]+)\s*(ms|[smhd])/g)].reduce(
+    (sum, [, count, unit]) => sum + (+count! * unitNanos(unit!)!) / 1e6,
+    0,
+  );

@@ -60,3 +60,11 @@ test("a stretch of a chart stays within its answer's bounds, to the nanosecond",
   });
   expect(within(bars("04:10", "04:20"), bounds)).toEqual({ from: at("04:10"), to: at("04:20") });
 });
+
+test.each([
+  ["2026-11-30 9:00", "2026-11-30T09:00:00Z"],
+  ["2028-02-29", "2028-02-29T00:00:00Z"],
+  ["2026-11-31 09:00", undefined],
+  ["2027-02-29", undefined],
+  ["2027-13-01", undefined],
+])("the typed end %s is %s", (text, end) => expect(parseEnd(text, "utc")).toBe(end));

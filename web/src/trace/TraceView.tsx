@@ -178,7 +178,7 @@ function Loaded({ traceId, trace, answer }: { traceId: string; trace: Trace; ans
             <span className="grow" />
             {params.zoom && <button onClick={() => amend({ zoom: undefined })}>Reset zoom</button>}
             <span className="wide-only roomy-only">
-              <ExportButton table={table} isPartial={answer.partial} title="Every span of the trace" />
+              <ExportButton table={table} answers={[answer]} title="Every span of the trace" />
             </span>
             <span className="legend roomy-only">
               <span>

@@ -49,19 +49,24 @@ export function SoFar({ preview }: { preview?: { progress: number } }) {
   );
 }
 
-/** For an address that names a snapshot, if the answer is of another. */
-export function Expired({ asked, answer }: { asked?: number; answer?: Answer }) {
-  if (asked === undefined || !answer || answer.snapshot === asked) return null;
-  return (
-    <p className="aside" role="note">
-      This link's snapshot has expired. These are the same times as they are stored now, with any late records.
-    </p>
-  );
-}
+/** What can be amiss with an answer. */
+export type Flaws = Partial<Pick<Answer, "partial" | "stale" | "isRenewed" | "ends_early">>;
 
-export function Caveats({ answers }: { answers: ({ partial?: boolean; stale?: boolean } | undefined)[] }) {
+export function Caveats({ answers }: { answers: (Flaws | undefined)[] }) {
   return (
     <>
+      {answers.some((answer) => answer?.isRenewed) && (
+        <p className="aside" role="note">
+          The snapshot has expired. These are the same times as they are stored now, with any records that arrived
+          since.
+        </p>
+      )}
+      {answers.some((answer) => answer?.ends_early) && (
+        <p className="aside" role="note">
+          Stratum is busy, so this range ends up to a minute before now. For the newest records use Live, or type the
+          times.
+        </p>
+      )}
       {answers.some((answer) => answer?.partial) && (
         <div className="caveat partial" role="alert">
           <Icon name="warning" />

@@ -1,7 +1,7 @@
 // What stands in for a result. Each state says what to do next.
 
 import type { ReactNode } from "react";
-import { ApiError, keyRefusal, signInPath, SILENT } from "../api/request";
+import { ApiError, keyRefusal, ProxyError, signInPath, SILENT } from "../api/request";
 import { update, useRoute } from "../url/navigation";
 import { refresh } from "../url/route";
 
@@ -23,7 +23,9 @@ export function Loading({ children }: { children: ReactNode }) {
   );
 }
 
-const ADVICE: Record<number, [title: string, advice: string]> = {
+type Advice = [title: string, advice: string];
+
+const ADVICE: Record<number, Advice> = {
   0: ["Stratum cannot be reached", "Check your connection, or open this page on another node."],
   400: ["This cannot be run as it stands", ""],
   401: ["You are not signed in", ""],
@@ -35,10 +37,26 @@ const ADVICE: Record<number, [title: string, advice: string]> = {
   504: ["This took too long", "Choose a shorter range, or name a service."],
 };
 
+function adviceOn(error: Error): Advice {
+  const bug: Advice = ["Something went wrong", "This is a bug in Stratum. Please report it."];
+  if (!(error instanceof ApiError)) return bug;
+  if (error instanceof ProxyError && (error.status === 503 || !ADVICE[error.status]))
+    return [
+      "Stratum cannot be reached",
+      "A proxy answered in its place. Try again, or open this page on another node.",
+    ];
+  if (error.status === 503 && !error.retryable)
+    return [
+      "Stored data cannot be read",
+      "This will not pass by itself. Ask whoever runs Stratum to run stratum verify.",
+    ];
+  return ADVICE[error.status] ?? bug;
+}
+
 export function Failure({ error, retry = refresh }: { error: Error; retry?: () => void }) {
   const { view, params } = useRoute();
   const status = error instanceof ApiError ? error.status : -1;
-  const [title, advice] = ADVICE[status] ?? ["Something went wrong", "This is a bug in Stratum. Please report it."];
+  const [title, advice] = adviceOn(error);
   const needsKey = status === 401 || status === 403;
   return (
     <div className="notice failure" role="alert">

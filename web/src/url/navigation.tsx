@@ -37,6 +37,11 @@ export function editSearch(edit: (query: string) => string, also?: Params) {
   update({ ...also, q: edit(changed({}).params.q ?? ""), row: undefined });
 }
 
+/** Searches for what has been typed, if that is yet to be done. */
+export function sendTyped() {
+  if (sending(current.get().view).q !== undefined) editSearch((text) => text);
+}
+
 /** A step that reads the store as it is now, even if the address stays the same. */
 export function askAgain(changes: Params = {}) {
   update({ ...unpinned(current.get().params), ...changes });
@@ -58,7 +63,10 @@ export function amend(changes: Params) {
 /** Where `update` would go. */
 export function changed(changes: Params): Route {
   const route = current.get();
-  return { ...route, params: { ...route.params, ...sending(route.view), ...changes } };
+  const params = { ...route.params, ...sending(route.view), ...changes };
+  // A click on a header sorts one result. Another search or statement has its own order.
+  const isSameText = params.q === route.params.q && params.sql === route.params.sql;
+  return { ...route, params: isSameText ? params : { ...params, sort: undefined } };
 }
 
 function writeAddress() {

@@ -1,15 +1,22 @@
 // A pinned address reads exactly what an earlier answer read, so a click on a figure finds as many rows as it counts.
 //
-// It has that answer's `from`, `to` and `snapshot`. If the range was relative, `range` remembers it. Asking again, or
-// for something new, drops the pin.
+// It has that answer's `from`, `to` and `snapshot`, and its `until` if `to` was yet to come. If the range was relative,
+// `range` remembers it. Asking again, or for something new, drops the pin.
 
-import { shortTime } from "../time/format";
+import { reachesAhead } from "../api/search";
+import { isServerTime, shortTime } from "../time/format";
 import { isRelative, rangeOf, type Bounds, type Range } from "../time/range";
 import type { Params } from "./route";
 
-export type Pin = Bounds & { snapshot?: number };
+export type Pin = Bounds & { snapshot?: number; until?: string };
 
 export const snapshotOf = ({ snapshot = "" }: Params) => (/^\d{1,16}$/.test(snapshot) ? Number(snapshot) : undefined);
+
+/** What a search needs of a pinned address, besides its range. */
+export const heldBy = ({ until = "", ...params }: Params) => ({
+  snapshot: snapshotOf(params),
+  until: isServerTime(until) ? until : undefined,
+});
 
 export const writeRange = ({ from, to }: Range) => `${from}_${to}`;
 
@@ -19,10 +26,11 @@ export function readRange(text = ""): Range | undefined {
 }
 
 /** The parameters for a range that stays whatever is asked next. */
-export const fixedTo = ({ from, to, snapshot }: Pin): Params => ({
+export const fixedTo = ({ from, to, snapshot, until }: Pin): Params => ({
   from: from ? shortTime(from) : undefined,
   to: to && to !== "now" ? shortTime(to) : undefined,
   snapshot: snapshot?.toString(),
+  until: reachesAhead({ from, to, until }) ? until : undefined,
   range: undefined,
 });
 
@@ -34,5 +42,5 @@ export function pinnedTo(pin: Pin, params: Params): Params {
 
 export function unpinned(params: Params): Params {
   const chosen = readRange(params.range);
-  return chosen ? fixedTo(chosen) : { snapshot: undefined };
+  return chosen ? fixedTo(chosen) : { snapshot: undefined, until: undefined };
 }

@@ -1,0 +1,20 @@
+// A rule's limits as people type and read them. One on a span's duration is stored in nanoseconds.
+
+import type { Searching } from "../api/saved";
+import { statsOf } from "../records/steps";
+import { exactDuration, unitNanos } from "../time/format";
+
+const OF_DURATION = /^(min|max|sum|avg|p[\d.]+)\(\s*("?)duration(_ns)?\2\s*\)(\s+as\s.*)?$/i;
+
+/** Read from the search's text, since the list of rules runs none of them. */
+export const judgesDuration = ({ signal, query }: Searching) =>
+  signal === "spans" && OF_DURATION.test(statsOf(query)?.measures[0] ?? "");
+
+export const spellLimit = (limit: number, isDuration: boolean) => (isDuration ? exactDuration(limit) : String(limit));
+
+/** Undefined unless all of the text is a number, with or without a unit of time. */
+export function parseLimit(text: string): { value: number; hasUnit: boolean } | undefined {
+  const [, number, unit] = /^([+-]?[\d.]+(?:[eE][+-]?\d+)?)\s*(\p{L}*)$/u.exec(text.trim()) ?? [];
+  const value = unit ? Math.round(Number(number) * (unitNanos(unit) ?? NaN)) : Number(number);
+  return Number.isFinite(value) ? { value, hasUnit: Boolean(unit) } : undefined;
+}
