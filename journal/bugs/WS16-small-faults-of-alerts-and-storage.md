@@ -11,6 +11,6 @@ Found by independent testing.
 | A description lost its line breaks | Its field has several lines |
 | On a phone, rules' names wrapped at each letter | The row wraps |
 | A preview said "Never" of a rule that had fired | A long preview judges only some of the windows. It now says so in place of "Never", but can still miss a firing |
-| A failing webhook is not shown | **Open**, with no test. Only the node that evaluates a rule knows of it, and `/api/v1/alerts` has no field for it. An alert's stored receipts could give one |
+| A failing webhook is not shown | **Open**, as `web/e2e/receivers.test.ts` shows. Only the node that evaluates a rule knows of it, and `/api/v1/alerts` has no field for it. An alert's stored receipts could give one |
 
-These assertions pass, but were not seen to fail before the fix.
+The assertions of the fixed ones pass, but were not seen to fail before the fix.

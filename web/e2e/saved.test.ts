@@ -99,3 +99,32 @@ test("a rule's chart names its limit, and reads only the rule's services, as its
   await page.getByRole("link", { name: "Open in Explore" }).click();
   await expectTotal(page, "4 logs");
 });
+
+test("an alert's links lead to its own rows, and its figure's link moves on with the figure", async () => {
+  const refuse = (service: string, zone: string, length: number, ms: number) => {
+    const lines = Array.from({ length }, (_, index) => ({ ms, body: `refused try=${index} ${zone}` }));
+    return cluster.send("/v1/logs", logs({ "service.name": service }, lines));
+  };
+  const ms = Date.now() - 300_000;
+  await Promise.all([
+    refuse("bank", "zone=east", 8, ms),
+    refuse("bank", "", 5, ms),
+    refuse("shop", "zone=east", 3, ms),
+  ]);
+  const query = "refused | parse logfmt | stats count() by zone as place";
+  await cluster.save("alerts/Refusals", { query, window: "1h", every: "1s", delay: "0s", above: 1, services: ["b*k"] });
+  const page = await open("/alerts?name=Refusals");
+  const alerts = page.getByRole("list", { name: "Its alerts" }).getByRole("listitem");
+  const follow = async (count: number, name: RegExp) => {
+    await alerts
+      .filter({ hasText: `${count} is above` })
+      .getByRole("link", { name })
+      .click();
+    await expectTotal(page, `${count} logs`);
+    await page.goBack();
+  };
+  await follow(8, /since/);
+  await follow(5, /since/);
+  await refuse("bank", "zone=east", 2, Date.now());
+  await follow(10, /is above/);
+});

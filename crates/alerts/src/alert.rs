@@ -10,6 +10,7 @@ use stratum_model::Nanos;
 use crate::{
     reading::Labels,
     rule::{Rule, fingerprint},
+    state::Series,
 };
 
 /// A map's first node, which has room for eleven labels.
@@ -28,8 +29,10 @@ pub struct Alert {
     pub value: Option<f64>,
     /// Such as `142 is above 100, over 5m`.
     pub summary: String,
+    /// The start and end of the window that those two are of.
+    pub measured: Option<[Nanos; 2]>,
     pub description: Option<String>,
-    /// The path and query of its search in the web UI, for the window in which it began to fire.
+    /// The path and query of its rows in the web UI, for the window in which it began to fire.
     pub link: String,
     pub began: Nanos,
     pub ended: Option<Nanos>,
@@ -97,11 +100,14 @@ impl Alert {
 
     pub fn of_condition(
         rule: &Rule,
-        group: &Labels,
+        series: &Series,
         value: Option<f64>,
         summary: String,
         at: Nanos,
     ) -> Self {
+        let group = &series.labels;
+        // Such a one stands for the whole rule, and not for the rows that lack every field.
+        let is_of_all = group.is_empty() && series.silent.is_some();
         Self {
             rule: rule.name.clone(),
             labels: labels_of(rule, group),
@@ -109,7 +115,8 @@ impl Alert {
             value,
             summary,
             description: rule.definition.description.clone(),
-            link: rule.link(at),
+            link: rule.link((!is_of_all).then_some(group), at),
+            measured: Some(rule.window_ending(at)),
             began: at,
             durability: Durability::Unwritten,
             ..Self::default()

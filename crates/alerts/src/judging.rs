@@ -46,7 +46,8 @@ impl RuleState {
             .chain(&definition.description)
             .map(String::len)
             .sum();
-        let firing_max = FIRING_MAX.min(REPEATED_BYTES_MAX / (repeated + rule.link(at).len()));
+        let firing_max =
+            FIRING_MAX.min(REPEATED_BYTES_MAX / (repeated + rule.link(None, at).len()));
         let mut room = firing_max.saturating_sub(all.iter().flat_map(|it| &it.0.firing).count());
         let mut is_crowded = false;
         for (mut series, found) in all {
@@ -80,13 +81,14 @@ impl RuleState {
                     series.firing = Some(Alert {
                         value,
                         summary,
+                        measured: Some(rule.window_ending(at)),
                         ..alert
                     })
                 }
                 (Some(_), None) if !is_due => {}
                 (Some(_), None) if room == 0 => is_crowded = true,
                 (Some(summary), None) => {
-                    let alert = Alert::of_condition(rule, &series.labels, value, summary, at);
+                    let alert = Alert::of_condition(rule, &series, value, summary, at);
                     series.firing = memory
                         .try_grow(COPIES_OF_AN_ALERT * alert.bytes())
                         .then_some(alert);

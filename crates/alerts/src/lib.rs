@@ -22,6 +22,7 @@ mod delivery;
 mod judging;
 mod late;
 mod level_1;
+mod link;
 mod listing;
 mod merge;
 mod message;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 use stratum_saved::label_name;
+use stratum_search::GroupValue;
 
 use crate::{
     node::{Row, Table},
@@ -51,16 +52,8 @@ impl<'t> Readings<'t> {
     pub fn of(&self, rule: &Rule) -> Reading<'_> {
         let of_service = rule.of_service.as_ref();
         let is_added = of_service.is_some_and(|it| !it.was_by_service);
-        let mut names = BTreeMap::new();
-        for (place, key) in self.table.keys.iter().enumerate() {
-            if !(is_added && Some(place) == self.service_key) {
-                let mut name = label_name(key);
-                while names.contains_key(&name) {
-                    name.push('_');
-                }
-                names.insert(name, place);
-            }
-        }
+        let keys = self.table.keys.iter().zip(0..);
+        let names = label_names(keys.filter(|it| !(is_added && Some(it.1) == self.service_key)));
         let service = of_service.map(|it| label_value(&it.service));
         let rows = self.by_service.get(&*service.unwrap_or_default());
         Reading {
@@ -97,18 +90,45 @@ pub fn owned(labels: &BorrowedLabels) -> Labels {
     labels.iter().map(|it| (it.0.into(), it.1.into())).collect()
 }
 
+/// What goes with each column, by the name of its label. No two get the same name.
+pub fn label_names<T>(columns: impl Iterator<Item = (impl AsRef<str>, T)>) -> BTreeMap<String, T> {
+    let mut names = BTreeMap::new();
+    for (column, value) in columns {
+        let mut name = label_name(column.as_ref());
+        while names.contains_key(&name) {
+            name.push('_');
+        }
+        names.insert(name, value);
+    }
+    names
+}
+
+const VALUE_BYTES_MAX: usize = 256;
+const EMPTY: &str = "(empty)";
+
+/// What a label tells of the value that [`label_value`] was given.
+pub fn value_of_label(label: Option<&String>) -> GroupValue<'_> {
+    match label.map(|it| (it.as_str(), it.rsplit_once('…'))) {
+        None => GroupValue::Absent,
+        Some((EMPTY, _)) => GroupValue::Whole(""),
+        Some((text, Some((start, _)))) if text.len() > VALUE_BYTES_MAX => {
+            GroupValue::StartsWith(start)
+        }
+        Some((text, _)) if *text == *label_value(EMPTY) => GroupValue::Whole(EMPTY),
+        Some((text, _)) => GroupValue::Whole(text),
+    }
+}
+
 /// A field's value as a label's. No two are spelled alike: Alertmanager would take an empty one for an absent one,
 /// and one that is cut, since a field may have a mebibyte, ends in its hash.
 pub fn label_value(text: &str) -> Box<str> {
-    const BYTES_MAX: usize = 256;
-    const EMPTY: &str = "(empty)";
     if text.is_empty() {
         return EMPTY.into();
     }
-    if text.len() <= BYTES_MAX && text != EMPTY {
+    if text.len() <= VALUE_BYTES_MAX && text != EMPTY {
         return text.into();
     }
     let hash = blake3::hash(text.as_bytes()).to_hex();
-    let start = &text[..text.floor_char_boundary(BYTES_MAX)];
+    let start = &text[..text.floor_char_boundary(VALUE_BYTES_MAX)];
     format!("{start}…{}", &hash[..12]).into()
 }

@@ -4,9 +4,9 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 use stratum_model::{DAY, Nanos, Signal, Tenant};
 use stratum_saved::{AlertRule, Document, Invalid, Saved};
-use stratum_search::{OfService, Search, format_time, spell_value};
+use stratum_search::{GroupField, OfService, Search, spell_value};
 
-use crate::node::Question;
+use crate::{node::Question, reading::label_names};
 
 /// After an outage only the last so many windows are judged.
 const CATCH_UP_MAX: i64 = 1_000;
@@ -26,6 +26,8 @@ pub struct Rule {
     /// Stands for all that decides when it fires.
     pub condition: u64,
     pub of_service: Option<OfService>,
+    /// Each after the name of its label.
+    pub group_fields: Vec<(String, GroupField)>,
 }
 
 impl Rule {
@@ -52,9 +54,10 @@ impl Rule {
             ..
         } = &definition;
         let signal = Signal::from(definition.signal);
-        let of_service = Search::compile(signal, query)
-            .ok()
-            .and_then(|it| it.of_service());
+        let search = Search::compile(signal, query).ok();
+        let of_service = search.as_ref().and_then(Search::of_service);
+        let fields = search.iter().flat_map(Search::group_fields);
+        let group_fields = Vec::from_iter(label_names(fields.map(|it| (it.column.clone(), it))));
         let text = of_service.as_ref().map_or(query, |it| &it.shared_text);
         // At feature level 1 this names a stored object.
         let shared = json!([
@@ -78,6 +81,7 @@ impl Rule {
             selection,
             condition: fingerprint(&condition),
             of_service,
+            group_fields,
             definition,
         }
     }
@@ -94,6 +98,10 @@ impl Rule {
     /// The end of the last window that is due by `time`.
     pub fn last_due(&self, time: Nanos) -> Nanos {
         self.last_end(time - self.definition.delay())
+    }
+
+    pub fn window_ending(&self, end: Nanos) -> [Nanos; 2] {
+        [end - self.definition.window.0, end]
     }
 
     /// From the first window that meets the condition to the one that fires.
@@ -122,27 +130,6 @@ impl Rule {
         let both = compile(&self.definition.query).zip(exclusion);
         both.is_some_and(|(own, it)| own.predicate().conjuncts().contains(it.predicate()))
             || (self.of_service.as_ref()).is_some_and(|it| it.service != service)
-    }
-
-    /// The path and query of its search in the web UI, over the window that ends at `end`.
-    pub fn link(&self, end: Nanos) -> String {
-        let AlertRule {
-            query,
-            filters,
-            window,
-            signal,
-            ..
-        } = &self.definition;
-        let mut parameters = url::form_urlencoded::Serializer::new(String::new());
-        parameters.extend_pairs([
-            ("q", query),
-            ("from", &format_time(end - window.0)),
-            ("to", &format_time(end)),
-        ]);
-        if !filters.is_empty() {
-            parameters.append_pair("filters", &json!(filters).to_string());
-        }
-        format!("/{}?{}", Signal::from(*signal).name(), parameters.finish())
     }
 }
 

@@ -57,7 +57,9 @@ pub struct ShownAlert {
     /// The first measure, at a recent evaluation.
     value: Option<f64>,
     summary: String,
-    /// The path of its search in the web UI, for the window in which it began.
+    /// The start and end of the window that `value` and `summary` are of.
+    measured: Option<[String; 2]>,
+    /// The path of its rows in the web UI, for the window in which it began.
     link: String,
     began: String,
     ended: Option<String>,
@@ -70,6 +72,7 @@ impl From<&Alert> for ShownAlert {
             labels,
             value,
             summary,
+            measured,
             link,
             began,
             ended,
@@ -80,6 +83,7 @@ impl From<&Alert> for ShownAlert {
             labels,
             value,
             summary,
+            measured: measured.map(|it| it.map(format_time)),
             link,
             began: format_time(began),
             ended: ended.map(format_time),

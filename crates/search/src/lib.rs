@@ -7,7 +7,7 @@ mod compile;
 mod cursor;
 mod each_service;
 mod field;
-
+mod group_fields;
 mod hints;
 mod mistake;
 mod order;
@@ -34,6 +34,7 @@ pub use compile::PossibleList;
 pub use cursor::{Cursor, LastRow, NotACursor, Order, TailCursor};
 pub use each_service::OfService;
 pub use field::Source;
+pub use group_fields::{GroupField, GroupValue, services_filter};
 pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;
 pub use relation::{Link, Relation, RelationKind, SpanKey, Under, in_traces, in_traces_by_reading};

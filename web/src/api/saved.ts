@@ -56,6 +56,8 @@ export interface Alert {
   cause: "condition" | "failure";
   labels: Record<string, string>;
   summary: string;
+  /** The window that the summary is of. */
+  measured?: [from: string, to: string] | null;
   link: string;
   began: string;
   ended: string | null;
