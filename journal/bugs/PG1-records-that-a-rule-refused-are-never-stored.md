@@ -23,3 +23,5 @@ A later try that meets such a receipt takes the same ids and asks again. Two tri
 **Limits.** Receipts that 0.2.0 stored keep their holes. A node of 0.2.0 skips the new field, and so reads the receipt that it would have written itself. A retry that is also cut differently can still double logs between refused ones, as docs/deduplication.md says.
 
 The end-to-end test fails on 0.2.0. The unit test needs the new code, so it was not seen to fail. The outside scripts failed before and hold now.
+
+`removal::model` plays seeded histories of whole retries, rules, purges, a recovery and a restore on a real node, and fails on 0.2.0. At first it allowed no rejection but a rule's. That was too strict: if rules leave only two logs of a retry, the match is not certain, and the reply says so.

@@ -14,4 +14,4 @@ A limit on brackets alone was turned down, since it would be a second definition
 
 **Cost.** One more encoding and decoding of each commit's entry, and of its ids if they are not left to its file. That is outside the sequencer.
 
-The test fails on 0.2.0. The outside script failed before and holds now.
+The test fails on 0.2.0. The outside script failed before and holds now. A store that 0.2.0 had spoilt in this way was seen to start, and to be recovered.

@@ -13,4 +13,4 @@ Neither named `""`, `*:""` or `| fields body`, each of which matched every recor
 **Stored rules.** A new leader's first version deletes any rule with a relation that is shorter than the default. That is an ordinary change, so what the rule hid comes back, and rules behind it get a grace period. What it had dropped stays dropped.
 To skip such a rule when reading was turned down: floors are read through their policy, so its rows would have fallen under another class's floor and gone at once. A longer one only keeps records, so it stays until someone changes the rules.
 
-The end-to-end test fails on 0.2.0. The outside script failed before and holds now.
+The end-to-end test fails on 0.2.0. The outside script failed before and holds now. A store of 0.2.0 with such a rule was seen to lose it, and to show its records again.

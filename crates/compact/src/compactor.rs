@@ -7,6 +7,7 @@ use std::{
 };
 
 use stratum_catalog::{Catalog, CatalogError};
+use stratum_format::Identify;
 use stratum_memory::job::Pool;
 use stratum_model::Version;
 use stratum_store::Store;
@@ -40,6 +41,7 @@ const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 pub struct Compactor {
     worker: Worker,
     config: Config,
+    identify: Identify,
     planner: Planner,
     /// `None` if its queue is not to hold writers back.
     debt: Option<DebtMeter>,
@@ -68,11 +70,12 @@ impl Running {
 }
 
 impl Compactor {
-    pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
+    pub fn new(catalog: Catalog, store: Store, config: Config, identify: Identify) -> Self {
         let worker = Worker::new(catalog, store, config);
         Self {
             planner: Planner::new(worker.limits, Backlog::new(config)),
             debt: Some(DebtMeter::new()),
+            identify,
             writers: None,
             has_queries: false,
             worker,
@@ -108,7 +111,7 @@ impl Compactor {
     /// Merges until cancelled. Merges that are under way then are abandoned, which loses only their
     /// work.
     pub async fn run(mut self, cancel: CancellationToken) {
-        let remover = Remover::new(self.worker.clone(), self.config);
+        let remover = Remover::new(self.worker.clone(), self.config, self.identify);
         let work = futures::future::join(self.work(), Box::pin(remover.run()));
         cancel.run_until_cancelled(work).await;
         self.worker.catalog.report_compactor_load(None);

@@ -138,6 +138,8 @@ pub(crate) struct EqualRow {
     pub fills_its_times: bool,
     /// Whether its lasting ids may be gone too.
     pub may_lack_any_id: bool,
+    /// Whether any of them is a tombstone.
+    pub is_purged: bool,
 }
 
 impl EqualRow {
@@ -152,6 +154,7 @@ pub struct EqualRows {
     /// Each with the greatest of their blocks.
     counts: AHashMap<u128, (u32, Option<u32>)>,
     found: AHashSet<Fingerprint>,
+    purged: AHashSet<u128>,
 }
 
 impl EqualRows {
@@ -161,6 +164,7 @@ impl EqualRows {
         Self {
             counts: wanted.map(|it| (it.hash, (0, None))).collect(),
             found: AHashSet::new(),
+            purged: AHashSet::new(),
         }
     }
 
@@ -169,6 +173,14 @@ impl EqualRows {
         if let Some((count, block)) = self.counts.get_mut(&stored.hash) {
             (*count, *block) = (count.saturating_add(1), stored.block.max(*block));
             self.found.insert(stored);
+        }
+    }
+
+    /// The same, for a row of which only a tombstone may be left.
+    pub fn add_purged(&mut self, stored: Fingerprint) {
+        self.add(stored);
+        if self.counts.contains_key(&stored.hash) {
+            self.purged.insert(stored.hash);
         }
     }
 
@@ -192,6 +204,7 @@ impl EqualRows {
                 follows_neighbour: false,
                 fills_its_times: false,
                 may_lack_any_id,
+                is_purged: self.purged.contains(&fingerprint.hash),
             })
         });
         let (mut equal, late) = (equal.collect_vec(), request.late_rows(horizon));

@@ -45,4 +45,4 @@ pub use rows::{
     Additions, Likeness, Restored, Row, Rows, RowsBuilder, SERVICE_BYTES_MAX, bytes_as_text,
 };
 pub use severity::{Severities, Severity};
-pub use tombstones::{Tombstone, TombstoneBlock, TombstoneFooter, TombstoneWriter};
+pub use tombstones::{Identify, Tombstone, TombstoneBlock, TombstoneFooter, TombstoneWriter};

@@ -1,8 +1,9 @@
 //! The *tombstones* of one purge: for each row, its service, its time and two hashes. Never its text.
 //!
 //! The `content` hash finds the row in whichever data file has it, be that one which a merge has just
-//! made, or one which a recovery brings back. The `identity` stands in for the row when a retry is
-//! compared with stored rows.
+//! made, or one which a recovery brings back. The `identity` tells it from an equal row of another
+//! delivery, and stands in for it when a retry is compared with stored rows. A retry that states no time
+//! cannot be compared so. For it the object keeps the rows' ids, which a recovery gives back.
 //!
 //! They lie in blocks of one service and day, in the order of their times. A footer lists the blocks,
 //! and a trailer locates the footer, so that a recovery can read the object without its entry.
@@ -12,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::{Buf, BufMut, Bytes};
 use stratum_model::{
     DAY, Entry, Extent, Kind, Nanos, ObjectName, Part, PurgeMark, PurgeState, ServiceRange, Signal,
-    TimeRange, TimeRanges, Version,
+    Tenant, TimeRange, TimeRanges, Version,
 };
 use stratum_wire::message;
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,6 +28,8 @@ use crate::{
 /// About 150 kB.
 const BLOCK_ROWS_MAX: usize = 4096;
 const STORED_BYTES: usize = 16 + Tombstone::IDENTITY_BYTES;
+/// Of a row that has any: two ids with their receipts.
+const ID_BYTES_PER_ROW: usize = 80;
 const TRAILER_BYTES: usize = 16;
 
 /// Stands for one purged row of a service.
@@ -50,13 +53,20 @@ impl Tombstone {
     }
 }
 
+/// Gives a stored row's [`Tombstone::identity`]. Only the write path knows how.
+pub type Identify = fn(&Tenant, Signal, Row) -> [u8; Tombstone::IDENTITY_BYTES];
+
 /// Gathers the tombstones of a purge.
 #[derive(Default)]
-pub struct TombstoneWriter(BTreeMap<Arc<str>, Vec<Tombstone>>);
+pub struct TombstoneWriter {
+    by_service: BTreeMap<Arc<str>, Vec<Tombstone>>,
+    ids: Vec<Vec<u8>>,
+}
 
 impl TombstoneWriter {
-    /// At its peak: in a vector that has just doubled, and twice encoded.
-    pub const MEMORY_PER_ROW: usize = 2 * size_of::<Tombstone>() + 2 * STORED_BYTES;
+    /// At its peak: in a vector that has just doubled, and twice encoded with its ids.
+    pub const MEMORY_PER_ROW: usize =
+        2 * size_of::<Tombstone>() + 2 * (STORED_BYTES + ID_BYTES_PER_ROW);
 
     pub fn add(&mut self, row: Row, identity: [u8; Tombstone::IDENTITY_BYTES]) {
         let tombstone = Tombstone {
@@ -64,17 +74,25 @@ impl TombstoneWriter {
             content: Tombstone::content_of(row),
             identity,
         };
-        match self.0.get_mut(row.service()) {
+        match self.by_service.get_mut(row.service()) {
             Some(of_service) => of_service.push(tombstone),
-            None => drop(self.0.insert(row.service().into(), vec![tombstone])),
+            None => drop(
+                self.by_service
+                    .insert(row.service().into(), vec![tombstone]),
+            ),
         }
+    }
+
+    /// Keeps an encoded `stratum_dedup::Ids` of some of the rows.
+    pub fn add_ids(&mut self, ids: Vec<u8>) {
+        self.ids.push(ids);
     }
 
     /// The rows were found in the snapshot `as_of`. The object's times include `now`, so that it
     /// outlives even rows that are about to expire.
     pub fn finish(self, signal: Signal, as_of: Version, now: Nanos) -> Bytes {
         let (mut object, mut blocks) = (Blocks::default(), Vec::new());
-        for (service, mut tombstones) in self.0 {
+        for (service, mut tombstones) in self.by_service {
             tombstones.sort_unstable();
             let days = tombstones.chunk_by(|a, b| a.time.div_euclid(DAY) == b.time.div_euclid(DAY));
             for block in days.flat_map(|it| it.chunks(BLOCK_ROWS_MAX)) {
@@ -96,6 +114,7 @@ impl TombstoneWriter {
             as_of,
             made: now,
             blocks,
+            ids: self.ids.into_iter().map(|it| object.push(&it)).collect(),
         };
         let file = object.finish(&footer, footer.description());
         let mut bytes = Vec::from(file.bytes);
@@ -114,8 +133,10 @@ pub struct TombstoneFooter {
     made: Nanos,
     /// By service, and then by time.
     pub blocks: Vec<TombstoneBlock>,
+    /// See [`TombstoneWriter::add_ids`]. Release 0.2.0 kept none.
+    pub ids: Vec<Extent>,
 }
-message!(TombstoneFooter { 1 signal, 2 as_of, 3 made, 4 blocks });
+message!(TombstoneFooter { 1 signal, 2 as_of, 3 made, 4 blocks, 5 ids });
 
 /// Some tombstones of one service.
 pub struct TombstoneBlock {
@@ -142,8 +163,8 @@ impl TombstoneFooter {
         };
         let sealed = verified(object, whole, extent)?;
         let footer: Self = sealed::open_unlisted(object, whole.len() as u64, &sealed)?;
-        for block in &footer.blocks {
-            verified(object, whole, block.extent)?;
+        for &extent in footer.blocks.iter().map(|it| &it.extent).chain(&footer.ids) {
+            verified(object, whole, extent)?;
         }
         let file = EncodedFile {
             bytes: whole.clone(),

@@ -84,6 +84,8 @@ pub(crate) struct Request {
     pub newest_too_old: Option<Nanos>,
     /// When the retention rules were set by which a record was found too old.
     pub relies_on_rules: Option<Version>,
+    /// Whether they went by a time. Their floors rest on none.
+    pub has_time_of_rules: bool,
     pub urgency: Urgency,
     pub memory: Reservation,
 }
@@ -339,6 +341,7 @@ impl Intake {
             parts,
             relies_on: is_relied_on.then_some(clock),
             relies_on_rules,
+            has_time_of_rules: clock.time_of_rules.is_some(),
             newest_too_old,
             memory,
         })

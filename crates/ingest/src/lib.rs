@@ -43,7 +43,7 @@ pub use ingester::{Config, Envelope, Ingester, SMALL_BODY_BYTES_MAX};
 pub use intake::{Intake, Sent, Verdict};
 pub use memory::Reservation;
 pub use stratum_format::{Additions, bytes_as_text};
-pub use tombstones::add_tombstones;
+pub use tombstones::{add_row_ids, add_tombstones, identify};
 
 #[cfg(test)]
 mod tests;

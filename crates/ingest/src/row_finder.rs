@@ -33,7 +33,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream};
 use itertools::izip;
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Revision};
@@ -203,8 +203,17 @@ impl Search<'_> {
 
         let own = self.own_fingerprints(&hits).await?;
         let mut equal = EqualRows::of(own.iter().flatten().map(|it| it.1));
-        let reads = (hits.iter()).map(|it| (&it.file, reader.fingerprints(it).boxed()));
-        let count = |stored: Arc<Vec<_>>| stored.iter().for_each(|it| equal.add(*it));
+        let reads = (hits.iter()).map(|it| {
+            let kind = it.file.object.kind;
+            (
+                &it.file,
+                reader.fingerprints(it).map_ok(move |it| (kind, it)).boxed(),
+            )
+        });
+        let count = |(kind, stored): (Kind, Arc<Vec<_>>)| match kind {
+            Kind::Tombstones => stored.iter().for_each(|it| equal.add_purged(*it)),
+            _ => stored.iter().for_each(|it| equal.add(*it)),
+        };
         unreadable.extend(read_all(reads.collect(), count).await);
         Ok((Found { own, equal }, unreadable))
     }

@@ -1,17 +1,90 @@
 //! Makes the tombstones of rows that are to be purged. `row_finder` takes them for those rows, so a
 //! retry is left out just as if the rows were still stored.
 
-use stratum_dedup::{Fingerprint, Fingerprinter};
-use stratum_format::{Rows, TombstoneWriter};
-use stratum_model::Tenant;
+use stratum_dedup::{Fingerprint, Fingerprinter, IdKind, IdSet, StoredRowIds};
+use stratum_format::{Restored, Row, Rows, Tombstone, TombstoneWriter};
+use stratum_model::{Signal, Tenant};
 
 use crate::row_finder::fingerprint;
 
 /// Adds one for each of a tenant's stored `rows`.
 pub fn add_tombstones(writer: &mut TombstoneWriter, tenant: &Tenant, rows: &Rows) {
-    let mut fingerprinter = Fingerprinter::new(tenant, rows.signal());
+    let mut ids = StoredRowIds::new(tenant, rows.signal());
     for row in rows.iter() {
-        let identity = fingerprint(&mut fingerprinter, row).map(Fingerprint::to_bytes);
-        writer.add(row, identity.unwrap_or_default());
+        writer.add(row, identify(tenant, rows.signal(), row));
+        add_row_ids(&mut ids, row);
+    }
+    for mut ids in ids.finish() {
+        // Those records state their times, by which their tombstones are found.
+        ids[IdKind::Record] = IdSet::default();
+        if !ids.is_empty() {
+            writer.add_ids(stratum_wire::encode(&ids));
+        }
+    }
+}
+
+/// A [`stratum_format::Identify`]. Purges find their rows by it, so it must never change for a stored row.
+pub fn identify(tenant: &Tenant, signal: Signal, row: Row) -> [u8; Tombstone::IDENTITY_BYTES] {
+    let identity = fingerprint(&mut Fingerprinter::new(tenant, signal), row);
+    identity.map(Fingerprint::to_bytes).unwrap_or_default()
+}
+
+/// Adds the ids of a stored `row`, if it names itself.
+pub fn add_row_ids(ids: &mut StoredRowIds, row: Row) {
+    match row.named(StoredRowIds::UID_KEY) {
+        Some((origin, Restored::Span(span))) => ids.add_span(&origin, &span),
+        Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => {
+            ids.add_log(&origin, log)
+        }
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_format::RowsBuilder;
+    use stratum_model::{Delivery, Log, Origin, Span, SpanId, TraceId, checksum};
+
+    use super::*;
+
+    #[test]
+    fn the_identity_of_a_stored_row_never_changes() {
+        let mut all = Vec::new();
+        for (signal, service) in
+            itertools::iproduct!(Signal::ALL, ["service.name", "k8s.deployment.name"])
+        {
+            let mut builder = RowsBuilder::new(signal);
+            builder.set_origin(&Origin {
+                resource: vec![(service.into(), "a".into())],
+                ..Origin::default()
+            });
+            for key in ["log.record.uid", "other"].repeat(5) {
+                let attributes = vec![(key.into(), "b".into())];
+                match signal {
+                    Signal::Logs => builder.push_log(&Log {
+                        time: 7,
+                        attributes,
+                        ..Log::default()
+                    }),
+                    Signal::Spans => builder.push_span(&Span {
+                        start: 7,
+                        attributes,
+                        ..Span::new(
+                            TraceId::from_hex(&"1".repeat(32)).unwrap(),
+                            SpanId::from_hex(&"2".repeat(16)).unwrap(),
+                        )
+                    }),
+                }
+            }
+            let deliveries = [Delivery::Key(1), Delivery::Block(2), Delivery::Request(3)].map(Some);
+            let rows = builder
+                .finish()
+                .delivered(&mut deliveries.into_iter().chain([None; 2]).cycle());
+            all.extend(
+                rows.iter()
+                    .flat_map(|it| identify(&Tenant::default(), signal, it)),
+            );
+        }
+        assert_eq!(checksum(&all), 3_971_233_946);
     }
 }

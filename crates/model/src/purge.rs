@@ -70,6 +70,11 @@ impl Region {
         Self::new(runs.iter().map(|it| it.1), services)
     }
 
+    /// Every row of these `times`.
+    pub fn of_all_services(times: impl Iterator<Item = TimeRange>) -> Self {
+        Self::new(times, Vec::new())
+    }
+
     fn new(times: impl Iterator<Item = TimeRange>, mut services: Vec<Arc<str>>) -> Self {
         services.sort_unstable();
         services.dedup();

@@ -6,6 +6,7 @@
 mod alert_rule;
 mod dashboard;
 mod document;
+mod erasure;
 mod library;
 mod revisions;
 mod search;

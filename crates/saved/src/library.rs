@@ -169,6 +169,11 @@ impl Library {
         Ok(revision)
     }
 
+    /// Empties the tenant's earlier revisions that quote any of these `values`.
+    pub async fn erase(&self, tenant: &Tenant, values: &[String]) -> Result<(), Error> {
+        Ok(crate::erasure::erase(&*self.objects, tenant, values).await?)
+    }
+
     /// Returns whether it was there.
     pub async fn delete(
         &self,

@@ -1,6 +1,6 @@
 //! Where documents lie: `saved/KIND/TENANT/HASH/REVISION.json`, with a hash of the name.
 //!
-//! Invariant: no object is written twice. A document is its highest revision, and is deleted if that is empty.
+//! Invariant: no object is written twice, unless a purge empties it. A document is its highest revision, and is deleted if that is empty.
 
 use std::collections::BTreeMap;
 

@@ -46,6 +46,24 @@ impl Search {
             None => Ok(search),
         }
     }
+
+    /// The texts that it looks for, any of which may be the secret. Services and levels are none.
+    pub fn sought_values(&self) -> Vec<String> {
+        let filters = self
+            .statement
+            .steps
+            .iter()
+            .filter_map(|step| match &step.kind {
+                StepKind::Where(filter) => Some(filter),
+                _ => None,
+            });
+        let terms = filters
+            .chain([&self.statement.filter])
+            .flat_map(Query::terms);
+        let terms = terms.filter(|it| !matches!(it.field.as_deref(), Some("service" | "level")));
+        let values = terms.map(|it| it.value.trim_matches('*').to_owned());
+        values.filter(|it| !it.is_empty()).collect()
+    }
 }
 
 fn check(query: &Query) -> std::result::Result<(), &'static str> {

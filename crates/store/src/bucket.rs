@@ -17,6 +17,7 @@ use crate::{
     backend::Backend,
     budget::Budget,
     error::{Result, StoreError},
+    folder::Effect,
     folder_sectors,
     hedge::{Hedger, Policy},
     losses::Losses,
@@ -102,8 +103,14 @@ impl Bucket {
     /// after one, uploads begin with the time of a third attempt, and once even that was too short they
     /// go on as a last one does, until one has ended.
     pub async fn put(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        self.put_as(object, bytes, Effect::Grows).await
+    }
+
+    pub async fn put_as(&self, object: &ObjectName, bytes: Bytes, effect: Effect) -> Result<()> {
         if let Some(folder) = &self.backend.folder {
-            let has_room = folder.ask_for_room(object.kind, bytes.len() as u64).await;
+            let has_room = folder
+                .ask_for_room(object.kind, bytes.len() as u64, effect)
+                .await;
             has_room.map_err(|error| StoreError::Unavailable(error.to_string()))?;
         }
         let (path, bytes) = (&path(object), &bytes);

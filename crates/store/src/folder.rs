@@ -97,10 +97,22 @@ struct Disk {
     free: u128,
 }
 
+/// What an upload does to the size of the store.
+#[derive(Clone, Copy)]
+pub enum Effect {
+    Grows,
+    /// It replaces a larger object, so it may take half of a disk's reserve.
+    Shrinks,
+}
+
 impl Disk {
-    fn check_room(&self, path: &std::path::Path, bytes: u64) -> io::Result<()> {
+    fn check_room(&self, path: &std::path::Path, bytes: u64, effect: Effect) -> io::Result<()> {
         let reserve = (self.bytes / 20).min(RESERVE_BYTES_MAX.into());
-        if self.bytes > 0 && self.free < reserve + u128::from(bytes) {
+        let kept = match effect {
+            Effect::Grows => reserve,
+            Effect::Shrinks => reserve / 2,
+        };
+        if self.bytes > 0 && self.free < kept + u128::from(bytes) {
             return Err(io::Error::other(format!(
                 "No space left on device: the disk of {} is full, but for up to {} MiB that are \
                  kept for the catalog. Make room, or shorten the retention",
@@ -164,15 +176,20 @@ impl Root {
         self.look(Self::check).await.map_err(failed)
     }
 
-    pub async fn ask_for_room(self: &Arc<Self>, kind: Kind, bytes: u64) -> io::Result<()> {
-        let look = self.look(move |root| root.check_room(kind, bytes));
+    pub async fn ask_for_room(
+        self: &Arc<Self>,
+        kind: Kind,
+        bytes: u64,
+        effect: Effect,
+    ) -> io::Result<()> {
+        let look = self.look(move |root| root.check_room(kind, bytes, effect));
         let answer = tokio::time::timeout(folder_hang::SILENCE_MAX, look).await;
         answer.unwrap_or_else(|_| Err(folder_hang::silence()))
     }
 
     /// Fails if a data file or a derived object of so many `bytes` would take the disk's reserve. Only
     /// writes of the catalog, the ids and a checkpoint can make room, by expiring files.
-    fn check_room(&self, kind: Kind, bytes: u64) -> io::Result<()> {
+    fn check_room(&self, kind: Kind, bytes: u64, effect: Effect) -> io::Result<()> {
         // Its directory may be a link to another disk, or may not be there yet.
         let mut paths = [self.path.join(kind.folder()), self.path.clone()].into_iter();
         let Some((disk, path)) = paths.find_map(|it| Some((statvfs(&it).ok()?, it))) else {
@@ -180,7 +197,7 @@ impl Root {
         };
         let in_bytes = |blocks| u128::from(blocks) * u128::from(disk.fragment_size());
         let [all, free] = [disk.blocks(), disk.blocks_available()].map(in_bytes);
-        Disk { bytes: all, free }.check_room(&path, bytes)
+        Disk { bytes: all, free }.check_room(&path, bytes, effect)
     }
 
     fn is_emptied(&self) -> io::Result<bool> {
@@ -540,10 +557,14 @@ mod tests {
     fn an_upload_needs_room_only_on_the_disk_that_it_goes_to() {
         let dir = tempfile::tempdir().unwrap();
         let root = Folder::open(dir.path().to_str().unwrap()).unwrap().root;
-        assert!(root.check_room(Kind::Data, u64::MAX).is_err());
+        assert!(
+            root.check_room(Kind::Data, u64::MAX, Effect::Grows)
+                .is_err()
+        );
         // It states no size, and so has room for anything.
         std::os::unix::fs::symlink("/proc", dir.path().join("data")).unwrap();
-        root.check_room(Kind::Data, u64::MAX).unwrap();
+        root.check_room(Kind::Data, u64::MAX, Effect::Grows)
+            .unwrap();
     }
 
     #[test]
@@ -552,9 +573,19 @@ mod tests {
             bytes: 40 << 20,
             free,
         };
-        assert!(disk(3 << 20).check_room("store".as_ref(), 1 << 20).is_ok());
+        assert!(
+            disk(3 << 20)
+                .check_room("store".as_ref(), 1 << 20, Effect::Grows)
+                .is_ok()
+        );
+        let fits = |bytes| {
+            disk(3 << 20)
+                .check_room("store".as_ref(), bytes, Effect::Shrinks)
+                .is_ok()
+        };
+        assert!(fits(2 << 20) && !fits(3 << 20));
         let refusal = disk(3 << 20)
-            .check_room("store".as_ref(), 2 << 20)
+            .check_room("store".as_ref(), 2 << 20, Effect::Grows)
             .unwrap_err();
         assert!(refusal.to_string().contains("is full"), "{refusal}");
     }

@@ -247,6 +247,13 @@ impl Store {
         self.bucket.put(object, bytes).await
     }
 
+    /// The same, for what is left of a larger object that it replaces. A full folder still has room for it.
+    pub async fn put_remainder(&self, object: &ObjectName, bytes: Bytes) -> Result<()> {
+        self.bucket
+            .put_as(object, bytes, folder::Effect::Shrinks)
+            .await
+    }
+
     /// The verified bytes of each extent, in the order asked. What is not cached is fetched all at
     /// once, with neighbours joined into one GET, and shared with whoever else is waiting for it.
     pub async fn read(

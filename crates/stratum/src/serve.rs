@@ -303,13 +303,17 @@ impl Server {
             Ingester::new(catalog.clone(), store, ingest)
         });
         if flags.has(NodeRole::Compact) {
-            let compactor =
-                Compactor::new(catalog.clone(), background_store, self.compact_config())
-                    .with_peak_memory(Shares::of(self.memory_bytes, &flags.roles).compact_peak)
-                    .beside_writers(
-                        ingester.is_some().then(|| self.background.ingest.clone()),
-                        flags.has(NodeRole::Query),
-                    );
+            let compactor = Compactor::new(
+                catalog.clone(),
+                background_store,
+                self.compact_config(),
+                stratum_ingest::identify,
+            )
+            .with_peak_memory(Shares::of(self.memory_bytes, &flags.roles).compact_peak)
+            .beside_writers(
+                ingester.is_some().then(|| self.background.ingest.clone()),
+                flags.has(NodeRole::Query),
+            );
             self.background
                 .transfers
                 .spawn(compactor.run(compaction.clone()));
@@ -321,8 +325,13 @@ impl Server {
             };
             let own = catalog.clone();
             let compactor = move || {
-                Compactor::new(own.clone(), background_store.clone(), config)
-                    .with_peak_memory(2 * config.memory_bytes)
+                Compactor::new(
+                    own.clone(),
+                    background_store.clone(),
+                    config,
+                    stratum_ingest::identify,
+                )
+                .with_peak_memory(2 * config.memory_bytes)
             };
             let standing_in =
                 stratum_compact::stand_in(catalog.clone(), compactor, compaction.clone());

@@ -131,6 +131,7 @@ async fn begin(
     node.check_ready()?;
     node.catalog()?.check_removals_are_allowed()?;
     let timeout = node.timeout(request.timeout_ms.or(Some(u64::MAX)))?;
+    let library = node.library()?.clone();
     let may_read = principal.may(Scope::Read);
     let work = async move |queries: crate::Queries| {
         let (engine, tenant, search) = (&queries.engine, &queries.tenant, request.search()?);
@@ -174,6 +175,7 @@ async fn begin(
         if !request.dry_run {
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
             tracing::warn!(%tenant, id = begun.purge.id, rows = begun.purge.rows, "began a purge");
+            library.erase(tenant, &search.sought_values()).await?;
         }
         Ok(Json(begun))
     };

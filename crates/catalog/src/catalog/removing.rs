@@ -23,7 +23,7 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct ExpiredOnArrival {
     pub rows: Vec<Expiry>,
-    /// Those of them that the rules in force hide. Earlier rules have dropped the others.
+    /// Those of them that the rules in force hide. The others have been dropped.
     pub too_old: Vec<Expiry>,
     /// They are right only while [`Clock::rules_since`] is this.
     pub rules_since: Version,

@@ -29,6 +29,7 @@ mod intake;
 mod large_commits;
 mod names;
 mod places;
+mod purges;
 
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

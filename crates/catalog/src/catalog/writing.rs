@@ -235,7 +235,13 @@ impl Catalog {
 
     /// Returns false if what it was to replace is gone.
     pub(super) async fn change_setting(&self, change: Change) -> Result<bool> {
-        match self.apply(self.new_id()?, change).await? {
+        let mut outcome = self.apply(self.new_id()?, change.clone()).await?;
+        // It may have been named before this node heard of another change.
+        if outcome == Outcome::BelowFloor {
+            self.link.heartbeat(ATTEMPT_TIMEOUT).await?;
+            outcome = self.apply(self.new_id()?, change).await?;
+        }
+        match outcome {
             Outcome::Applied(_) => Ok(()),
             Outcome::InputsGone => return Ok(false),
             Outcome::Backlogged => Err(

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use itertools::{Itertools, iproduct};
 use stratum_model::{
-    Entry, Kind, Nanos, ObjectName, PurgeState, RetentionPolicy, Signal, Tenant, TimeRange, Version,
+    Entry, Kind, Nanos, ObjectName, PurgeState, Rederiving, RetentionPolicy, Signal, Tenant,
+    TimeRange, Version,
 };
 
 use super::rederive::Marks;
@@ -86,11 +87,12 @@ pub fn advance_purges(
     marks
 }
 
-/// Whether a live derived object may have rows of the `purge`.
+/// Whether a live derived object may have rows of the `purge`. Whatever took them out of their file, be it a
+/// retention rule, has begun to replace those objects.
 fn is_still_derived(snapshot: &Snapshot, tenant: &Tenant, purge: &Entry) -> bool {
-    let kinds = [Kind::Index, Kind::Rollup, Kind::Summary].into_iter();
-    let stale = kinds.flat_map(|kind| snapshot.stale_regions(tenant, purge.signal, kind));
-    stale
-        .flat_map(|it| it.times.ranges())
-        .any(|&it| purge.times.overlaps(it))
+    let kinds = [Kind::Index, Kind::Rollup, Kind::Summary];
+    iproduct!(kinds, purge.times.ranges()).any(|(kind, &times)| {
+        let mut objects = snapshot.entries(tenant, purge.signal, kind, times);
+        objects.any(|it| it.rederiving == Some(Rederiving::Outgoing))
+    })
 }

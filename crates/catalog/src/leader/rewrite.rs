@@ -10,7 +10,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stratum_model::{DAY, Entry, Kind, ObjectName, Part, PurgeMark, Rederiving, TimeRange};
+use itertools::Itertools;
+use stratum_model::{
+    DAY, Entry, Kind, Nanos, ObjectName, Part, PurgeMark, Rederiving, Region, TimeRange,
+};
 
 use super::rederive::{self, Marks};
 use crate::{protocol::Rewrite, state::Snapshot};
@@ -94,13 +97,58 @@ fn derive_again(snapshot: &Snapshot, input: &Entry, kind: Kind, rewrite: &Rewrit
             Kind::Index => input.wanted().index == Some(Part::WHOLE),
             _ => input.wanted().includes(kind),
         };
-    let Marks { mut remove, add } = match is_under_way {
+    let marks = match is_under_way {
         true => Marks::default(),
         false => rederive::start(snapshot, &objects),
     };
+    match rewrite.is_purge {
+        true => with_stale(marks, objects, removed),
+        false => marks,
+    }
+}
+
+/// For a `purge` whose rows no file has any more. Merges and expiry may have taken those that were
+/// `dropped_before` its own rewrites did, and they leave derived objects as they are.
+pub fn derive_expired_again(draft: &mut impl Draft, purge: &Entry, dropped_before: Nanos) {
+    let dropped = TimeRange::until(dropped_before.saturating_sub(1));
+    let times = purge
+        .times
+        .ranges()
+        .iter()
+        .map(|it| it.intersection(dropped));
+    let times = times.filter(|it| !it.is_empty()).collect_vec();
+    let Some(hull) = times.iter().copied().reduce(TimeRange::hull) else {
+        return;
+    };
+    let region = Region::of_all_services(times.iter().copied());
+    for kind in [Kind::Index, Kind::Rollup, Kind::Summary] {
+        let mut days = BTreeMap::<_, Vec<_>>::new();
+        for object in draft
+            .snapshot()
+            .entries(&purge.object.tenant, purge.signal, kind, hull)
+        {
+            if times.iter().any(|&it| object.times.overlaps(it)) {
+                days.entry((object.class, object.times.hull().min / DAY))
+                    .or_default()
+                    .push(object);
+            }
+        }
+        for objects in days.into_values() {
+            let marks = rederive::start(&draft.snapshot(), &objects);
+            draft.apply(with_stale(marks, objects, &region));
+        }
+    }
+}
+
+/// Adds to some marks that the `objects` still have rows that were `removed`.
+fn with_stale(
+    Marks { mut remove, add }: Marks,
+    objects: Vec<Arc<Entry>>,
+    removed: &Region,
+) -> Marks {
     let mut add: BTreeMap<ObjectName, _> =
         add.into_iter().map(|it| (it.object.clone(), it)).collect();
-    for object in objects.into_iter().filter(|_| rewrite.is_purge) {
+    for object in objects {
         let stale = object
             .stale_region()
             .map_or(removed.clone(), |it| it.union(removed));

@@ -110,6 +110,14 @@ impl Transaction {
             Change::Swap { remove, add } => self.swap(remove, add),
             Change::Rederive(object) => self.rederive(object),
             Change::Withdraw(_) => Err(Outcome::Withdrawn),
+            // It may have been held up until its sender gave up, and someone set them otherwise.
+            Change::SetRetention(_)
+            | Change::SetRetentionPolicy(_)
+            | Change::ReplaceRetentionPolicy { .. }
+                if operation.id.began < self.head.retention_set =>
+            {
+                Err(Outcome::BelowFloor)
+            }
             &Change::SetRetention(default) => self.set_retention(RetentionPolicy {
                 default,
                 ..self.head.rules.policy(default)
@@ -197,6 +205,10 @@ impl Transaction {
         }
         for entry in add {
             self.add(entry);
+            if entry.purge_state() == Some(PurgeState::Removed) {
+                let dropped_before = self.head.timeline.dropped_before();
+                rewrite::derive_expired_again(self, entry, dropped_before);
+            }
         }
         Ok(())
     }
@@ -233,6 +245,7 @@ impl Transaction {
             return Err(Outcome::Backlogged);
         }
         *retention = longest;
+        self.head.retention_set = self.head.version;
         Ok(())
     }
 

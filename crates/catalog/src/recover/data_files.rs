@@ -48,6 +48,28 @@ impl<'a> ReadOnly<'a> {
         self.0.open(file, logged).await
     }
 
+    /// Those of the sound `files` of which a purge has left nothing.
+    pub async fn taken_whole(
+        self,
+        tombstones: &ObjectName,
+        files: Vec<&Arc<Entry>>,
+    ) -> Result<Vec<ObjectName>> {
+        let mut taken = Vec::new();
+        if !files.is_empty()
+            && let Some(purge) = self.0.tombstones(tombstones).await?
+        {
+            for file in files {
+                if file.object.began < purge.as_of()
+                    && file.signal == purge.entry().signal
+                    && purge.takes_whole(file).await?
+                {
+                    taken.push(file.object.clone());
+                }
+            }
+        }
+        Ok(taken)
+    }
+
     pub async fn are_sound(self, tombstones: &ObjectName) -> Result<bool> {
         Ok(self.0.tombstones(tombstones).await?.is_some())
     }
@@ -62,8 +84,19 @@ pub trait Tombstones: Send + Sync {
     /// All its rows had been committed by this version.
     fn as_of(&self) -> Version;
 
+    /// The encoded [`Ids`] of those of its rows that a retry cannot find by their times.
+    async fn ids(&self) -> Result<Vec<Bytes>>;
+
+    /// Whether it has found every row of this sound `file`.
+    async fn takes_whole(&self, file: &Arc<Entry>) -> Result<bool>;
+
     /// Uploads as `output` what the purge leaves of `input`. `None` if that has none of its rows.
-    async fn apply(&self, input: &Arc<Entry>, output: ObjectName) -> Result<Option<Rewrite>>;
+    async fn apply(
+        &self,
+        input: &Arc<Entry>,
+        by: Equality,
+        output: ObjectName,
+    ) -> Result<Option<Rewrite>>;
 }
 
 /// When two rows are equal.

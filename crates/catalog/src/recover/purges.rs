@@ -1,14 +1,19 @@
 //! Keeps purged rows out of a recovered catalog.
 //!
 //! A recovery prefers the inputs of a merge to its outputs, and may be given files from a backup. Either
-//! would undo a purge. So the tombstones of every purge in the bucket are applied to the files that it
-//! keeps, whether or not a checkpoint lists them. They are uploaded only once someone has asked for the purge.
+//! would undo a purge. So the tombstones of every purge that may have been committed are applied to the
+//! files that it keeps.
 
 use std::{collections::HashSet, sync::Arc};
 
 use stratum_model::{Entry, Kind, PurgeState, Version};
 
-use super::{DataFiles, Recovery, keeping::new_name, surviving::SurvivingObjects};
+use super::{
+    DataFiles, Recovery,
+    data_files::{Equality, ReadOnly},
+    keeping::new_name,
+    surviving::SurvivingObjects,
+};
 use crate::{
     error::{CatalogError, Result},
     leader::{
@@ -17,6 +22,51 @@ use crate::{
     },
     state::{Position, Record, Snapshot, State},
 };
+
+impl SurvivingObjects {
+    /// The last commit names each purge until it is erased, and by then its checkpoint does. If both are there,
+    /// any other tombstones are those of a purge that never began.
+    pub(super) fn pass_over_uncommitted_purges(&mut self) {
+        let (copies, checkpoint) = (&self.last_commit.copies, self.checkpoint_of_files());
+        let is_known = self.last_commit.is_current
+            && self.foreign.present.is_empty()
+            && copies
+                .iter()
+                .all(|it| it.names_all_files && it.checkpoint <= checkpoint.map(|it| it.version));
+        if !is_known {
+            return;
+        }
+        let listed = checkpoint
+            .iter()
+            .flat_map(|it| &it.live)
+            .map(|it| &it.object);
+        let listed = listed.filter(|it| it.kind == Kind::Tombstones);
+        let named: HashSet<_> = listed
+            .chain(copies.iter().flat_map(|it| &it.purges))
+            .cloned()
+            .collect();
+        self.tombstones.retain(|it| named.contains(it));
+    }
+
+    /// A flushed file that a purge took whole has left no output to show that it was committed. It must
+    /// not give way to another try of its requests, whose rows may have other times.
+    pub(super) async fn note_purged_flushes(&mut self, files: ReadOnly<'_>) -> Result<()> {
+        let inventory = &mut self.inventory;
+        for purge in &self.tombstones {
+            let flushes = inventory.uploads.iter().filter(|it| it.is_flushed());
+            let earlier = flushes.map(|it| &it.entry).filter(|it| {
+                let file = &it.object;
+                file.tenant == purge.tenant
+                    && inventory.is_sound(file)
+                    && !self.only_logged.contains_key(file)
+                    && !inventory.committed.contains(file)
+            });
+            let taken = files.taken_whole(purge, earlier.collect()).await?;
+            inventory.committed.extend(taken);
+        }
+        Ok(())
+    }
+}
 
 impl Recovery {
     /// Once it has all its files.
@@ -74,12 +124,20 @@ impl Recovery {
                 snapshot.entries(&object.tenant, purge.signal, Kind::Data, purge.times.hull());
             for input in Vec::from_iter(inputs.filter(|it| !is_clean(it))) {
                 let output = new_name(&object.tenant, surviving, context);
-                if let Some(rewrite) = tombstones.apply(&input, output).await? {
+                // An upload from before the purge may be another try of its records, with another delivery.
+                let by = match flushes.contains(&input.object) {
+                    true => Equality::Content,
+                    false => Equality::Record,
+                };
+                if let Some(rewrite) = tombstones.apply(&input, by, output).await? {
                     rewrite::apply(&mut draft, &rewrite);
                     self.replaced_by_purges.push(input.object.clone());
                     self.purged += input.rows - rewrite.output.map_or(0, |it| it.rows);
                     state = PurgeState::Removed;
                 }
+            }
+            if known == PurgeState::Running {
+                rewrite::derive_expired_again(&mut draft, purge, surviving.dropped_before());
             }
             draft.add(vec![purge.with_purge_state(state).into()]);
         }

@@ -38,6 +38,8 @@ pub struct Sources {
     saved: Vec<Ids>,
     /// The files whose records may have lost their ids. Those that name themselves get them again.
     pub to_hash: Vec<Arc<Entry>>,
+    /// The tombstones of which the same holds.
+    purges: Vec<Arc<Entry>>,
     pub forgets_any: bool,
 }
 
@@ -105,9 +107,12 @@ impl Sources {
         let oldest = oldest.map(|it| it.saturating_sub(MINUTE));
         let mut to_hash = recovery.live.clone();
         to_hash.retain(|it| {
-            it.object.kind == Kind::Data
+            matches!(it.object.kind, Kind::Data | Kind::Tombstones)
                 && oldest.is_some_and(|oldest| it.times.hull().max >= oldest)
         });
+        let (to_hash, purges) = to_hash
+            .into_iter()
+            .partition(|it| it.object.kind == Kind::Data);
         // An attempt that was killed made its segments from the same sources as this one does.
         let attempts = &surviving.last_commit.attempts;
         let is_redone = |name| attempts.iter().any(|it| is_segment_of(*it, name));
@@ -121,6 +126,7 @@ impl Sources {
             forgotten,
             saved: saved.collect(),
             to_hash,
+            purges,
         }
     }
 }
@@ -192,6 +198,21 @@ impl RecoveredIds {
             }
         }
         self.add_flushed(flushed, files).await?;
+        for purge in &sources.purges {
+            let Some(tombstones) = files.tombstones(&purge.object).await? else {
+                return Err(CatalogError::unavailable(format!(
+                    "{} has just been damaged",
+                    purge.object
+                )));
+            };
+            for ids in tombstones.ids().await? {
+                let ids = stratum_wire::decode(&ids);
+                self.add(
+                    &ids.map_err(|it| CatalogError::undecodable(&purge.object.to_string(), it))?,
+                )
+                .await?;
+            }
+        }
         for file in &sources.to_hash {
             for ids in files.row_ids(file).await? {
                 self.add(&ids).await?;

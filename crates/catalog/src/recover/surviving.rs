@@ -192,7 +192,8 @@ impl SurvivingObjects {
             }
             if to_open.is_empty() {
                 self.sort_files();
-                return Ok(());
+                self.pass_over_uncommitted_purges();
+                return self.note_purged_flushes(files).await;
             }
             let of = done + to_open.len();
             let mut opened = stream::iter(to_open)

@@ -340,7 +340,23 @@ impl Tombstones for Recovered {
         self.0.as_of
     }
 
-    async fn apply(&self, input: &Arc<Entry>, name: ObjectName) -> Result<Option<Rewrite>> {
+    async fn ids(&self) -> Result<Vec<bytes::Bytes>> {
+        Ok(Vec::new())
+    }
+
+    async fn takes_whole(&self, file: &Arc<Entry>) -> Result<bool> {
+        let oracle = self.1.0.oracle.lock();
+        Ok(oracle.objects[&file.object]
+            .iter()
+            .all(|it| self.0.rows.contains(it)))
+    }
+
+    async fn apply(
+        &self,
+        input: &Arc<Entry>,
+        _: crate::Equality,
+        name: ObjectName,
+    ) -> Result<Option<Rewrite>> {
         let Self(Purge { rows: purged, .. }, files) = self;
         let rows = files.0.oracle.lock().objects[&input.object].clone();
         let verdicts = rows.iter().map(|it| purged.contains(it)).collect_vec();

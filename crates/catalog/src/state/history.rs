@@ -48,6 +48,8 @@ pub struct Head {
     pub rules: RuleHistory,
     /// See [`Snapshot::last_removal`].
     pub last_removal: Version,
+    /// In which the retention or its rules were last set, even to what they were.
+    pub retention_set: Version,
     pub timeline: Timeline,
     pub clock: ClusterClock,
     /// Of the live entries, so that whoever loads them can tell that it has the right ones.
@@ -61,7 +63,7 @@ pub struct Head {
     /// Into how many shards the last recovery divided the ids, if there was one.
     pub id_shards: Option<usize>,
 }
-message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 110 former_ids_before, 130 numbering, 160 id_shards, 180 level });
+message!(Head { 1 version, 2 next_entry, 3 uptime, 4 retention, 5 timeline, 6 clock, 7 totals, 30 epoch, 71 rules, 72 last_removal, 73 retention_set, 110 former_ids_before, 130 numbering, 160 id_shards, 180 level });
 
 /// A version of one history. A store that is restored from a backup uses the same numbers again,
 /// but under other epochs.

@@ -308,8 +308,11 @@ impl RuleHistory {
     }
 
     /// What is hidden at the time `now`, beside what the store's retention hides. Without a time, only
-    /// what earlier rules have dropped.
+    /// what has been dropped.
     pub fn hidden(&self, tenant: &Tenant, signal: Signal, now: Option<Nanos>) -> Vec<Expiry> {
+        if now.is_none() {
+            return self.dropped(tenant, signal);
+        }
         let earlier = self.generations[..self.first_running()].iter();
         let mut hidden = self.too_old(tenant, signal, now);
         hidden.extend(earlier.flat_map(|it| it.dropped(tenant, signal)));

@@ -14,7 +14,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryFutureExt, future::BoxFuture, stream};
 use stratum_catalog::{Rewrite, SwapOutcome};
-use stratum_format::{Footer, Remainder, Removal, Segment, Severities, without_rows};
+use stratum_format::{Footer, Identify, Remainder, Removal, Segment, Severities, without_rows};
 use stratum_model::{Entry, Kind, Region};
 use stratum_store::Reads;
 use tokio::{sync::Semaphore, time::sleep};
@@ -61,15 +61,17 @@ pub(crate) struct Remover {
     /// In MiB: half of what merges may take. That is not set aside, so these jobs are stopped first.
     memory: Semaphore,
     mebibytes_max: u32,
+    identify: Identify,
 }
 
 impl Remover {
-    pub fn new(worker: Worker, config: Config) -> Self {
+    pub fn new(worker: Worker, config: Config, identify: Identify) -> Self {
         let mebibytes_max = (config.memory_bytes >> 21).clamp(1, 1 << 24) as u32;
         Self {
             worker,
             memory: Semaphore::new(mebibytes_max as usize),
             mebibytes_max,
+            identify,
         }
     }
 
@@ -117,7 +119,7 @@ impl Remover {
         if let Some(rest) = remainder.file {
             let object = catalog.new_object(&file.object.tenant, Kind::Data)?;
             catalog.check_name(&object).await?;
-            store.put(&object, rest.bytes.clone()).await?;
+            store.put_remainder(&object, rest.bytes.clone()).await?;
             output = Some(Arc::new(rest.entry(object)));
         }
         let cleared =

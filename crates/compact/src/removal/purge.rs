@@ -7,12 +7,14 @@ use std::{
 };
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use stratum_catalog::{CatalogError, Rewrite, Snapshot, Tombstones};
+use stratum_catalog::{CatalogError, Equality, Rewrite, Snapshot, Tombstones};
 use stratum_format::{
-    FormatError, Removal, Row, Segment, Tombstone, TombstoneBlock, TombstoneFooter, without_rows,
+    FormatError, Identify, Remainder, Removal, Row, Segment, Tombstone, TombstoneBlock,
+    TombstoneFooter, without_rows,
 };
-use stratum_model::{Entry, Kind, Nanos, ObjectName, PurgeState, TimeRange, Version};
+use stratum_model::{Entry, Kind, ObjectName, PurgeState, Signal, Tenant, TimeRange, Version};
 use stratum_store::{Reads, Store};
 use tokio::time::sleep;
 
@@ -56,7 +58,7 @@ impl Remover {
         let Some(_claim) = catalog.claim(vec![entry.clone()]).await else {
             return Ok(());
         };
-        let purge = &Purge::open(store, entry.clone()).await?;
+        let purge = &Purge::open(store, entry.clone(), self.identify).await?;
         let (mut clean, mut pause) = (Clean::new(), PAUSE);
         let is_running = |it: &Snapshot| it.purges(&entry.object.tenant).any(|it| it == entry);
         while let Some(snapshot) = catalog.local_snapshot().filter(is_running) {
@@ -68,7 +70,7 @@ impl Remover {
                 break;
             }
             let clear = |file: Arc<Entry>| async move {
-                match purge.rows_in(&file).await? {
+                match purge.rows_in(&file, Equality::Record).await? {
                     Some(rows) => self.clear(file, rows).await,
                     None => Ok(Cleared::Clean(file.object.unique)),
                 }
@@ -86,16 +88,18 @@ struct Purge {
     store: Store,
     entry: Arc<Entry>,
     footer: TombstoneFooter,
+    identify: Identify,
 }
 
 impl Purge {
-    async fn open(store: &Store, entry: Arc<Entry>) -> Result<Self, JobError> {
+    async fn open(store: &Store, entry: Arc<Entry>, identify: Identify) -> Result<Self, JobError> {
         let (extents, reads) = ([entry.footer], Reads::default());
         let footer = store.read_uncached(&entry.object, &extents, &reads).await?;
         Ok(Self {
             store: store.clone(),
             footer: TombstoneFooter::decode(&entry, &footer[0])?,
             entry,
+            identify,
         })
     }
 
@@ -117,7 +121,7 @@ impl Purge {
     }
 
     /// Those within a file's services and times, if there are any.
-    async fn rows_in(&self, file: &Entry) -> Result<Option<PurgedRows>, JobError> {
+    async fn rows_in(&self, file: &Entry, by: Equality) -> Result<Option<PurgedRows>, JobError> {
         let blocks = Vec::from_iter(self.footer.blocks_of(file));
         let (extents, reads) = (
             Vec::from_iter(blocks.iter().map(|it| it.extent)),
@@ -131,22 +135,42 @@ impl Purge {
         for (block, bytes) in blocks.into_iter().zip(read) {
             let within = TombstoneBlock::decode(&bytes)
                 .filter(|it| file.times.overlaps(TimeRange::at(it.time)));
-            (rows.entry(block.service.clone()).or_default())
-                .extend(within.map(|it| (it.time, it.content)));
+            (rows.entry(block.service.clone()).or_default()).extend(within);
         }
         rows.retain(|_, rows| !rows.is_empty());
-        Ok((!rows.is_empty()).then_some(PurgedRows(rows)))
+        Ok((!rows.is_empty()).then(|| PurgedRows {
+            by_service: rows,
+            tenant: file.object.tenant.clone(),
+            signal: file.signal,
+            identify: (by != Equality::Content).then_some(self.identify),
+        }))
+    }
+
+    async fn remainder(
+        &self,
+        file: &Arc<Entry>,
+        rows: &PurgedRows,
+    ) -> Result<Option<Remainder>, JobError> {
+        let whole = self.store.get(&file.object, file.bytes).await?;
+        Ok(without_rows(file, &whole, rows, usize::MAX)?)
     }
 }
 
-/// For each service, the times and content hashes, in order.
-struct PurgedRows(BTreeMap<Arc<str>, Vec<(Nanos, u64)>>);
+/// The tombstones that may stand for rows of one file.
+struct PurgedRows {
+    /// In order.
+    by_service: BTreeMap<Arc<str>, Vec<Tombstone>>,
+    tenant: Tenant,
+    signal: Signal,
+    /// Without it, any row goes that says the same as a purged one.
+    identify: Option<Identify>,
+}
 
 impl PurgedRows {
-    fn within(&self, service: &str, times: TimeRange) -> &[(Nanos, u64)] {
-        let rows = self.0.get(service).map_or(&[][..], Vec::as_slice);
-        let rows = &rows[rows.partition_point(|it| it.0 < times.min)..];
-        &rows[..rows.partition_point(|it| it.0 <= times.max)]
+    fn within(&self, service: &str, times: TimeRange) -> &[Tombstone] {
+        let rows = self.by_service.get(service).map_or(&[][..], Vec::as_slice);
+        let rows = &rows[rows.partition_point(|it| it.time < times.min)..];
+        &rows[..rows.partition_point(|it| it.time <= times.max)]
     }
 }
 
@@ -157,10 +181,19 @@ impl Removal for PurgedRows {
 
     fn removes(&self, row: Row) -> bool {
         let alike = self.within(row.service(), TimeRange::at(row.time()));
-        !alike.is_empty()
-            && alike
-                .binary_search(&(row.time(), Tombstone::content_of(row)))
+        if alike.is_empty() {
+            return false;
+        }
+        let content = Tombstone::content_of(row);
+        let equal = &alike[alike.partition_point(|it| it.content < content)..];
+        let equal = &equal[..equal.partition_point(|it| it.content == content)];
+        let is_the_same = |identify: Identify| {
+            let identity = identify(&self.tenant, self.signal, row);
+            equal
+                .binary_search_by_key(&identity, |it| it.identity)
                 .is_ok()
+        };
+        !equal.is_empty() && self.identify.is_none_or(is_the_same)
     }
 }
 
@@ -176,6 +209,7 @@ impl Unwanted for PurgedRows {
 pub async fn tombstones_for_recovery(
     store: &Store,
     object: &ObjectName,
+    identify: Identify,
 ) -> stratum_catalog::Result<Option<Box<dyn Tombstones>>> {
     let open = async {
         let whole = store.get(object, store.head(object).await?.bytes).await?;
@@ -185,7 +219,9 @@ pub async fn tombstones_for_recovery(
             }
             entry => entry?,
         };
-        Ok(Some(Box::new(Purge::open(store, entry.into()).await?) as _))
+        Ok(Some(
+            Box::new(Purge::open(store, entry.into(), identify).await?) as _,
+        ))
     };
     open.await.map_err(for_recovery)
 }
@@ -207,17 +243,45 @@ impl Tombstones for Purge {
         self.footer.as_of
     }
 
+    async fn ids(&self) -> stratum_catalog::Result<Vec<Bytes>> {
+        let reads = Reads::default();
+        let read = self
+            .store
+            .read_uncached(&self.entry.object, &self.footer.ids, &reads);
+        read.await.map_err(|error| for_recovery(error.into()))
+    }
+
+    async fn takes_whole(&self, file: &Arc<Entry>) -> stratum_catalog::Result<bool> {
+        let check = async {
+            let are_enough =
+                |it: &PurgedRows| it.by_service.values().flatten().count() as u64 >= file.rows;
+            let Some(rows) = self
+                .rows_in(file, Equality::Record)
+                .await?
+                .filter(are_enough)
+            else {
+                return Ok(false);
+            };
+            Ok(self
+                .remainder(file, &rows)
+                .await?
+                .is_some_and(|it| it.file.is_none()))
+        };
+        check.await.map_err(for_recovery)
+    }
+
     async fn apply(
         &self,
         input: &Arc<Entry>,
+        by: Equality,
         name: ObjectName,
     ) -> stratum_catalog::Result<Option<Rewrite>> {
         let apply = async {
-            let Some(rows) = self.rows_in(input).await? else {
+            let Some(rows) = self.rows_in(input, by).await? else {
                 return Ok(None);
             };
-            let whole = self.store.get(&input.object, input.bytes).await?;
-            let Some(remainder) = without_rows(input, &whole, &rows, usize::MAX)? else {
+
+            let Some(remainder) = self.remainder(input, &rows).await? else {
                 return Ok(None);
             };
             if let Some(rest) = &remainder.file {

@@ -104,7 +104,12 @@ impl Cluster {
 
     fn start_compactor(&self) -> DropGuard {
         let cancel = CancellationToken::new();
-        let compactor = Compactor::new(self.catalog.clone(), self.store.clone(), CONFIG);
+        let compactor = Compactor::new(
+            self.catalog.clone(),
+            self.store.clone(),
+            CONFIG,
+            |_, _, _| Default::default(),
+        );
         tokio::spawn(compactor.run(cancel.clone()));
         cancel.drop_guard()
     }
@@ -387,7 +392,11 @@ async fn the_backlog_is_counted_by_the_compactors_memory_and_not_the_counters() 
 async fn a_stand_in_merges_once_files_pile_up_without_a_compactor() {
     let (cluster, cancel) = (Cluster::start().await, CancellationToken::new());
     let (catalog, store) = (cluster.catalog.clone(), cluster.store.clone());
-    let compactor = move || Compactor::new(catalog.clone(), store.clone(), CONFIG);
+    let compactor = move || {
+        Compactor::new(catalog.clone(), store.clone(), CONFIG, |_, _, _| {
+            Default::default()
+        })
+    };
     let standing_in = tokio::spawn(stand_in(cluster.catalog.clone(), compactor, cancel.clone()));
     for time in 0..21 {
         assert_eq!(cluster.catalog.flushed_files(), time as u64);

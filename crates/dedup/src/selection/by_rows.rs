@@ -78,6 +78,18 @@ impl Judge<'_> {
         for at in 0..self.equal.len() {
             if self.is_compared_by_name(at) {
                 self.ledger.claim(at, Fate::Retry);
+            } else if let Some(equal) = self.equal[at]
+                && equal.is_purged
+                && equal.may_lack_any_id
+                && self.request.rows[at].names_itself
+            {
+                // Its row may not show its name. To double it would do less harm than to lose it, but not to undo a purge.
+                let fate = if equal.fingerprint.is_name {
+                    Fate::Retry
+                } else {
+                    Fate::Equal
+                };
+                self.ledger.claim(at, fate);
             }
         }
     }

@@ -61,7 +61,13 @@ fn start_compactor(fixture: &Fixture) -> DropGuard {
         CancellationToken::new(),
     );
     tokio::spawn(
-        Compactor::new(fixture.catalog.clone(), fixture.store.clone(), config).run(cancel.clone()),
+        Compactor::new(
+            fixture.catalog.clone(),
+            fixture.store.clone(),
+            config,
+            |_, _, _| Default::default(),
+        )
+        .run(cancel.clone()),
     );
     cancel.drop_guard()
 }

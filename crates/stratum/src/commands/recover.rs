@@ -364,13 +364,7 @@ impl DataFiles for Files {
             self.get(file).await?,
             StoredRowIds::new(&file.object.tenant, file.signal),
         );
-        let add = |row: Row| match row.named(StoredRowIds::UID_KEY) {
-            Some((origin, Restored::Span(span))) => ids.add_span(&origin, &span),
-            Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => {
-                ids.add_log(&origin, log)
-            }
-            _ => {}
-        };
+        let add = |row: Row| stratum_ingest::add_row_ids(&mut ids, row);
         match stratum_format::visit_rows(file, &whole, add) {
             Ok(()) => Ok(ids.finish()),
             // None of its rows can be counted on.
@@ -383,7 +377,8 @@ impl DataFiles for Files {
         &self,
         object: &ObjectName,
     ) -> Result<Option<Box<dyn stratum_catalog::Tombstones>>> {
-        stratum_compact::tombstones_for_recovery(&self.store, object).await
+        stratum_compact::tombstones_for_recovery(&self.store, object, stratum_ingest::identify)
+            .await
     }
 
     async fn cut(&self, input: &Arc<Entry>, repeats: &[bool], output: ObjectName) -> Result<Entry> {

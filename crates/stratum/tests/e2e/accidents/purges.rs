@@ -4,8 +4,10 @@ use serde_json::json;
 
 use super::{copy_of, lose_all, node_with_grace, put_all, stop};
 use crate::bed::{Bed, eventually, node};
-use crate::records::{DAY, HOUR, now};
-use crate::removal::{call, leaky, places_with_the_secret, purge_the_secret, until_purge_is};
+use crate::records::{DAY, HOUR, log, logs_of, now, rfc3339, span, spans_of};
+use crate::removal::{
+    SECRETS, call, leaky, places_with_the_secret, purge_the_secret, until_purge_is,
+};
 
 async fn recover(bed: &mut Bed, lost: &[&str], flags: &[&str]) -> String {
     for folder in lost {
@@ -128,4 +130,122 @@ async fn no_purge_is_undone_in_silence_for_want_of_its_tombstones() {
     bed.cluster.start_stopped().await.unwrap();
     until_purge_is(&bed, &purge_the_secret(&bed).await, "removed").await;
     check_only_others_are_left(&bed, 90).await;
+}
+
+#[tokio::test]
+async fn a_recovery_carries_out_no_purge_that_was_not_committed() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    bed.store(&leaky("pay", now() - HOUR, 100)).await;
+    purge_the_secret(&bed).await;
+    bed.cluster.kill_all();
+    // The same rows, under a name that no commit has.
+    let (mut path, bytes) = copy_of(&bed, "tombstones/").await.pop_first().unwrap();
+    // The last two digits also choose its folder.
+    let at = path.rfind('.').unwrap() - 3;
+    let other = if &path[at..=at] == "0" { "1" } else { "0" };
+    path.replace_range(at..=at, other);
+    lose_all(&bed, "tombstones/").await;
+    bed.put(&path, bytes).await;
+    recover(&mut bed, &["catalog/"], &["--keep-all"]).await;
+    assert_eq!(bed.count("logs").await, 100);
+}
+
+#[tokio::test]
+async fn a_salvage_spares_equal_records_that_were_stored_after_a_purge() {
+    let mut bed = Bed::start([node_with_grace("all", "24h")]).await;
+    let export = leaky("pay", now() - HOUR, 100);
+    bed.store(&export.clone().with_key("first")).await;
+    let purge = purge_the_secret(&bed).await;
+    until_purge_is(&bed, &purge, "removed").await;
+    bed.store(&export.with_key("second")).await;
+    let look = async || {
+        let status = call(bed.client(0).get("/api/v1/status")).await.1;
+        (status, super::data_files(&bed).await.len())
+    };
+    eventually("only merged files are left", look, |it| {
+        it.0["compaction_backlog"] == 0 && it.0["files"] == it.1
+    })
+    .await;
+    stop(&mut bed).await;
+    recover(
+        &mut bed,
+        &["catalog/", "checkpoints/", "spare/"],
+        &["--keep-all"],
+    )
+    .await;
+    assert_eq!(bed.count("logs").await, 190);
+}
+
+/// Purges a named document, loses all ids, and sends it again.
+async fn check_a_document_stays_purged(has_time: bool, is_recovered: bool) {
+    let mut bed = Bed::start([node_with_grace("all", "24h")]).await;
+    let mut document = json!({ "message": SECRETS[0] });
+    if has_time {
+        document["@timestamp"] = rfc3339(now() - HOUR).into();
+    }
+    let bulk = format!(
+        "{}\n{document}\n",
+        json!({ "create": { "_index": "pay", "_id": "one" } })
+    );
+    let send = async |bed: &Bed| {
+        assert_eq!(
+            call(bed.client(0).post("/_bulk").body(bulk.clone()))
+                .await
+                .0,
+            200
+        )
+    };
+    send(&bed).await;
+    until_purge_is(&bed, &purge_the_secret(&bed).await, "erased").await;
+    let archive = async || {
+        bed.store(&spans_of("other", [span(1, 1, "tick", now())]))
+            .await;
+        copy_of(&bed, "ids/").await.len()
+    };
+    eventually("its ids are archived", archive, |it| *it > 0).await;
+    archive().await;
+    stop(&mut bed).await;
+    for folder in ["ids/", "id-copies/"] {
+        lose_all(&bed, folder).await;
+    }
+    if is_recovered {
+        recover(&mut bed, &[], &["--keep-all"]).await;
+    }
+    bed.cluster.start_stopped().await.unwrap();
+    send(&bed).await;
+    assert_eq!(bed.count("logs").await, 0, "it is back");
+}
+
+#[tokio::test]
+async fn a_document_stays_purged_when_its_id_is_lost() {
+    check_a_document_stays_purged(true, false).await;
+}
+
+#[tokio::test]
+async fn a_recovery_gives_back_the_ids_of_purged_records_without_a_time() {
+    check_a_document_stays_purged(false, true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is back")]
+async fn known_issue_a_purged_record_without_a_time_returns_if_its_id_is_lost() {
+    check_a_document_stays_purged(false, false).await;
+}
+
+#[tokio::test]
+async fn another_upload_of_purged_lines_does_not_take_their_place() {
+    let start = || Bed::start([node("ingest,query,catalog")]);
+    let (mut bed, other) = tokio::join!(start(), start());
+    let export = logs_of("pay", [log(0, SECRETS[0])]).with_key("one");
+    bed.store(&export).await;
+    // Its file is just what a later try that lost its commit would have left.
+    other.store(&export).await;
+    let purge = purge_the_secret(&bed).await;
+    bed.cluster.add(node("compact")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    until_purge_is(&bed, &purge, "removed").await;
+    bed.cluster.kill_all();
+    put_all(&bed, &copy_of(&other, "data/").await).await;
+    recover(&mut bed, &["catalog/"], &[]).await;
+    assert_eq!(bed.count("logs").await, 0);
 }

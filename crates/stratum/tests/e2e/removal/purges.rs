@@ -190,3 +190,48 @@ async fn no_default_leaves_a_match_behind() {
     assert_eq!(run(&bed, &both).0, 0);
     assert_eq!((bed.count("logs").await, bed.count("spans").await), (90, 0));
 }
+
+#[tokio::test]
+async fn it_empties_the_earlier_revisions_that_quote_its_value() {
+    let bed = Bed::single().await;
+    for query in ["harmless", SECRETS[0], "mended"] {
+        let request = bed.client(0).put("/api/v1/saved/searches/leak");
+        assert_eq!(call(request.json(&json!({ "query": query }))).await.0, 200);
+    }
+    purge_the_secret(&bed).await;
+    let folder = format!("{}saved/", stratum_lab::cluster::Store::S3_PREFIX);
+    let mut stored = String::new();
+    for object in bed.bucket.objects(&folder).await.unwrap() {
+        stored += &String::from_utf8_lossy(&bed.bucket.read(&object.path).await.unwrap());
+    }
+    assert_eq!(
+        ["harmless", SECRETS[0], "mended"].map(|it| stored.contains(it)),
+        [true, false, true]
+    );
+}
+
+#[tokio::test]
+async fn it_removes_what_its_dry_run_found_and_no_equal_record_that_came_later() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    let export = leaky("pay", now(), 100);
+    bed.store(&export.clone().with_key("first")).await;
+    let mut request = json!({ "query": SECRETS[0], "dry_run": true });
+    let found = call(bed.client(0).post("/api/v1/purges").json(&request))
+        .await
+        .1;
+    bed.store(&export.with_key("second")).await;
+    bed.cluster.add(node("compact")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("they are merged", status, |it| {
+        it["compaction_backlog"] == 0
+    })
+    .await;
+
+    (request["dry_run"], request["snapshot"]) = (false.into(), found["snapshot"].clone());
+    let purge = call(bed.client(0).post("/api/v1/purges").json(&request))
+        .await
+        .1;
+    until_purge_is(&bed, &purge, "removed").await;
+    assert_eq!((&purge["rows"], bed.count("logs").await), (&json!(10), 190));
+}

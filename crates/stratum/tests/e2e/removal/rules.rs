@@ -3,6 +3,7 @@
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest;
 use serde_json::{Value, json};
 use stratum_lab::client::Export;
+use stratum_lab::s3::Family;
 
 use super::{call, run};
 use crate::access::KeyFile;
@@ -346,9 +347,11 @@ async fn check_billing_is_taken_after_its_rule(other: &str) {
     let resource_logs = [("shop", "INFO"), (other, "DEBUG")].map(block).into();
     bed.store(&Export::logs(&ExportLogsServiceRequest { resource_logs }))
         .await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    let rollups = async || bed.objects(&[Family::Rollup]).await.len();
+    eventually("a merge has mixed the classes", rollups, |it| *it > 0).await;
     let rules = json!([{ "query": "service:billing", "retention": "1d" }, { "query": "level:debug", "retention": "2d" }]);
     set(&bed, &json!({ "retention": "30d", "rules": rules })).await;
-    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
     eventually("the grace is over", status, |it| it["rows"] == 1).await;
     set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
     assert!(send(&bed, "billing", "INFO", 4).await, "it is turned away");
@@ -363,4 +366,21 @@ async fn a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone() {
 #[should_panic(expected = "it is turned away")]
 async fn known_issue_a_rule_is_taken_to_have_dropped_a_service_between_those_of_a_file() {
     check_billing_is_taken_after_its_rule("auth").await;
+}
+
+#[tokio::test]
+async fn a_floor_rejects_its_records_and_no_others_while_the_clock_is_in_doubt() {
+    let mut bed = Bed::start([forgetful_node("all").env("STRATUM_GRACE", "15s")]).await;
+    assert!(send(&bed, "shop", "DEBUG", 5).await);
+    let rule = json!({ "query": "level:debug", "retention": "1d" });
+    set(&bed, &json!({ "retention": "30d", "rules": [rule] })).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("it is dropped", status, |it| it["rows"] == 0).await;
+    set(&bed, &json!({ "retention": "40d" })).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.bucket.shift_clock(3600).await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let logs = [4 * DAY, 0].map(|age| line(now() - age, "DEBUG", "x", &[]));
+    let ack = bed.client(0).send(&logs_of("shop", logs)).await;
+    assert_eq!(ack.unwrap().rejected, 1);
 }
