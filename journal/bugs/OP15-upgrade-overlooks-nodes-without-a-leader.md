@@ -10,3 +10,4 @@ When it leads itself, it now calls the roll through the bucket. It deletes the o
 This sees nodes of 040acfe7 and later. Nodes of 0.1, with which the bug was first shown, publish no key and are still overlooked.
 
 The test passes. It was not seen to fail without the fix.
+The script that first showed the bug holds with 040acfe7 as the earlier release. It was not run with 0.1.

@@ -8,3 +8,4 @@ Found by independent testing. A run overwrote the backup's manifest first. So af
 A run now only creates the manifest at its start. It raises the format after its snapshot, to that snapshot's level, and so does a restore. Between the two, an earlier release is kept out by the level in the snapshot. Raising it just before the snapshot would have left a window of one request. A format is now raised by a conditional PUT, so a late one lowers none.
 
 The test passes. It was not seen to fail without the fix.
+The script that first showed the bug holds with 040acfe7 as the earlier release. It was not run with 0.1.

@@ -8,3 +8,4 @@ Found by independent testing. [The rule for bad sectors](N-a-bad-sector-passes-f
 The test is of the rule, and is not new: the fault takes a preloaded library. `cluster/leader.lock` is not read through the store, so a bad sector there must still be mended by deleting it.
 
 The test passes. It was not seen to fail without the fix.
+The script that first showed the bug now holds.

@@ -6,3 +6,4 @@
 Found by independent testing. Each family of keys has tables of its own, and `verify` read only those that a snapshot needs. It now scans every family.
 
 The test passes. It was not seen to fail without the fix.
+The script that first showed the bug now holds.

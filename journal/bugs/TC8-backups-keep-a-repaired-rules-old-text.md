@@ -6,3 +6,4 @@
 Found by independent testing. Its revision had the same number again, and the mirror compared paths. A run now reads a document again if its time or length has changed. If the content differs, it gets a higher revision in the backup.
 
 The test passes. It was not seen to fail without the fix.
+The script that first showed the bug now holds.

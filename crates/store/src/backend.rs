@@ -522,7 +522,10 @@ mod tests {
                 "GET" if request.contains("/access ") => Some((206, "234")),
                 "GET" | "HEAD" => Some((404, "<Error><Code>NoSuchKey</Code></Error>")),
                 "PUT" => Some((200, "")),
-                "POST" => Some((200, "<DeleteResult/>")),
+                "POST" => Some((
+                    200,
+                    "<DeleteResult><Deleted><Key>read</Key></Deleted></DeleteResult>",
+                )),
                 _ => None,
             },
         );

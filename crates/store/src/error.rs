@@ -63,11 +63,12 @@ impl From<object_store::Error> for StoreError {
     }
 }
 
-/// The codes by which a store says that it cannot give out one object. Any other is about the caller or
+/// The codes by which a store speaks of one object. Any other is about the caller or
 /// the service: throttling, an expired token, a wrong clock.
-const CODES_OF_AN_OBJECT: [&str; 9] = [
+const CODES_OF_AN_OBJECT: [&str; 10] = [
     "NoSuchKey",
     "BlobNotFound",
+    "BlobAlreadyExists",
     "InvalidRange",
     "InvalidObjectState",
     "BlobArchived",
