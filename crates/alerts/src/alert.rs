@@ -36,6 +36,8 @@ pub struct Alert {
     pub link: String,
     pub began: Nanos,
     pub ended: Option<Nanos>,
+    /// It is a failure that lasts for as long as reads or searches fail, and says nothing about any one window.
+    pub is_of_outage: bool,
     /// Two owners may each end one alert. This tells their ends apart.
     pub ended_by: u64,
     /// One for each receiver that has confirmed its start.

@@ -133,7 +133,7 @@ fn owed_to_alertmanager(
             .iter_mut()
             .filter(|it| it.receiver == receiver)
         {
-            let life = match now - receipt.since < MOMENT {
+            let life = match now - receipt.since < MOMENT && !alert.is_of_outage {
                 true => length.clamp(HOLD_OF_PAST_MIN, HOLD_MAX),
                 false => length.min(HOLD_MAX),
             };

@@ -10,6 +10,7 @@ use tokio::{
 };
 
 use crate::{
+    alert::Alert,
     late,
     node::{Question, SearchError},
     quota::Quota,
@@ -176,6 +177,9 @@ impl Runner<'_> {
             member.with(|state, memory| {
                 // A merge may have moved it on meanwhile.
                 if (end - member.rule.every()..=end).contains(&state.evaluated) {
+                    if state.failure.as_ref().is_some_and(|it| it.is_of_outage) {
+                        state.end_failure(now);
+                    }
                     state.judge(&member.rule, reading, end, memory);
                     state.settle(&member.rule, now);
                 }
@@ -191,7 +195,14 @@ fn fail(member: &Member, error: &SearchError, now: Nanos) {
         let (since, attempts) = state.failing.get_or_insert((now, 0));
         *attempts += u32::from(!error.is_passing());
         if now - *since >= FAILURE_GRACE || !error.is_passing() {
-            state.fail(&member.rule, error.message(), now);
+            let Rule {
+                name, definition, ..
+            } = &*member.rule;
+            let failure = Alert::of_failure(name, definition.labels.clone(), error.message(), now);
+            state.raise(Alert {
+                is_of_outage: true,
+                ..failure
+            });
         }
     });
 }

@@ -125,7 +125,10 @@ impl Shard {
             let failure = Alert::of_failure(&it.name, Labels::new(), &it.why, now);
             held.change(&it.name, |state, _| {
                 state.is_deleted = false;
-                state.raise(failure);
+                state.raise(Alert {
+                    is_of_outage: true,
+                    ..failure
+                });
             });
         }
         // Writing also merges what another owner has done meanwhile, so the next one can put that right.

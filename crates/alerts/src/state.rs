@@ -287,18 +287,16 @@ impl RuleState {
     pub fn raise(&mut self, failure: Alert) {
         self.is_failure_confirmed = false;
         match &mut self.failure {
-            Some(raised) => raised.summary = failure.summary,
+            Some(raised) => {
+                (raised.summary, raised.is_of_outage) = (failure.summary, failure.is_of_outage)
+            }
             none => (*none, self.changes) = (Some(failure), self.changes + 1),
         }
     }
 
     pub fn end_failure(&mut self, at: Nanos) {
         if let Some(failure) = self.failure.take() {
-            // Searches that have recovered are no news. Windows that were skipped are.
-            match self.failing {
-                Some(_) => self.end(failure.without_hold(), at),
-                None => self.end(failure, at),
-            }
+            self.end(failure, at);
         }
     }
 

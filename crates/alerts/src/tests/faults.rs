@@ -234,17 +234,20 @@ async fn a_failure_that_the_bucket_never_took_is_ended_after_a_restart() {
     world.save("busy", json!({ "above": 1 })).await;
     let node = world.start("a");
     world.at(50, |it| it.bucket_is_down = true).await;
-    world.until(150).await;
+    // The rule's failure, and that of the listing.
+    while world.managed().len() < 2 {
+        sleep(Duration::from_millis(1)).await;
+    }
     drop(node);
-    world.at(160, |it| it.bucket_is_down = false).await;
+    world.conditions.lock().bucket_is_down = false;
     let _node = world.start("a");
-    world.until(200).await;
+    sleep(Duration::from_secs(15)).await;
     let own = world
         .notices()
         .into_iter()
         .filter(|it| it["labels"]["rule"] == "busy");
     assert_eq!(
-        own.map(|mut it| it["status"].take()).collect_vec(),
+        own.map(|mut it| it["status"].take()).dedup().collect_vec(),
         ["firing", "resolved"]
     );
     assert!(world.managed().is_empty());

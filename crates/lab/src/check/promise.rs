@@ -50,7 +50,7 @@ promises! {
     FilesOutliveReaders: "No file is deleted while a readable snapshot lists it.",
     DamageNamed: "A damaged or lost data file gives an error that names it.",
     Expiry: "Records past the retention expire.",
-    Fires: "A rule fires for every record that was acked before its window was judged, and the receiver is told.",
+    Fires: "A rule fires for every record that was acked, however late, and the receiver is told.",
     StaysSaved: "A saved thing is read on any node as it was last confirmed, or as it was sent since.",
     ExpiryByRule: "Records past their rule's retention expire, and no retry brings them back.",
     Purged: "Once a purge is removed no new snapshot has its records, whatever is retried or recovered.",

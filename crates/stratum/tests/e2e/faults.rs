@@ -61,3 +61,10 @@ async fn alerts_inputs_panels_and_backups_hold_under_the_faults_of_seed_8() {
     ];
     check_at("500", 8, &flags).await;
 }
+
+/// This seed once missed 17 firings of 308.
+#[tokio::test(flavor = "multi_thread")]
+async fn alerts_hold_at_the_full_rate_and_in_an_overload_with_seed_73201() {
+    let kinds = "--kinds=kill-leader,kill-all,pause-leader,partition,store-lost-replies,bucket-clock,store-outage,overload";
+    check(73201, &["--alerts", "--scenario=oddities", kinds]).await;
+}
