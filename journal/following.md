@@ -60,6 +60,17 @@ In races, 21 programs wrote 500 lines a second each without a pause, while logro
 The first row was run again after the last fixes, with the same outcome. Those five were packed or copied while the follower was down. Lines that a program wrote to a file that logrotate had already packed and deleted, 15 to 65 for each, were all stored while the follower ran.
 `copytruncate` cut off 10 to 25 lines of each program, which were in no file and which no poll caught.
 
+**After the fixes of FW1 to FW17,** on new seeds. The follower's histories have the real logrotate in 13 settings, four kinds of text, kills and an outage:
+
+| histories that lost / doubled lines | histories | now | 040acfe7 |
+|---|--:|--:|--:|
+| loads | 120 | 0 / 44 | 0 / the same 44 |
+| a follower, from seed 52,000 | 52 | 0 / 4 | 3 / 9 |
+| a follower, from seed 61,000 | 52 | 1 / 8 | 0 / 13 |
+
+In that one history nothing was stored after its sixth step, and the script had not recorded whether the follower was alive. In 456 further histories that did record it, four lacked lines. In each the follower had died of a SIGKILL that the script did not send, and was never restarted.
+That is the likely cause of the first too, but it was not shown.
+
 ## Not done
 
 - A kill in the first seconds after a file is deleted in an outage loses it, since [its copy](bugs/CV8-what-the-follower-loses.md) is not made yet. The next start names it.

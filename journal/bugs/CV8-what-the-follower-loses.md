@@ -17,4 +17,4 @@ At its start it also looks for each unfinished file's inode in that file's folde
 - A kill before the copy is whole, or a disk without room for it, still loses the file. The next start names it.
 - Refused lines are passed over, and the follower has no metrics to count them.
 
-The tests were not run without the fix.
+Both tests fail with the command of 040acfe7, and pass now.

@@ -11,6 +11,6 @@ Found by independent testing. 20 minutes into the second pass of the hour, 2,400
 
 **Turned down.** To keep the pass in the state, where it would have to match the acknowledged position and not the read one. And to choose the instant nearer to the last write, which puts every finished file in the second pass.
 
-**What remains.** A quiet log whose times show neither is still read in the first pass.
+**What remains.** A quiet log whose times show neither is still read in the first pass. So is a new file that has no dated line yet when the follower first reads it.
 
-The outside script failed on 040acfe7, and holds now. The test was not run without the fix.
+The test and the outside script fail with the command of 040acfe7, and pass now.

@@ -11,6 +11,6 @@ Found by independent testing. One JSON line named a service that the key may not
 
 **Turned down.** To have `/v1/lines` count such lines as rejected. It would weaken the promise that a limited key's request is stored whole or not at all, and would not work with nodes of release 0.2.
 
-**Cost.** A few more round trips for a request with such a line. A load without `--follow` still ends at the 403, with exit code 4.
+**Cost.** A few more round trips for a request with such a line. A load without `--follow` still ends at the 403, with exit code 4. A single line that a proxy always refuses is still tried for ever.
 
 The test and the outside script fail with the command of 040acfe7, and pass now.

@@ -1,8 +1,7 @@
 //! The requests on their way. Each is tried until the node takes it, and they count in their order.
 //!
-//! Invariant: no request is repeated for ever because of what it holds, since all files would wait behind
-//! it. One that fails for its size or for a service is divided. Only lines of a service that the node
-//! forbids are given up.
+//! All files wait behind a request that fails, so one that fails for its size or for a service is divided.
+//! Only lines of a service that the node forbids are given up.
 
 use std::{
     cell::Cell,
