@@ -22,7 +22,7 @@ use crate::{
     revisions::{self, Revision, folder_of, folder_of_kind},
 };
 
-const READS_MAX: usize = 32;
+pub(crate) const READS_MAX: usize = 32;
 /// So that a document whose GET hangs holds up no other.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const NAME_BYTES_MAX: usize = 200;
