@@ -9,7 +9,7 @@ Found by independent testing. After 10 to 150 s without the bucket, rsyslog drop
 
 **Fix.** rsyslog's 429 states a length and is broken off before it. rsyslog sends no name, so it is known by its three headers. Any other client that matches them sees a 429 and a broken connection, and both mean "try again".
 
-Its source showed a second loss. If a batch passes `maxbytes` and the first part is refused, that part is forgotten. So the configuration now keeps a batch under that size. It also has a queue on disk, for restarts of rsyslog.
+Its source showed a second loss. If a batch passes `maxbytes` and the first part is refused, that part is forgotten. So the configuration now keeps a batch under that size. It also has a queue on disk, for restarts of rsyslog, and saves its place in the file once a line is in that queue. By hand, behind HAProxy, 3,600 lines were each stored once through three outages, with a stop and a kill of rsyslog in two of them.
 
 **Wrong guesses.** A queue in memory that spills to disk lost nothing, but delivered lines far out of order. A queue on disk at its default size, as the manual used to advise, lost exactly four lines in an outage of 8 s: it is full at 1,000, and then drops one at each timeout.
 
