@@ -34,3 +34,12 @@ fn a_level_that_pino_could_have_written_is_pinos_and_keeps_its_number() {
     assert_eq!(level(&logs[0]), "WARN");
     assert!(attributes(&logs[0]).starts_with("level=40"));
 }
+
+/// The first line shows the order of the numbers.
+#[test]
+#[should_panic(expected = "the dates were not read")]
+fn known_issue_the_order_of_dates_is_not_learnt_from_a_day_over_twelve() {
+    let (logs, _) = super::load(&["31/12/2026 11:00:00 INFO a", "01/01/2027 11:00:00 INFO b"]);
+    let are_read = logs.iter().all(|it| it.time.is_some());
+    assert!(are_read, "the dates were not read");
+}

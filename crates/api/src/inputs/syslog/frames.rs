@@ -16,17 +16,19 @@ const START_BYTES: usize = 4 << 10;
 pub enum Sequel {
     More,
     Pause,
+    /// The rest of a message may yet come, but what has come cannot wait for it.
+    Stall,
     End,
 }
 
 /// A message, or a piece of one that is over [`LINE_BYTES_MAX`].
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     /// Never empty. It lacks the white space at its message's end.
     pub text: Bytes,
     /// For any piece but the first.
     pub start_of_message: Option<Arc<[u8]>>,
-    /// The stream ended before the length that was given.
+    /// The stream ended before the length that was given, or stalled.
     pub is_truncated: bool,
 }
 
@@ -59,7 +61,8 @@ impl Frames {
             0 => (1..=most.len()).find(|length| is_end_at(&self.buffer, *length, sequel)),
             length => (length <= most.len()).then_some(length),
         };
-        let goes_on = end.is_none() && most.len() == LINE_BYTES_MAX;
+        let is_full = most.len() == LINE_BYTES_MAX;
+        let goes_on = end.is_none() && (is_full || sequel == Sequel::Stall);
         let length = match end {
             Some(end) => end,
             None if goes_on => {
@@ -68,11 +71,14 @@ impl Frames {
             None if sequel == Sequel::End && !most.is_empty() => most.len(),
             None => return None,
         };
+        if length == 0 {
+            return None;
+        }
         self.bytes_left = self.bytes_left.saturating_sub(length);
         let mut text = self.buffer.split_to(length).freeze();
         let start_of_message = self.start_of_message.take();
         if goes_on {
-            let start = || text[..START_BYTES].into();
+            let start = || text[..length.min(START_BYTES)].into();
             self.start_of_message = Some(start_of_message.clone().unwrap_or_else(start));
         } else {
             text.truncate(
@@ -85,7 +91,7 @@ impl Frames {
         Some(Frame {
             text,
             start_of_message,
-            is_truncated: !goes_on && self.bytes_left > 0,
+            is_truncated: !is_full && (goes_on || self.bytes_left > 0),
         })
     }
 }
@@ -164,6 +170,19 @@ mod tests {
             );
             assert!(texts[..3].concat() == long && texts[3..] == ["<13>a"]);
         }
+    }
+
+    #[test]
+    fn the_rest_of_a_stalled_message_is_a_later_piece() {
+        let mut frames = Frames::default();
+        frames.buffer.extend(b"8 <13>a\xe8");
+        let first = frames.next(Sequel::Stall).unwrap();
+        assert!(first.text == "<13>a" && first.is_truncated);
+        assert_eq!(frames.next(Sequel::Stall), None);
+        frames.buffer.extend(b"\xae\xa2");
+        let rest = frames.next(Sequel::More).unwrap();
+        assert!(rest.text == "订" && !rest.is_truncated);
+        assert_eq!(rest.start_of_message.as_deref(), Some(&b"<13>a"[..]));
     }
 
     /// Each would take more memory than it was sent in.

@@ -5,7 +5,8 @@
 //! true sender up.
 //!
 //! A connection has a *place*, which stands for the memory of one write, only while it has bytes that are not
-//! stored. So idle senders hold up nobody.
+//! stored, beyond a short remainder. One that stalls within a long message must give its place up once that is
+//! needed. So idle senders hold up nobody.
 //!
 //! Invariant: a message that was read is lost only if the node ends before it can store it, or if
 //! the key may not write its service. No message holds up another.
@@ -17,7 +18,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use http::{
-    HeaderValue, Request,
+    HeaderValue, Request, StatusCode,
     header::{AUTHORIZATION, InvalidHeaderValue},
 };
 use nix::sys::{
@@ -26,7 +27,7 @@ use nix::sys::{
 };
 use stratum_ingest::Intake;
 use stratum_logparse::LINE_BYTES_MAX;
-use stratum_model::Signal;
+use stratum_model::{Rejection, Signal};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -52,6 +53,10 @@ const PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Of one write, so that its list of them fits a place too. Only messages under 64 bytes reach it.
 const FRAMES_MAX: usize = LINE_BYTES_MAX / 64;
+/// So much of an unfinished message needs no place. An idle connection's task takes about as much.
+const REMAINDER_BYTES_MAX: usize = 4 << 10;
+/// How long a connection may keep a place that is needed, without finishing a message.
+const STALL_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Takes syslog for a node.
 #[derive(Clone)]
@@ -73,9 +78,13 @@ impl Syslog {
     /// After `stop`, it ends once all that has arrived is stored.
     pub async fn serve(self, listener: TcpListener, memory_bytes: u64, stop: CancellationToken) {
         let busy_max = memory_bytes / MEMORY_BYTES_PER_CONNECTION;
-        let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE).unwrap_or_default();
-        // An idle connection's task takes some KiB.
-        let open_max = (files_max / FILES_PER_CONNECTION).clamp(busy_max, 8 * busy_max);
+        let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE).unwrap_or((u64::MAX, 0));
+        let open_max = open_max(busy_max, files_max);
+        if open_max < busy_max {
+            tracing::warn!(
+                "the limit on open files leaves room for only {open_max} senders of syslog: raise `ulimit -n` for more"
+            );
+        }
         let [places, sockets] =
             [busy_max, open_max].map(|it| Arc::new(Semaphore::new(it as usize)));
         let connections = TaskTracker::new();
@@ -109,13 +118,18 @@ impl Syslog {
 
     async fn receive(self, mut stream: TcpStream, places: &Semaphore, stop: CancellationToken) {
         let (mut frames, mut place) = (Frames::default(), None);
+        let (mut last_progress, mut has_paused) = (Instant::now(), true);
         loop {
-            select! {
-                _ = stream.readable() => {}
-                () = stop.cancelled() => {}
+            if has_paused {
+                select! {
+                    _ = stream.readable() => {}
+                    () = stop.cancelled() => {}
+                    () = sleep(STALL_TIME_MAX), if place.is_some() => {}
+                }
             }
             if place.is_none() {
                 place = places.acquire().await.ok();
+                last_progress = Instant::now();
             }
             let is_stopping = stop.is_cancelled();
             if is_stopping {
@@ -137,9 +151,20 @@ impl Syslog {
             if sequel == Sequel::End {
                 break;
             }
+            has_paused = sequel == Sequel::Pause;
+            let read_bytes = frames.buffer.len();
             self.store(&mut frames, sequel).await;
-            if frames.buffer.is_empty() {
-                (frames.buffer, place) = Default::default();
+            if frames.buffer.len() < read_bytes {
+                last_progress = Instant::now();
+            } else if last_progress.elapsed() >= STALL_TIME_MAX
+                && read_bytes > REMAINDER_BYTES_MAX
+                && places.available_permits() == 0
+            {
+                self.store(&mut frames, Sequel::Stall).await;
+            }
+            if frames.buffer.len() <= REMAINDER_BYTES_MAX {
+                // A copy, which has no room to spare.
+                (frames.buffer, place) = (frames.buffer[..].into(), None);
             }
         }
         // Before the last write, during which the kernel would accept what nobody reads.
@@ -154,15 +179,19 @@ impl Syslog {
             if write.is_empty() {
                 return;
             }
-            self.store_in_one_write(write).await;
+            store_by_halves(write, |part| self.store_in_one_write(part)).await;
         }
     }
 
-    async fn store_in_one_write(&self, frames: Arc<[Frame]>) {
+    /// Fails only if they are too large for one.
+    async fn store_in_one_write(&self, frames: Arc<[Frame]>) -> Result<(), Failure> {
         let key = format!("{:032x}", rand::random::<u128>());
         let began = std::time::Instant::now();
         let mut has_warned = false;
         while let Err(failure) = self.try_to_store(frames.clone(), &key).await {
+            if failure.status == StatusCode::PAYLOAD_TOO_LARGE {
+                return Err(failure);
+            }
             if !failure.retryable && !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(
                     reason = failure.message,
@@ -174,6 +203,7 @@ impl Syslog {
             sleep(RETRY_PAUSE).await;
         }
         crate::outcome::count("syslog", 200, began);
+        Ok(())
     }
 
     async fn try_to_store(&self, frames: Arc<[Frame]>, key: &str) -> Result<(), Failure> {
@@ -195,6 +225,36 @@ impl Syslog {
         export::export(&self.node, principal, Signal::Logs, input, &head, body)
             .await
             .map(drop)
+    }
+}
+
+/// How many connections may be open, busy or idle.
+fn open_max(busy_max: u64, files_max: u64) -> u64 {
+    (files_max / FILES_PER_CONNECTION).min(8 * busy_max)
+}
+
+/// Fields can take a hundred times the bytes of their JSON, so a write may be refused for its size.
+/// Its halves are then tried in its place, in order.
+async fn store_by_halves<T: Clone, F: Future<Output = Result<(), Failure>>>(
+    all: Arc<[T]>,
+    mut store: impl FnMut(Arc<[T]>) -> F,
+) {
+    let mut parts = vec![all];
+    while let Some(part) = parts.pop() {
+        let (first, second) = part.split_at(part.len() / 2);
+        match store(part.clone()).await {
+            Ok(()) => {}
+            Err(_) if !first.is_empty() => parts.extend([second.into(), first.into()]),
+            Err(failure) => {
+                tracing::warn!(
+                    reason = failure.message,
+                    "a message of syslog can never be stored"
+                );
+                let reason = Rejection::TooLarge.reason();
+                metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason)
+                    .increment(1);
+            }
+        }
     }
 }
 
@@ -234,11 +294,43 @@ mod tests {
         assert_eq!(rows(&node, "SELECT count(*) FROM logs").await[0][0], 3);
     }
 
+    #[test]
+    fn connections_never_take_over_a_sixteenth_of_the_files() {
+        assert_eq!(open_max(8192, 4096), 256);
+        assert_eq!(open_max(256, 1 << 20), 2048);
+    }
+
+    #[tokio::test]
+    async fn a_write_that_is_too_large_is_divided_and_keeps_its_order() {
+        let mut stored = Vec::new();
+        let store = |part: Arc<[u32]>| {
+            let fits = part.iter().sum::<u32>() < 10;
+            stored.extend(part.iter().copied().filter(|_| fits));
+            std::future::ready(fits.then_some(()).ok_or(Failure::invalid("too large")))
+        };
+        store_by_halves([1, 2, 99, 3, 8, 4, 5].into(), store).await;
+        assert_eq!(stored, [1, 2, 3, 8, 4, 5]);
+    }
+
     #[tokio::test]
     async fn idle_connections_hold_up_no_other() {
+        two_senders_share_one_place("").await;
+    }
+
+    #[tokio::test]
+    async fn connections_that_stall_within_a_message_hold_up_no_other() {
+        two_senders_share_one_place("<14>half").await;
+        two_senders_share_one_place(&"long".repeat(REMAINDER_BYTES_MAX)).await;
+    }
+
+    /// Each sends a message, and falls silent after the `remainder`.
+    async fn two_senders_share_one_place(remainder: &str) {
         let node = ready_node().await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let _senders = [sender_to(&listener).await, sender_to(&listener).await];
+        let mut senders = [sender_to(&listener).await, sender_to(&listener).await];
+        for sender in &mut senders {
+            sender.write_all(remainder.as_bytes()).await.unwrap();
+        }
         let syslog = Syslog::new(node.clone(), None).unwrap();
         let serving = syslog.serve(
             listener,
@@ -246,7 +338,7 @@ mod tests {
             CancellationToken::new(),
         );
         let stored = async {
-            while rows(&node, "SELECT count(*) FROM logs").await[0][0] != 2 {
+            while rows(&node, "SELECT count(*) FROM logs WHERE body = '<14>up'").await[0][0] != 2 {
                 sleep(PAUSE).await;
             }
         };

@@ -1,0 +1,10 @@
+# CV18: A line whose date or level has two readings may get the wrong one
+
+- **State:** open
+- **Test:** `tests::doubts::known_issue_the_order_of_dates_is_not_learnt_from_a_day_over_twelve`
+
+Found by reading the manual. `03/04/2027` is not read without `--date-order`, so its line has the time of the one before. A printed listing is stored at its dates, and Python's level 40 as pino's warning.
+
+For the last two no fix is possible: two programs write the same bytes, and mean different things.
+
+The order of a date could be learnt from a day over 12. That was not tried. A file from the first twelve days of a month has none, so one source would be read in some weeks and not in others, and `27/01/08` has two orders even so. Such lines are counted as unread, and the command says so.
