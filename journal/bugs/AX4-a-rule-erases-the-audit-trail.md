@@ -12,4 +12,4 @@ A new leader adds it to a policy of 0.2.0, whose nodes read it as an ordinary ru
 
 **Cost.** With a rule of 400 days for anything, the trail is kept for 400 days.
 
-The test fails on 0.2.0. The outside script failed before and holds now.
+On 0.2.0 the test was still waiting for its condition when it was stopped, after over a minute. The outside script failed before and holds now.

@@ -10,4 +10,4 @@ Independent testing set the bucket's clock 10 days ahead, in a store of 3 days w
 **Fix.** They end at `Snapshot::all_shown_from`, which also heeds the shortest rule, and a query notes when it asks for anything older. That covers all services, so while the clocks disagree a few more answers are marked than need be.
 Writes are still acknowledged then, which is right: they are stored, and no floor rises by a disputed time.
 
-The test fails on 0.2.0. The outside script failed before and holds now.
+On 0.2.0 the test was still waiting for its condition when it was stopped, after over a minute. The outside script failed before and holds now.

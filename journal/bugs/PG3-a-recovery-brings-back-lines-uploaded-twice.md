@@ -12,4 +12,4 @@ To name such files in each commit's copy was turned down: it would not help a st
 
 **Cost.** A recovery reads each purge's tombstones once more.
 
-The test fails on 0.2.0. The outside script failed before and holds now.
+The test's steps, as a script, fail on 0.2.0. The outside script failed before and holds now.

@@ -12,4 +12,4 @@ Otherwise nothing can tell the two apart, and all are applied as before: someone
 
 Tombstones that a recovery has given up are no longer named, so putting them back later does nothing. That recovery says to purge again.
 
-The test fails on 0.2.0. The outside script failed before and holds now.
+The test's steps, as a script, fail on 0.2.0. The outside script failed before and holds now.

@@ -33,7 +33,7 @@ const GENERATIONS_MAX: usize = 512;
 const CARRIED_MAX: usize = 16;
 /// A policy that is carried over has the rules of several. Its selectors nest as deep as it has rules.
 const CARRIED_RULES_MAX: usize = 128;
-/// A floor is compared with those of the latest generations alone, since the leader does that between commits.
+/// A floor is compared with those of the next generation and the latest alone, since the leader does that between commits.
 const COVERING_MAX: usize = 8;
 
 /// Empty in a store that has never had a rule.
@@ -279,8 +279,11 @@ impl RuleHistory {
         // Every readable snapshot heeds their floors.
         let mut past = self.generations.partition_point(|it| it.since < first_read);
         for at in (0..past).rev() {
-            let later = &self.generations[(at + 1).max(past.saturating_sub(COVERING_MAX))..past];
-            if self.generations[at].is_covered_by(later, dropped_before) {
+            let later = &self.generations[at + 1..past];
+            // In a run of changes the latest all spare the same rows, which the next one does not.
+            let latest = later.iter().skip(1).rev().take(COVERING_MAX);
+            let later = Vec::from_iter(later.iter().take(1).chain(latest).cloned());
+            if self.generations[at].is_covered_by(&later, dropped_before) {
                 self.generations.remove(at);
                 past -= 1;
             }

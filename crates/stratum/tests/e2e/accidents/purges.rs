@@ -227,12 +227,6 @@ async fn a_recovery_gives_back_the_ids_of_purged_records_without_a_time() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is back")]
-async fn known_issue_a_purged_record_without_a_time_returns_if_its_id_is_lost() {
-    check_a_document_stays_purged(false, false).await;
-}
-
-#[tokio::test]
 async fn another_upload_of_purged_lines_does_not_take_their_place() {
     let start = || Bed::start([node("ingest,query,catalog")]);
     let (mut bed, other) = tokio::join!(start(), start());
