@@ -18,7 +18,7 @@ fn is_for_writers(path: &str) -> bool {
         "/v1/",
         "/api/v1/lines",
         "/loki/",
-        "/elasticsearch/",
+        "/elasticsearch",
         "/_",
         "/index/_bulk",
     ];
