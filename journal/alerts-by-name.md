@@ -50,3 +50,8 @@ The model was loosened once: an alert that goes on firing while its rule fails m
 - A node that tells a webhook something which neither the bucket, a peer nor its own disk takes, and then dies, leaves that as the last word. Nobody can know of it. Sending an end for every rule after each crash was turned down as noise.
 - A state that the bucket never gives stops its shard's rules, which say so. Deleting the object mends that.
 - An owner that alone cannot reach the receivers keeps its shards.
+
+## Beside the last release
+
+Tried once on S3's stand-in and once in a folder, with two query nodes of release 0.2: one replaced, put back, all replaced, and `stratum upgrade`. Six rules fired for a dead service throughout, and six for a burst at each step.
+Nothing was missed or ended falsely. A few notifications came twice, after restarts and at the upgrade.

@@ -21,3 +21,5 @@ None.
 
 ## Checks
 The test passes. It was written with the fix, and was not run without it. The outside script was reported broken on 040acfe7, and was seen to hold afterwards.
+
+It first failed three times, because of AL3's fix: a failure that ended a moment after it was sent was held in Alertmanager for a minute, as a late alert is. The failure of an outage no longer has that minimum.
