@@ -128,5 +128,5 @@ pub const CENSUS: &str =
 
 /// The answer to [`CENSUS`] when each number below `count` is stored once.
 pub fn census_of(count: u64) -> Value {
-    json!([[count, count, count * (count - 1) / 2]])
+    json!([[count, count, (0..count).reduce(|sum, it| sum + it)]])
 }

@@ -62,6 +62,9 @@ pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
     ];
     paths.into_iter().fold(router, |router, path| {
         router.route(Method::GET, path, look, describe_cluster, |it| {
+            if path.ends_with('/') {
+                it.id("get_elasticsearch_root");
+            }
             it.summary("Answers a shipper that looks for Elasticsearch")
                 .gives::<Map<String, Value>>()
                 .fails_with::<Map<String, Value>>();

@@ -54,7 +54,8 @@ impl Load {
         let send = async |fleet: Fleet, batches: Arc<AtomicU64>, stop: CancellationToken| {
             while !stop.is_cancelled() {
                 let first = batches.fetch_add(1, SeqCst) * BATCH_RECORDS;
-                let export = numbered(now(), first..first + BATCH_RECORDS);
+                // Only times just after `now()` are sure to be certain.
+                let export = numbered(now() - first, first..first + BATCH_RECORDS);
                 for _ in 0..2 {
                     assert_eq!(fleet.send(&export).await, Ok(Ack::default()));
                 }

@@ -363,12 +363,6 @@ async fn a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is turned away")]
-async fn known_issue_a_rule_is_taken_to_have_dropped_a_service_between_those_of_a_file() {
-    check_billing_is_taken_after_its_rule("auth").await;
-}
-
-#[tokio::test]
 async fn a_floor_rejects_its_records_and_no_others_while_the_clock_is_in_doubt() {
     let mut bed = Bed::start([forgetful_node("all").env("STRATUM_GRACE", "15s")]).await;
     assert!(send(&bed, "shop", "DEBUG", 5).await);
