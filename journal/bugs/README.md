@@ -7,6 +7,420 @@ Of those found at c796b1d, RC is about copies and recovery, WR the write path, F
 The table names one test for each, and its file has the rest. A test named `known_issue_…` shows a bug that is still open. It is expected to fail, and fails the build if it passes.
 [cost-of-fixes.md](../cost-of-fixes.md) has the measured costs, and [outside-checks.md](../outside-checks.md) the runs against the promises.
 
+## Since 040acfe7
+
+Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TF come from later independent testing.
+A row without a file of its own links to where it was first described. Where such a row says "proved impossible", that is the earlier argument, and was not examined again.
+
+| | bug | state |
+|---|---|---|
+| [AL1](AL1-an-edit-resolves-a-dead-services-alert.md) | Editing a rule resolves a dead service's alert for good | fixed |
+| [AL2](AL2-an-edit-leaves-resolved-as-the-last-word.md) | An edit of a firing rule leaves `resolved` as the last word | fixed |
+| [AL3](AL3-a-caught-up-firing-pages-nobody.md) | A firing that is judged after an outage pages nobody | fixed |
+| [AL4](AL4-a-cut-off-node-judges-by-old-rules.md) | A node that was cut off resolves alerts by its old rules | fixed |
+| [AL5](AL5-a-moved-rule-fires-for-its-old-service.md) | A rule that is moved to another service fires for the old one | fixed |
+| [AL6](AL6-one-unreadable-rule-silences-all.md) | One rule that the bucket does not give silences every rule | fixed |
+| [AL7](AL7-a-node-without-receivers-swallows-alerts.md) | A node without receivers swallows alerts while the other restarts | fixed |
+| [AL8](AL8-new-labels-never-reach-alertmanager.md) | New labels of a firing rule never reach Alertmanager | fixed |
+| [AL9](AL9-a-rule-changed-while-down-never-resolves.md) | A rule that is changed while its node is down never resolves | fixed |
+| [AL10](AL10-an-edit-skips-the-missed-windows.md) | An edit of a description skips the missed windows | fixed |
+| [AL11](AL11-expired-windows-raise-no-data.md) | A restart raises `no data` for windows that have expired | fixed |
+| [AL12](AL12-fields-hides-groups-from-a-rule.md) | A rule with `fields` judges only the smallest group | fixed |
+| [AL13](AL13-a-daily-rule-never-fires-for-silence.md) | A daily rule never fires for a silent group | fixed |
+| [AL14](AL14-an-ended-alert-fires-on.md) | An ended alert fires on if Alertmanager's reply was lost | fixed |
+| [AL15](AL15-a-late-firing-ends-before-it-pages.md) | A firing that Alertmanager gets late ends before it pages | fixed |
+| [AL16](AL16-a-large-notification-blocks-later-ones.md) | One notification that is too large blocks all later ones | fixed |
+| [AL17](AL17-mending-a-url-drops-notifications.md) | Mending a webhook's URL drops what was never delivered | fixed |
+| [AL18](AL18-a-refused-save-overwrites-a-rollback.md) | A refused save overwrites the rollback that followed it | fixed |
+| [AL19](AL19-a-down-webhook-loses-notifications.md) | A webhook that is down loses all but 20,000 notifications | fixed |
+| [AL20](AL20-an-empty-group-resolves-the-absent-one.md) | The end of an empty group resolves the absent one | fixed |
+| [AL21](AL21-many-groups-stop-other-services-rules.md) | One service's many groups stop other services' rules | fixed |
+| [AL22](AL22-alerts-lapse-if-their-node-dies-in-an-outage.md) | Firing alerts lapse if their node dies in an outage | fixed |
+| [AL23](AL23-a-restart-in-an-outage-leaves-a-failure-firing.md) | A restart in an outage leaves the failure alert firing | partly fixed |
+| [AL24](AL24-a-full-bucket-makes-a-firing-rule-say-ok.md) | A full bucket makes a firing rule say `ok` | fixed |
+| [AL25](AL25-a-field-replaces-the-rules-label.md) | A group's field replaces the rule's own label | fixed |
+| [AL26](AL26-a-new-rule-says-ok-unjudged.md) | A new rule says `ok` before it was ever judged | fixed |
+| [AL27](AL27-a-preview-shows-alerts-that-never-fire.md) | A preview shows alerts that would never fire | fixed |
+| [AL28](AL28-apply-saves-nothing-after-a-slip.md) | `stratum apply` saves nothing if one file has a slip | fixed |
+| [AX1](AX1-one-line-stops-syslog-under-a-limited-key.md) | One line of another service stops syslog under a limited key for good | fixed |
+| [AX2](AX2-usage-shows-a-limited-reader-other-messages.md) | Usage shows a limited reader the messages of other services | fixed |
+| [AX3](AX3-revoking-a-person-does-nothing.md) | Revoking a person does nothing if only userinfo has their address | fixed |
+| [AX4](AX4-a-rule-erases-the-audit-trail.md) | A retention rule can erase the audit trail and nothing else | fixed |
+| [AX5](AX5-a-clean-stop-loses-audit-events.md) | A clean stop loses audit events | fixed |
+| [AX6](AX6-long-requests-push-out-audit-events.md) | Long requests push other people's events out of a healthy trail | fixed |
+| [AX7](AX7-a-cut-off-node-locks-people-out.md) | A node that is cut off from the bucket locks signed-in people out | fixed |
+| [AX8](AX8-asked-for-misses-people.md) | `--asked-for` misses people who asked for the value | fixed |
+| [AX9](AX9-the-trail-calls-failures-a-success.md) | The trail calls failed and abandoned queries a success | fixed |
+| [AX10](AX10-an-unverified-address-becomes-the-name.md) | An address that userinfo calls unverified becomes the name | fixed |
+| [AX11](AX11-a-value-stays-in-the-trail-as-a-name.md) | A purged value stays in the trail as a saved search's name | fixed |
+| [AX12](AX12-mcp-rounds-exact-numbers.md) | MCP rounds exact numbers | fixed |
+| [AX13](AX13-retention-takes-no-tenant.md) | `stratum retention` cannot name a tenant | fixed |
+| [AX14](AX14-scopes-of-two-groups-give-no-sample.md) | `read` and `purge` from two groups give a dry run no sample | fixed |
+| [AX15](AX15-a-sign-in-fails-after-a-new-signing-key.md) | A sign-in fails just after the provider changes its key | fixed |
+| [AX16](AX16-mcp-refuses-batches-and-ignores-the-origin.md) | MCP refuses batches, and ignores the origin | fixed |
+| [AX17](AX17-a-forbidden-service-stops-other-files.md) | One line of another service stops a limited follower's other files | same as FW4 |
+| [AX18](AX18-the-trail-hides-retentions-and-services.md) | The trail hides the new retention, and most names of services | fixed |
+| [CV1](CV1-late-records-fire-no-alert.md) | Errors that an outage made late fire no alert | fixed |
+| [CV2](CV2-the-readmes-way-of-sending-drops-records.md) | The README's way of sending from an SDK drops records | same as KN1 |
+| CV3 | Logs with millisecond times are doubled when a reply is lost | same as KN28 |
+| CV4 | New logs that equal a stored run are left out | same as KN7 |
+| CV5 | Syslog loses a write at a restart | same as KN11 |
+| [CV6](../testing-loader.md) | A touched or copied file is stored again | same as KN23 |
+| [CV7](CV7-lines-that-a-load-leaves-out.md) | `stratum ingest` leaves out the first lines of a file that equals a known one | partly fixed |
+| [CV8](CV8-what-the-follower-loses.md) | The follower loses files that only it held, or that were moved out of its patterns | partly fixed |
+| [CV9](CV9-a-purge-leaves-older-logs-and-spans.md) | A purge says `erased`, and leaves older logs and all spans | fixed |
+| [CV10](CV10-a-rule-without-a-value-says-ok.md) | A rule on a misspelt field says `ok` | partly fixed |
+| [CV11](CV11-a-dead-service-resolves-after-a-day.md) | A service that stays dead resolves after a day | partly fixed |
+| [CV12](CV12-overdue-windows-are-skipped.md) | Overdue windows are skipped, some in silence | fixed |
+| [CV13](../testing-web.md) | The Collector drops what it has acknowledged if its key is wrong, expired or revoked | open |
+| CV14 | The Collector drops a batch for one value | same as KN14 |
+| [CV15](CV15-shippers-give-up-at-their-defaults.md) | Other shippers give up at their defaults | partly fixed |
+| [CV16](CV16-a-rounded-range-ends-early.md) | A rounded range that ends before now is not marked | fixed |
+| [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | partly fixed |
+| [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | open |
+| CV19 | With `--keys` alone there is no audit trail, and a shorter retention of the store shortens the trail | open |
+| CV20 | Someone who is removed at the provider, and not listed as `revoked`, keeps their session for up to 12 hours | open |
+| CV21 | A backup holds the cluster's secret | same as KN51 |
+| [CV22](CV22-a-purged-value-stays-in-old-revisions.md) | A purged value stays in the revisions of a deleted saved search | partly fixed |
+| CV23 | The warning about a refused export may quote a value, and nothing masks what the follower ships | open |
+| CV24 | Anyone who reaches `--syslog` can write, and a node without keys trusts a local proxy that adds no header | open |
+| [CV25](CV25-looking-into-a-backup-ends-it.md) | A node that is started on a backup to look ends it as a backup | partly fixed |
+| CV26 | A log whose uid or key recurs is taken for a retry | as promised |
+| [CV27](CV27-the-collector-drops-large-or-early-logs.md) | The supplied Collector acknowledges large and early logs that are then dropped | partly fixed |
+| [CV28](CV28-lokis-400-after-a-commit.md) | One expired line makes `winston-loki` store its batch again and again | fixed |
+| [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | open |
+| [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed |
+| [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | open |
+| [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | open |
+| CV33 | Another engine that reads all of `data/` counts merged files twice | open |
+| [FW1](FW1-a-failed-write-stores-a-file-again.md) | A full disk makes the follower store a file again and again | fixed |
+| [FW2](FW2-a-new-key-skips-rotated-files.md) | A follower with a new key skips what was rotated under the old one | fixed |
+| [FW3](FW3-the-follower-keeps-a-disk-full.md) | The follower keeps a full disk full | fixed |
+| [FW4](FW4-a-forbidden-service-stops-a-follower.md) | One line of another service stops a limited follower for good | fixed |
+| [FW5](FW5-new-lines-borrow-an-expired-time.md) | The follower loses a crash after a quiet month | fixed |
+| [FW6](FW6-a-slow-copytruncate.md) | A slow `copytruncate` makes the follower store the log again | fixed |
+| [FW7](FW7-a-power-cut-stores-a-log-again.md) | A power cut makes the follower store a whole log again | fixed |
+| [FW8](FW8-rotated-files-of-an-absent-log.md) | The follower misses rotated files while the log itself is absent | fixed |
+| [FW9](FW9-pods-that-docker-runs.md) | Pods that Docker runs lose their names, or are not shipped | fixed |
+| [FW10](FW10-the-repeated-hour.md) | A restart or a rotation in the repeated hour dates lines an hour early | fixed |
+| [FW11](FW11-the-name-of-a-numbered-log.md) | Rotation changes the file name of a numbered log | fixed |
+| [FW12](FW12-a-progress-bar-that-opens-a-log.md) | The follower splits a progress bar that opens a log | fixed |
+| [FW13](FW13-a-line-after-a-hole.md) | A line after `copytruncate`'s hole can be cut in two | fixed |
+| [FW14](FW14-copytruncate-with-compress.md) | `copytruncate` with `compress` doubles lines under a running follower | fixed |
+| [FW15](FW15-a-backlog-on-a-narrow-link.md) | A follower's backlog never crosses a narrow link | fixed |
+| [FW16](FW16-unsent-lines-go-in-silence.md) | The follower does not say that unsent lines have gone | fixed |
+| [FW17](FW17-olddir-with-nocreate.md) | `olddir` with `nocreate` makes the follower store each generation twice | fixed |
+| [ID1](ID1-a-retry-never-stores-what-a-rule-refused.md) | A retry never stores what a retention rule once refused | same as PG1 |
+| [ID2](ID2-timeless-logs-are-acknowledged-against-dropped-rows.md) | Logs without a time are acknowledged against rows that a rule dropped | fixed |
+| [ID10](ID10-a-retry-under-another-service.md) | A retry of spans is acknowledged against a lost file of another service | fixed |
+| [IN1](IN1-rsyslog-drops-every-line-after-an-outage.md) | rsyslog, set up as the manual says, drops every line after an outage | fixed |
+| [IN2](IN2-a-retry-after-a-rule-is-lifted-is-not-stored.md) | On the other inputs, a retry after a rule is lifted is acknowledged and not stored | same as PG1 |
+| [IN3](IN3-syslog-with-a-wrong-clock-is-dropped-under-a-rule.md) | Syslog from a wrong clock is dropped once there is a retention rule | fixed |
+| [IN4](IN4-a-bulk-retry-without-a-zone-is-doubled.md) | A bulk retry is stored twice if its `@timestamp` has no zone | fixed |
+| [IN5](IN5-pythons-client-gives-up-at-once.md) | Python's client for Elasticsearch, set up as the manual says, gives up at once | fixed |
+| [IN6](IN6-a-loki-line-overrides-its-labels.md) | A Loki line overrides its stream's host, and loses fields to its metadata | fixed |
+| [IN7](IN7-fluent-bits-generate-id-drops-equal-lines.md) | The manual's `Generate_ID On` for Fluent Bit drops equal lines | fixed |
+| [IN8](IN8-rsyslog-loses-lines-at-a-clean-restart.md) | rsyslog, set up as the manual says, loses lines at each clean restart | same as IN1 |
+| [IN9](IN9-filebeat-cannot-connect.md) | Filebeat, set up as the manual says, cannot connect | fixed |
+| [IN10](IN10-one-forbidden-program-stops-syslog.md) | One forbidden program stops syslog for good | same as AX1 |
+| [IN11](IN11-rsyslog-cuts-lines-at-8-kb.md) | rsyslog, set up as the manual says, cuts lines at 8 KB | fixed |
+| [IN12](IN12-a-pair-hides-the-resource.md) | A pair in a log's text hides its resource in counts | fixed |
+| [IN13](IN13-the-exporters-times-are-late.md) | A tenth of the times from the Collector's `elasticsearch` exporter are up to 0.9 ms late | fixed |
+| [IN14](IN14-half-a-syslog-message-passes-for-whole.md) | Half a message of syslog is stored as a whole one | fixed |
+| [IN15](IN15-later-pieces-of-syslog-lose-the-header.md) | The later pieces of a long message of syslog lose its service and its time | fixed |
+| [IN16](IN16-a-starting-node-drops-its-syslog.md) | A node that is stopped while it joins drops the syslog that it has read | fixed |
+| [IN17](IN17-the-collector-trusts-a-coarse-clock.md) | The supplied Collector takes the times of a coarse clock for certain | fixed |
+| [IN18](IN18-the-collector-empties-a-deep-value-with-a-nan.md) | The supplied Collector empties a deep value that has a NaN | fixed |
+| [IN19](IN19-a-retry-of-lines-with-certain-times-is-doubled.md) | An unchanged retry of lines with certain times is stored twice | fixed |
+| [KN1](KN1-an-sdk-drops-what-outruns-its-acks.md) | An SDK that sends straight to a node drops what it logs faster than acks return | partly fixed |
+| [KN2](../id-window.md) | Past the id window, new logs under a reused key are left out | open |
+| [KN3](N-forgotten-ids-double-retries.md) | Past the id window, new logs that each equal a stored row are left out | open |
+| [KN4](KN4-a-flood-of-retries-is-acknowledged-unread.md) | A flood of retries is acknowledged against damaged files | fixed |
+| [KN5](KN5-a-lagging-node-makes-clients-drop-writes.md) | A node whose keys lag makes clients drop valid writes | partly fixed |
+| [KN6](N-two-files-can-get-one-name.md) | At a takeover, two flushes can draw one file name, by a chance of 4 in 100 million | open |
+| [KN7](N-a-cached-clock-passes-for-certain.md) | Two writers with one resource and a cached clock pass for a retry | proved impossible |
+| [KN8](N-one-stored-line-cancels-two.md) | A new piece that begins like a stored block passes for its retry | proved impossible |
+| [KN9](N-equal-openings-of-a-file.md) | A file that is replaced unseen by its old text and more passes for one that grew | proved impossible |
+| [KN10](../following.md) | The follower loses what rotation deletes while it is down | same as CV8 |
+| [KN11](../testing-inputs.md) | Syslog has no ack, so a killed node loses what it had only read | proved impossible |
+| [KN12](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | A node of 512 MiB refuses a 64 MiB export of over 900,000 records for good | open |
+| [KN13](CL4-the-collector-loses-its-queue.md) | The Collector can lose its queue to a full disk, a very small queue or a reload | open |
+| [KN14](N-the-collector-drops-a-batch-for-one-value.md) | The Collector drops a JSON batch for one odd value, and a request that nginx resets | open |
+| [KN15](N-endpoint-pointed-at-a-copy.md) | A leader cannot tell its bucket from an exact clone | proved impossible |
+| [KN16](../last-commit.md) | A restore that rolls back only `data/commits/` looks like a crash | proved impossible |
+| [KN17](RC3-recover-drops-one-of-two-histories.md) | `recover --keep-all` cannot tell apart equal records of release 0.1 in two histories | proved impossible |
+| [KN18](KN18-a-backup-in-a-new-leaders-first-second.md) | A backup in a new leader's first second lacks the last request of a partly restored store | partly fixed |
+| [KN19](../isolation.md) | A data file that the bucket loses is not put back from a node's sound copy | open |
+| [KN20](N-a-gateways-page-acknowledges-a-put.md) | A gateway whose empty 200 looks exactly like the bucket's gets a write acknowledged | open |
+| [KN21](N-an-unmounted-data-disk-takes-writes.md) | In a folder, some bind mounts can send writes to the wrong place unnoticed | open |
+| [KN22](../leads.md) | Kubernetes logs with a uid and no `service.name` that release 0.1 stored are doubled by a retry | open |
+| [KN23](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A reload stores untimed text again that was copied, packed or touched, so as to lose none | proved impossible |
+| [KN24](../following.md) | The follower stores untimed text again that was copied or packed while it was down | proved impossible |
+| [KN25](../ledger.md) | A repeated log with no time is doubled when its block is retried in other cuts | open |
+| [KN26](../ledger.md) | So, at times, is one with a time | open |
+| [KN27](../ledger.md) | A retry by bulk or Loki with coarse times and no id is doubled | proved impossible |
+| [KN28](N-block-without-identity-is-doubled.md) | A retry without an identity is doubled | proved impossible |
+| [KN29](N-a-retry-to-the-collector-is-doubled.md) | So is one that a program sends twice to the Collector | proved impossible |
+| [KN30](N-a-half-written-line-is-doubled.md) | A line whose unseen writer pauses within it is stored half, and then whole | proved impossible |
+| [KN31](N-forgotten-ids-double-retries.md) | A large commit's ids have one copy for 30 s. If that and their registrar are lost, retries without a time are doubled | open |
+| [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed |
+| [KN33](N-an-upload-outlives-its-retry.md) | `recover --keep-all` can double many records, with exit code 3 | open |
+| [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |
+| [KN35](../feature-level.md) | A retry of what a release of format 3 stored is doubled | open |
+| [KN36](N-a-receipt-has-one-range.md) | A grace that is longer than the retention, and a raised retention, can double a much retried request | open |
+| [KN37](KN37-extract-divides-as-an-integer.md) | A field of `extract` divides as an integer after a subquery | fixed |
+| [KN38](KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | partly fixed |
+| [KN39](KN39-a-negated-list-with-slashes.md) | `-region:eu/us` excludes nothing, and says nothing | fixed |
+| [KN40](KN40-short-pasted-lines.md) | Some short pasted lines do not find themselves | partly fixed |
+| [KN41](KN41-the-shown-sql-differs.md) | The SQL that is shown for a search gives another answer | partly fixed |
+| [KN42](KN42-live-misses-a-row-stamped-ahead.md) | Live does not count a row that is stamped ahead, and an empty key finds nothing | fixed |
+| [KN43](KN43-logs-without-an-observed-time.md) | Among logs of one time, those without an observed time come first | partly fixed |
+| [KN44](KN44-a-dotted-capital-i.md) | A word search misses a dotted capital I | partly fixed |
+| [KN45](KN45-old-rows-keep-their-reading.md) | Rows of 0.1 keep their old reading until they expire | open |
+| [KN46](LI3-the-message-gives-the-time.md) | Lines of two programs can have the same bytes and mean other times or levels | proved impossible |
+| [KN47](KN47-timeouts-lose-a-firing.md) | Five minutes of timeouts lose a rule's firing | fixed |
+| [KN48](../testing-promises.md) | One run of the checker missed 17 alerts, for a cause that was not confirmed | open |
+| [KN49](N-a-frozen-leader-confirms-an-old-snapshot.md) | A node that is frozen with all its clocks can give a stale answer that is older than the limit | proved impossible |
+| [KN50](../testing-web.md) | "Find the cause" can blame an hourly job's usual errors in a young store | open |
+| [KN51](../node-keys.md) | Whoever reads the bucket or a backup, and reaches the peer port, can follow the catalog, and at level 0 act as a node | open |
+| [KN52](../audit-trail.md) | A killed node loses up to 5 s of audit events, and may have made a change unrecorded | open |
+| [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
+| [KN54](KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
+| [KN55](../safe-defaults.md) | A folder that release 0.1 made stays open to every local user | open |
+| [KN56](../overload-tails.md) | In the storm benchmark about half of the queries time out, which is more than with release 0.1 | open |
+| [KN57](../true-rate.md) | At the full design load, everyday queries take seconds, and with exact bounds many time out | open |
+| [KN58](../true-rate.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | open |
+| [KN59](../true-rate.md) | Deferring recurring searches may slow dashboards more than it helps | open |
+| [KN60](../testing-promises.md) | On a node that also ingests, any busy program starves the queries. Give it its own cores | open |
+| [KN61](../admission.md) | Thousands of large retries take much of an overloaded node's CPU | open |
+| [KN62](../registrars.md) | A store with one shard of ids keeps it, which limits it to about a million records a second | open |
+| [KN63](KN63-queries-fail-while-data-files-are-refused.md) | Queries fail if the leader dies while the bucket refuses only data files | fixed |
+| [KN64](KN64-dependencies-of-a-busy-store.md) | Jaeger's UI cannot show the dependencies of a busy store | fixed |
+| [KN65](N-the-leader-grows-in-a-soak.md) | Under steady queries, the heap grows by 1 to 2 MiB a minute | open |
+| [KN66](N-smallest-node-passes-its-memory.md) | Nodes of 256 MiB or less can reach about 310 MiB. Give a node 512 MiB | open |
+| [KN67](U11-floods-and-unfinished-bodies.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | open |
+| [KN68](U10-admitted-limits-of-leadership.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | open |
+| [KN69](../leads.md) | On a tiny full disk, the catalog can use up its reserve | open |
+| [KN70](../admission.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | open |
+| [KN71](CL7-the-collector-on-a-narrow-link.md) | A Collector's backlog may never drain over a link of under 140 kbit/s for each queue | open |
+| [KN72](U09-unexplained-runs.md) | A few slow requests and panics in old runs were never explained | not reproduced |
+| [KN73](../real-machines.md) | At the full design load, a trace by its id can take over 2 s | open |
+| [KN74](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 64 to 74% of their peak, against a promise of 80% | open |
+| [KN75](../admission.md) | In a storm, quiet services' large requests are refused too | open |
+| [KN76](../leads.md) | The known issues omit losses, doubles and wrong answers | same as WP7 |
+| [KN77](../id-window-attack.md) | Past the id window, a true retry is reported as rejected | open |
+| [KN78](N-rare-statements-fail-unnamed.md) | A little valid SQL gets a 400 | open |
+| [KN79](../testing-upgrade.md) | Its cursors do not cross a rolling upgrade | of release 0.1 |
+| [KN80](N-a-query-waits-for-a-flood.md) | A client that connects as a flood of connections begins waits up to 3 s | open |
+| KN81 | In an outage of the bucket, a restarted node's first query takes up to 12 s to fail | open |
+| [KN82](KN82-6m-is-six-minutes.md) | A retention of `6m` is six minutes to the API and to `serve` | fixed |
+| [KN83](../leads.md) | A leader that stops cleanly may log an error, though nothing is lost | open |
+| [KN84](../other-stores.md) | No cloud's own storage has been used | open |
+| [KN85](../real-machines.md) | No test has lasted over an hour | open |
+| [KN86](../id-window-attack.md) | The id window has never passed in real time | open |
+| [KN87](../leads.md) | The selection of retries lacks its 100,000 seeds | open |
+| [KN88](../testing-promises.md) | The checker has not made 1,000 faults on idle cores | open |
+| [KN89](../testing-upgrade.md) | Keys, TLS and Flight SQL have not been tried in a cluster of two releases | open |
+| [KN90](../testing-upgrade.md) | The outside sweep of counts disagrees on `bucket(duration)` | open |
+| [KN91](../following.md) | No Kubernetes pod has been run, and sign-on has met one provider | open |
+| [KN92](../testing-sign-on.md) | Limited keys have not been tried over every protocol under load | open |
+| [KN93](../testing-purges.md) | Purges of spans, and by the command and the web UI, had no independent test | open |
+| [KN94](../backup.md) | No backup has been made at the full rate | open |
+| [KN95](N-a-restore-reuses-snapshot-numbers.md) | Several guards have no test | open |
+| [KN96](N-a-slow-close-hides-an-outdated-catalog.md) | Three failures were closed on inferred causes | open |
+| [KN97](../testing-loader.md) | The follower has not run on XFS, btrfs, NFS or macOS | open |
+| [KN98](../id-window.md) | A late backlog with millisecond times has not been measured | open |
+| [KN99](../testing-queries.md) | The window had no independent test while short of memory | open |
+| [KN100](NX16-slatedb-opens-though-fenced.md) | SlateDB's own fix for opening though fenced is not taken in yet | open |
+| [LG1](LG1-a-step-reads-a-minor-column.md) | A step reads an OTLP column where 0.1 read the attribute | fixed |
+| [LG2](LG2-where-matches-a-hidden-field.md) | A filter after `parse` still matches the stored field that the line hides | fixed |
+| [LG3](LG3-any-value-misses-a-keys-unit.md) | `*:>1s` misses numbers in a key's unit | fixed |
+| [LG4](LG4-observed-time-sorts-as-text.md) | `sort observed_time` puts a whole second after its fractions | fixed |
+| [LG5](LG5-a-final-star-keeps-the-cr.md) | A final `*` of `parse` keeps the CR of a CRLF | fixed |
+| [LG6](LG6-a-number-and-a-duration.md) | A bare bound is not compared with durations under a key's unit | fixed |
+| [LG7](LG7-under-and-a-shared-id.md) | `under:` misreads a client and a server span with one id | fixed |
+| [LG8](LG8-values-leaves-out-the-resource.md) | `/values` leaves out the resource where an attribute has its name | fixed |
+| [LG9](LG9-a-percentile-beside-a-distinct-count.md) | SQL refuses a percentile beside a distinct count | fixed |
+| [LG10](LG10-a-range-met-by-two-values.md) | A range is met by two different values | fixed |
+| [LG11](LG11-a-path-and-a-division.md) | A path's slash and a division's are read as one regular expression | fixed |
+| [LG12](LG12-a-count-over-a-sum.md) | A count divided by a sum of durations loses its digits | fixed |
+| [LG13](LG13-a-comment-for-sql.md) | A search by many traces shows a comment as its SQL | fixed |
+| [MS1](MS1-a-full-disk-empties-the-collectors-queue.md) | A Collector that runs without its script loses its queue at a restart on a full disk | same as CL4 |
+| [NU1](NU1-masking-misses-a-card-after-an-escape.md) | Masking misses a card number after a tag or a line break within a list or a map | fixed |
+| [NU2](NU2-masking-destroys-fractions.md) | Masking destroys a third of ordinary fractions | fixed |
+| [NU3](NU3-masking-misses-bytes.md) | Masking misses text that is sent as bytes | fixed |
+| [NU4](NU4-a-nan-turns-masking-off.md) | One NaN turns masking off for the numbers, lists and maps beside it | fixed |
+| [NU5](NU5-the-alert-for-a-broken-keys-file.md) | The alert for a broken keys file can never fire | fixed |
+| [NU6](NU6-a-node-that-starts-cut-off.md) | A node that starts cut off from the leader raises no alert | fixed |
+| [NU7](NU7-syslog-that-cannot-be-stored.md) | Syslog that cannot be stored raises no alert | fixed |
+| [NU8](NU8-failing-flight-sql-queries.md) | Failing queries over Flight SQL or MCP raise no alert | fixed |
+| [NU9](NU9-a-lone-leader-that-keeps-crashing.md) | A lone leader that keeps crashing raises no alert | fixed |
+| [NU10](NU10-masking-misses-a-card-beside-an-underscore.md) | Masking misses a card number beside an underscore | fixed |
+| [NU11](NU11-masking-a-number-breaks-json.md) | Masking a number leaves JSON that cannot be read | fixed |
+| [NU12](NU12-the-guides-trial-certificate.md) | The guide's trial certificate breaks its backup step | fixed |
+| [OP1](OP1-a-killed-backup-lacks-its-documents.md) | A backup that is cut off before its documents counts as finished | fixed |
+| [OP2](OP2-verify-passes-a-backup-that-is-not-whole.md) | `verify` passes a backup that lacks its ids, or has a damaged document | fixed |
+| [OP3](OP3-a-restore-forgets-alerts-states.md) | A restore forgets which services have gone silent | fixed |
+| [OP4](OP4-a-restore-undoes-sign-outs.md) | A restore lets in a session that was signed out | fixed |
+| [OP5](OP5-an-old-copy-overwrites-a-newer-backup.md) | A restored old copy overwrites a newer backup | fixed |
+| [OP6](OP6-a-backup-deletes-lost-documents.md) | A backup deletes the only copy of documents that the store has lost | fixed |
+| [OP7](OP7-a-killed-backup-ends-the-way-back.md) | A killed backup raises the format of the last finished one | fixed |
+| [OP8](OP8-keep-all-deletes-a-backups-newest-files.md) | `recover --keep-all` deletes the newest files of a backup | fixed |
+| [OP9](OP9-a-resend-after-a-salvage-undoes-a-purge.md) | A resend after a recovery brings back purged logs that state no time | partly fixed |
+| [OP10](OP10-a-resend-doubles-unnamed-kubernetes-logs.md) | A resend after a loss of ids doubles logs that 0.1 stored without a service | fixed |
+| [OP11](OP11-a-paused-backup-deletes-live-documents.md) | A paused backup deletes the documents of the restored store | fixed |
+| [OP12](OP12-doctor-passes-stale-reads.md) | `doctor` passes a bucket whose reads are stale | fixed |
+| [OP13](OP13-a-backup-mingles-with-other-files.md) | A backup mingles with other files beside a folder called `backup` | fixed |
+| [OP14](OP14-a-paused-recover-brings-back-an-old-retention.md) | A paused `recover` stops the store, and brings back an old retention | fixed |
+| [OP15](OP15-upgrade-overlooks-nodes-without-a-leader.md) | `upgrade` overlooks old nodes while none of them leads | partly fixed |
+| [OP16](OP16-a-paused-backup-spoils-the-restored-store.md) | A paused backup spoils the restored store | fixed |
+| [OP17](OP17-a-backup-leaves-out-lost-tombstones.md) | A backup leaves out lost tombstones as if they could be rebuilt | fixed |
+| [OS1](OS1-a-409-counts-as-a-write.md) | One 409 from the bucket destroys a backup that exits with 0 | fixed |
+| [OS2](OS2-a-409-leaves-a-hole-in-the-log.md) | A 409 at a takeover leaves a hole in the catalog's log | same as OS1 |
+| [OS3](OS3-a-409-loses-the-logs-key.md) | A 409 to the PUT of the log's key stops the store at a later crash | same as OS1 |
+| [OS4](OS4-one-held-object-stops-all-erasure.md) | One object that cannot be deleted stops all erasure | fixed |
+| [OS5](OS5-an-empty-first-page.md) | An empty first page of a listing keeps a node from starting | fixed |
+| [OS6](OS6-a-commit-without-its-copy.md) | A 409 lets a commit be acknowledged without its copy | same as OS1 |
+| [PG1](PG1-records-that-a-rule-refused-are-never-stored.md) | Records that a rule once refused are acknowledged and not stored | fixed |
+| [PG2](PG2-a-piped-purge-reads-one-line.md) | `stratum purge -` reads only the first line of its search | fixed |
+| [PG3](PG3-a-recovery-brings-back-lines-uploaded-twice.md) | A recovery brings back purged lines that were uploaded twice | fixed |
+| [PG4](PG4-each-change-restarts-every-grace.md) | Each change of any rule restarts the grace period of all | fixed |
+| [PG5](PG5-a-deep-rule-makes-the-catalog-unreadable.md) | A deeply nested retention rule makes the catalog unreadable | fixed |
+| [PG6](PG6-after-64-changes-nothing-is-dropped.md) | After 64 changes of the rules, nothing is dropped any more | fixed |
+| [PG7](PG7-a-rule-with-in-trace-expires-every-record.md) | A retention rule with `in_trace:` expires every record | fixed |
+| [PG8](PG8-a-recovery-carries-out-a-purge-that-never-began.md) | A recovery carries out a purge that never began | fixed |
+| [PG9](PG9-a-purge-removes-later-equal-records.md) | A running purge removes equal records that were stored after it | fixed |
+| [PG10](PG10-erased-leaves-an-expired-record-in-a-rollup.md) | `erased` leaves an expired record in a rollup | fixed |
+| [PG11](PG11-usage-leaves-out-tenants.md) | Usage leaves out the tenants beyond a hundred | fixed |
+| [PG12](PG12-a-rule-that-dropped-nothing-refuses-old-records.md) | A rule that dropped nothing refuses old records for good | partly fixed |
+| [PG13](PG13-a-wrong-clock-empties-answers-under-a-rule.md) | With a rule, a wrong bucket clock empties answers without marking them | fixed |
+| [PG14](PG14-keep-all-purges-later-records.md) | `recover --keep-all` purges records that were stored after a purge | same as PG9 |
+| [PR1](PR1-rfc-5424-loses-the-texts-level.md) | An RFC 5424 message loses the level that its text states | fixed |
+| [PR2](PR2-json-over-syslog-loses-its-level.md) | JSON that is sent over syslog loses its level and its fields | same as PR1 |
+| [PR3](PR3-syslog-mistakes-the-program.md) | Syslog misses or mistakes the program of a message | fixed |
+| [PR4](PR4-a-number-swallows-later-syslog.md) | A line of syslog that begins with a number swallows later messages | fixed |
+| [PR5](PR5-common-access-logs-get-no-fields.md) | Common lines of access logs get no fields | fixed |
+| [PR6](PR6-texts-above-the-largest-number.md) | A descending sort of groups puts texts above the largest number | fixed |
+| [PR7](PR7-sort-ignores-a-keys-unit.md) | `sort` does not compare durations with numbers in a key's unit | fixed |
+| [PR8](PR8-silence-after-where-or-as-a-rate.md) | A silent group raises no alert after `where`, or as a rate | fixed |
+| [PR9](PR9-apply-drops-a-repeated-name.md) | `stratum apply` drops a rule whose name or kind comes twice in a file | fixed |
+| [PR10](PR10-letters-of-a-code-page.md) | `stratum ingest` destroys the letters of a Windows code page | fixed |
+| [PR11](PR11-no-data-never-fires-for-a-rate.md) | `no_data` never fires for a rate without groups | fixed |
+| [QY1](QY1-the-window-misses-words-after-a-number.md) | The last minute's index misses a word such as `db` after a number | fixed |
+| [QY2](QY2-the-window-counts-rows-in-the-wrong-group.md) | The last minute's index counts rows in the wrong group | fixed |
+| [RJ1](RJ1-a-cut-off-node-leaves-rules-failing.md) | A cut-off node leaves rules failing, and their alert unresolved | fixed |
+| [RJ2](RJ2-a-purged-document-comes-back-once-ids-are-lost.md) | A purged document comes back once its id is lost | fixed |
+| [RJ3](RJ3-saves-lost-without-conditions.md) | Saves are confirmed and lost while the bucket ignores conditions | fixed |
+| [SX1](SX1-shared-search-exhausts-memory.md) | Rules that share a search of many groups exhaust a node | fixed |
+| [SX2](SX2-blank-syslog-takes-a-node-past-its-memory.md) | Blank lines of syslog take a node past its memory | fixed |
+| [SX3](SX3-long-attributes-exhaust-the-window.md) | A search in a long attribute takes a node far past its memory | fixed |
+| [SX4](SX4-what-is-different-panics-after-parse.md) | "What is different" panics after `\| parse json` | fixed |
+| [SX5](SX5-previews-freeze-a-node.md) | Previews of a rule with many groups freeze a node | fixed |
+| [SX6](SX6-a-search-in-deep-lists-outlives-its-deadline.md) | A search in deeply nested lists outlives its deadline | fixed |
+| [SX7](SX7-slow-readers-of-dashboards.md) | Slow readers of the saved dashboards exhaust a node | fixed |
+| [SX8](SX8-patterns-of-many-short-words-pass-the-memory.md) | The patterns of logs with many short words take a node past its memory | fixed |
+| [SX9](SX9-unfinished-saves-exhaust-the-memory.md) | Unfinished saves and purges exhaust a node's memory | fixed |
+| [SX10](SX10-unread-bulk-replies-take-a-node-past-its-memory.md) | Bulk replies that nobody reads take a node past its memory | fixed |
+| [TA2](TA2-idle-syslog-takes-every-descriptor.md) | Idle connections of syslog take every descriptor of a node | fixed |
+| [TA3](TA3-an-old-rule-refuses-writes-after-a-stop.md) | After five minutes off, a floor of an old rule refuses writes for a day | fixed |
+| [TA4](TA4-stalled-syslog-senders-lock-others-out.md) | Senders of syslog that fall silent within a message lock all others out | fixed |
+| TA5 | In a folder, a leader that cannot write or be reached is never replaced | open |
+| [TA6](TA6-a-held-up-change-overrides-a-later-one.md) | A change of the retention that got a 503 overrides a later, confirmed one | fixed |
+| [TA7](TA7-a-full-disk-has-no-room-for-a-rewrite.md) | With a rule, a shorter retention frees nothing on a full disk | fixed |
+| [TB1](TB1-a-count-under-few-spans.md) | A count with `under:` times out when few spans have many below them | fixed |
+| [TB2](TB2-a-piped-search-stops-halfway.md) | A piped search stops halfway with a syntax error | fixed |
+| [TB3](TB3-a-rounded-search-for-an-id.md) | A rounded search for `field:id` ends before the log | fixed |
+| [TB4](TB4-json-text-on-an-event.md) | A JSON text is no map on an event, a link or a scope | fixed |
+| [TC1](TC1-silent-connections-to-the-peer-port.md) | Silent connections to the peer port take every descriptor | fixed |
+| [TC2](TC2-a-bad-sector-in-the-catalog.md) | A bad sector under `catalog/` stops nodes, and `recover` too | fixed |
+| [TC3](TC3-verify-passes-a-catalog-that-lacks-a-table.md) | `verify` passes a store whose catalog lacks a table | fixed |
+| [TC4](TC4-a-bad-sector-in-one-rule-silences-all.md) | A bad sector in one rule silences every alert | same as AL6 |
+| [TC5](TC5-a-typo-in-the-keys-gives-a-new-key-a-401.md) | A mistake elsewhere in the file of keys gives a new key a 401 | fixed |
+| [TC6](TC6-a-flipped-bit-in-the-catalogs-manifest.md) | One flipped bit in the catalog's manifest doubles retries | open |
+| [TC8](TC8-backups-keep-a-repaired-rules-old-text.md) | Backups keep the old text of a rule that was removed and saved again | fixed |
+| [WE1](WE1-a-link-gains-later-records.md) | A link that is copied after a click gains records written after the search | fixed |
+| [WE2](WE2-enter-takes-a-completion.md) | In the SQL editor, Enter takes a completion | fixed |
+| [WE3](WE3-an-old-sort-wins.md) | A click on a header sorts later results too | fixed |
+| [WE4](WE4-an-open-page-outlives-its-snapshot.md) | A page that is left open exports and finds other rows than it shows | fixed |
+| [WE5](WE5-a-chart-drops-measures-of-time.md) | A chart leaves out measures that are no numbers, unsaid | fixed |
+| [WE6](WE6-a-negative-number-is-exported-as-text.md) | An attribute of -5 is exported as `'-5` | fixed |
+| [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | open |
+| [WE8](WE8-errors-blame-the-wrong-thing.md) | Errors name the wrong cause | fixed |
+| [WE9](WE9-small-faults-of-explore.md) | Small faults of charts, exports and the range picker | fixed |
+| [WP1](../id-window.md) | New logs are dropped that release 0.1 kept | same as KN3 |
+| [WP2](../retry-floods.md) | A retry is acknowledged against a damaged file | same as KN4 |
+| [WP3](../ledger.md) | Cut retries double repeated logs | same as KN25 |
+| [WP4](../ledger.md) | An upgrade doubles logs with a uid | same as KN22 |
+| [WP5](../registrars.md) | Ids do not always have two copies | same as KN31 |
+| [WP6](../id-window-attack.md) | A true retry is reported as rejected | same as KN77 |
+| WP7 | The known issues list no loss or double. The README now does | fixed |
+| [WP8](../admission.md) | The promise on overload fails | same as KN74 |
+| [WP9](../testing-promises.md) | Queries starve beside a busy program | same as KN60 |
+| WP10 | Queries fail while the bucket refuses only data files | same as KN63 |
+| [WP11](N-exact-dependencies-fail-on-a-busy-store.md) | Jaeger's dependency graph fails | same as KN64 |
+| [WP12](../leads.md) | More queries fail in the storm | same as KN56 |
+| WP13 | The time of a failover has no stated bound on GCS and R2 | open |
+| [WP14](../admission.md) | Quiet services are refused in a flood | same as KN75 |
+| [WP15](../id-window.md) | Pages and tails break in a rolling upgrade | same as KN79 |
+| WP16 | Not every open bug has a test that is expected to fail | open |
+| WP17 | A lost data file goes unnoticed behind a local copy | same as KN19 |
+| WP18 | A partial restore loses logs without an identity | same as KN16 |
+| [WP19](../testing-loader.md) | The loader stores more files twice | same as KN23 |
+| WP20 | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | open |
+| [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
+| [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
+| WP23 | Retries of format 3 are doubled | same as KN35 |
+| [WS1](WS1-a-purge-removes-more-than-its-dry-run.md) | A confirmed purge removes more than its dry run showed | fixed |
+| [WS2](WS2-a-change-of-rules-undoes-another.md) | A change of the retention rules silently undoes someone else's | fixed |
+| [WS3](WS3-an-alerts-link-has-other-rows.md) | An alert's link leads to other rows than its own | fixed |
+| [WS4](WS4-6m-on-the-retention-page.md) | The Retention page takes `6m` for six minutes | same as KN82 |
+| [WS5](WS5-the-earlier-search-is-saved.md) | The earlier search is saved, and not the one in the box | fixed |
+| [WS7](WS7-500ms-is-saved-as-500ns.md) | A rule's limit of `500ms` is saved as 500 ns | fixed |
+| [WS8](WS8-a-panel-differs-from-its-search.md) | A search gives other figures on a dashboard, unsaid | fixed |
+| [WS9](WS9-usage-hides-the-dearest-service.md) | Usage does not put the dearest service first | fixed |
+| [WS10](WS10-a-failed-save-looks-like-a-success.md) | Saving a deleted rule looks like a success, and drafts vanish | fixed |
+| [WS11](WS11-a-limited-key-sees-no-retention-rules.md) | A limited key is shown a retention that does not apply to it | fixed |
+| [WS12](WS12-90d-is-shown-in-months.md) | A retention of `90d` is shown as months and odd seconds | fixed |
+| [WS13](WS13-a-panel-hides-what-it-leaves-out.md) | A panel does not say what it leaves out | fixed |
+| [WS14](WS14-ones-own-save-is-called-anothers.md) | One's own save is called someone else's | fixed |
+| [WS15](WS15-a-rule-keeps-parts-of-a-charts-time.md) | A rule that is made of a chart keeps parts of its steps of time | fixed |
+| [WS16](WS16-small-faults-of-alerts-and-storage.md) | Small faults of Alerts and Storage | partly fixed |
+| [WT1](../testing-recovery.md) | The simulation excuses new logs that are never stored | open |
+| [WT2](../ledger.md) | An assertion on cut retries was deleted | open |
+| [WT3](../id-window.md) | The property test of retries has two excuses | open |
+| [WT4](../testing-promises.md) | The checker fails on a busy machine | same as KN60 |
+| [WT5](../admission.md) | The overload scenario fails | same as KN74 |
+| [WT6](../testing-upgrade.md) | No upgrade test demands a plain 200 for a keyed retry | open |
+| [WT7](../testing-registrars.md) | The checker excuses refused cursors in an upgrade | open |
+| [WT8](../id-window.md) | The id window has few seeds | open |
+| [WT9](WT9-alerts-were-checked-at-a-low-rate.md) | Alerts were checked at an eighth of the rate, and without overload | fixed |
+| WT10 | Tests assert some undecidable losses and doubles as right | open |
+| [WT11](../testing-loader.md) | The loader's sweep excuses more doubles | open |
+| [WT12](../testing-recovery.md) | A test of a partial restore was replaced by an easier one | open |
+| [WT13](../id-window.md) | Two tests of lost ids were loosened | open |
+| [WT14](../admission.md) | The simulation of compaction changed its sampling | open |
+| [WT15](../ledger.md) | The simulation exempts needless reads of rows | open |
+| [WT16](../id-window.md) | The simulated ingester asks the oracle | open |
+| WT17 | The test of a slow bucket lost its deadline | open |
+| WT18 | Two tests got easier inputs | open |
+| [WT19](../id-window.md) | A test past the id window never passes it | open |
+| [WT20](../testing-upgrade.md) | Small files no longer reach the paths that some tests were for | open |
+| [WT21](../id-window.md) | A judge allows more rejections, and is tested at that bound | as strict |
+| [WT22](../testing-web.md) | A test of suspects lost a case | open |
+| WT23 | The limit on hedged reads was raised | open |
+| [WT24](../leads.md) | The loader's tests have not run without birth times | open |
+| [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
+| [WT26](N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
+| [N](N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |
+| [N](N-a-followers-memory-for-each-container.md) | A follower keeps megabytes for each busy container | partly fixed |
+| [N](N-a-full-tenant-cannot-replace-a-document.md) | A tenant at its limit cannot replace a document | fixed |
+| [N](N-a-second-keep-all-drops-an-equal-record.md) | A second attempt of `recover --keep-all` drops one of two equal records | fixed |
+| [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
+| [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |
+| [N](N-utf-16-without-a-mark-is-stored-garbled.md) | Lines in UTF-16 without a byte order mark are stored garbled | fixed |
+
+## Before 040acfe7
+
 | | bug | state | test |
 |---|---|---|---|
 | [L01](L01-a-copy-joins-the-original.md) | A node on a copy of the store joins the original | fixed | `simulation::copies::a_node_on_a_copy_leads_the_copy_and_leaves_the_original_alone` |

@@ -156,6 +156,16 @@ mod tests {
         assert!(!has_room || order.is_sorted_by(|a, b| a < b), "{order:?}");
     }
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    #[should_panic(expected = "other programs outrank them")]
+    fn known_issue_queries_yield_to_every_program_though_nothing_is_written() {
+        let flags: Flags = clap::Parser::parse_from(["serve"]);
+        let queries = Runtimes::start(&flags, 2, 1 << 30).unwrap().queries;
+        let niceness = queries.block_on(queries.spawn_blocking(machine::niceness));
+        assert!(niceness.unwrap() <= 0, "other programs outrank them");
+    }
+
     #[test]
     fn they_rank_so_on_a_node_of_negative_niceness_too() {
         for own in -20..NICENESS_BESIDE_WRITES - 1 {

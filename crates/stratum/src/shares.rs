@@ -89,6 +89,15 @@ impl Shares {
 mod tests {
     use super::*;
 
+    /// The allocator's emergency begins at three quarters.
+    #[test]
+    #[should_panic(expected = "the budgets pass the first alarm")]
+    fn known_issue_the_budgets_add_up_to_more_than_the_first_alarm() {
+        let it = Shares::of(8 << 30, &[NodeRole::Query]);
+        let budgets = it.query + it.replies + it.cache + it.window;
+        assert!(budgets < 6 << 30, "the budgets pass the first alarm");
+    }
+
     #[test]
     fn roles_divide_what_is_budgeted() {
         let check = |roles: &[NodeRole], mebibytes| {

@@ -216,3 +216,50 @@ async fn a_value_in_the_name_of_a_saved_search_is_not_kept() {
     }
     await_events(&root, "body LIKE '%{name} Leak ? error'", 3).await;
 }
+
+/// A change is answered once all earlier events of its node are stored.
+async fn check_anns_answer_is_recorded(root: &Client) {
+    let change = root
+        .put("/api/v1/retention")
+        .json(&json!({ "retention": "40d" }));
+    status(change).await;
+    let sql = format!("SELECT count(*) FROM logs WHERE {OF_ANNS_ANSWERS}");
+    let answer: Value = in_trail(root, &sql)
+        .send()
+        .await
+        .unwrap()
+        .json()
+        .await
+        .unwrap();
+    assert_eq!(answer["rows"][0][0], 1, "it left no event");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it left no event")]
+async fn known_issue_a_killed_node_loses_its_last_events() {
+    let (mut bed, [ann, _, root], _keys) = audited(&["query,catalog", "ingest"]).await;
+    bed.cluster.nodes[1].kill();
+    let ann = client(&bed, 0, &ann);
+    eventually(
+        "it is answered",
+        async || search(&ann).await,
+        |it| *it == Some(true),
+    )
+    .await;
+    bed.cluster.kill_all();
+    bed.cluster.start_stopped().await.unwrap();
+    check_anns_answer_is_recorded(&client(&bed, 0, &root)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it left no event")]
+async fn known_issue_keys_alone_keep_no_trail() {
+    let keys = KeyFile::new();
+    let (ann, root) = (
+        keys.add_with("shop", "read", &["--name", "ann"]),
+        keys.add("shop", "admin"),
+    );
+    let bed = Bed::start([keys.node("all")]).await;
+    assert_eq!(search(&client(&bed, 0, &ann)).await, Some(true));
+    check_anns_answer_is_recorded(&client(&bed, 0, &root)).await;
+}

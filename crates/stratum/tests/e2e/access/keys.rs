@@ -270,3 +270,19 @@ async fn a_key_is_known_by_its_sha256() {
     assert_eq!(status_of(client(&bed, 0, "abc").sql("SELECT 1").await), 200);
     assert_eq!(status_of(client(&bed, 0, abc).sql("SELECT 1").await), 401);
 }
+
+#[tokio::test]
+#[should_panic(expected = "its client drops it")]
+async fn known_issue_a_lagging_node_refuses_a_keys_new_service_for_good() {
+    let (ahead, behind) = (KeyFile::new(), KeyFile::new());
+    let key = behind.add_with("acme", "write", &["--services", "cart"]);
+    let listed = std::fs::read_to_string(behind.path()).unwrap();
+    std::fs::write(ahead.path(), listed.replace("cart", "*")).unwrap();
+    let bed = Bed::start([behind.node("all"), ahead.node("ingest")]).await;
+    let write = bed.client(0).post("/api/v1/lines?service=pay").body("paid");
+    assert_ne!(
+        status(write.bearer_auth(key)).await,
+        403,
+        "its client drops it"
+    );
+}
