@@ -171,7 +171,7 @@ processors:
     log_statements:
       - &cut-attributes
         context: log
-        conditions: ['Len(ToKeyValueString(attributes)) > 1048576 - 4096']
+        conditions: ['Len(ToKeyValueString(attributes)) > 1048576 - 4096 and Len(ToKeyValueString(attributes)) - Len(Split(ToKeyValueString(attributes), "\"")) > 1048576 - 4096']
         statements:
           - stringify_all(attributes)
           - truncate_all(attributes, 524288)
@@ -182,8 +182,8 @@ processors:
         conditions: ['Len(body.string) > 1024']
         statements:
           # About what the rest takes as protobuf.
-          - set(cache["room"], 1048576 - 80 - Len(scope.name) - Len(ToKeyValueString(attributes)) - Len(ToKeyValueString(resource.attributes)) - Len(ToKeyValueString(scope.attributes)) - 8 * (Len(attributes) + Len(resource.attributes) + Len(scope.attributes)))
-          - set(cache["is too large"], true) where Len(body.string) > cache["room"] and (IsMap(body) or IsList(body) or Len(body) > cache["room"])
+          - set(cache["room"], 1048576 - 80 - Len(scope.name) - Len(ToKeyValueString(attributes)) + Len(Split(ToKeyValueString(attributes), "\"")) - 1 - Len(ToKeyValueString(resource.attributes)) - Len(ToKeyValueString(scope.attributes)) - 8 * (Len(attributes) + Len(resource.attributes) + Len(scope.attributes)))
+          - set(cache["is too large"], true) where Len(body.string) > cache["room"] and (((IsMap(body) or IsList(body)) and Len(body.string) - Len(Split(body.string, "\\\"")) > cache["room"]) or Len(body) > cache["room"])
           # That fails for a map or a list.
           - set(body, Decode(body, "utf-8")) where cache["is too large"] == true
           - set(body, Substring(body.string, 0, cache["room"] - 1024, true)) where cache["is too large"] == true

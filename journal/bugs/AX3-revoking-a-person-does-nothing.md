@@ -14,7 +14,7 @@ Userinfo is asked unless the token states the groups, the address and whether it
 
 That alone would have opened a hole: someone who was revoked by their `sub` would get a new name, and be let in. So a session has both names, and `revoked` matches either.
 
-If userinfo fails, so does the sign-in, unless it answers 401 or 403 and the token has the groups: such a provider tells this client no more. Since more providers' userinfo is now read, `email_verified` and `updated_at` may be text.
+If userinfo fails, so does the sign-in, unless it answers 401 or 403 and the token has the groups: such a provider tells this client no more. That was too strict: see [TE1](TE1-a-failing-userinfo-locks-everyone-out.md). Since more providers' userinfo is now read, `email_verified` and `updated_at` may be text.
 
 ## Cost
 One more request to the provider at most sign-ins. A session from before the upgrade has one name until it ends.

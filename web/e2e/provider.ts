@@ -19,6 +19,7 @@ export class IdentityProvider {
   tamper = (token: string) => token;
   /** More claims for its userinfo endpoint. */
   userinfo = {};
+  isUserinfoDown = false;
   /** What it publishes in place of its own signing key. */
   publishedKey?: KeyObject;
 
@@ -45,7 +46,9 @@ export class IdentityProvider {
       ttl: { AccessToken: 3600, Grant: 3600, IdToken: 3600, Interaction: 3600, Session: 3600 },
     });
     provider.use(async (context, next) => {
-      if (!context.path.startsWith("/interaction/")) {
+      if (context.path === "/me" && this.isUserinfoDown) {
+        context.status = 503;
+      } else if (!context.path.startsWith("/interaction/")) {
         await next();
         const tokens = context.body as { id_token?: string } | undefined;
         if (tokens?.id_token) tokens.id_token = this.tamper(tokens.id_token);

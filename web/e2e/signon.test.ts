@@ -130,6 +130,13 @@ test("an address that userinfo calls unverified is not the name", async () => {
   expect((await ask("me")).subject).toBe("user:operator");
 });
 
+test("a token with the address and the groups is enough while userinfo is down", async () => {
+  onTestFinished(() => void (provider.isUserinfoDown = false));
+  provider.isUserinfoDown = true;
+  const ask = await signInWith("ann", { email: "ann@example.com", groups: ["sre"] });
+  expect((await ask("me")).subject).toBe("user:ann@example.com");
+});
+
 test("the provider's new signing key counts at once", async () => {
   onTestFinished(() => void (provider.publishedKey = undefined));
   await signIn("operator");

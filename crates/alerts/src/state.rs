@@ -53,6 +53,8 @@ pub struct RuleState {
     pub condition: u64,
     /// The [`Rule::selection`] and the window by which its series were seen.
     pub seen_by: Option<(u64, Nanos)>,
+    /// The `every` and the `delay` by which `evaluated` has moved.
+    pub schedule: (Nanos, Nanos),
     /// It stays only until its alerts have been delivered.
     pub is_deleted: bool,
     /// Counts the changes that must be written at once.
@@ -190,9 +192,13 @@ impl RuleState {
 
     /// From now on it is judged by this revision of its rule. What fires goes on firing.
     pub fn follow(&mut self, rule: &Rule, now: Nanos) {
-        if self.evaluated == 0 {
-            // A new rule is judged at once, on the last window that was due as it was saved.
-            self.evaluated = rule.last_due(rule.saved_at.min(now)) - rule.every();
+        let saved = rule.saved_at.min(now);
+        let (every, delay) =
+            std::mem::replace(&mut self.schedule, (rule.every(), rule.definition.delay()));
+        // A new rule is judged at once, on the last window that was due as it was saved. So is one that
+        // becomes more frequent, unless a window was overdue.
+        if self.evaluated == 0 || every > rule.every() && self.evaluated + every + delay > saved {
+            self.evaluated = self.evaluated.max(rule.last_due(saved) - rule.every());
         }
         if self.condition != rule.condition {
             // Its windows may now end at other times.

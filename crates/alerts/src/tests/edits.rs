@@ -121,3 +121,16 @@ async fn a_rule_that_joins_a_shared_search_is_new_and_then_judged_at_once() {
         assert_eq!(world.statuses().await[place]["state"], "firing");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_is_made_more_frequent_has_missed_no_window() {
+    let world = World::new(&[("cart", 100..150), ("pay", 400..900)]);
+    let _node = world.start("a");
+    for (every, until) in [("1d", 300), ("5s", 500)] {
+        world
+            .save("busy", json!({ "above": 1, "every": every }))
+            .await;
+        world.until(until).await;
+    }
+    assert_eq!(world.heard(), ["firing busy pay"]);
+}

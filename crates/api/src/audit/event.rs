@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use url::form_urlencoded;
 
 use super::redact::Redactor;
-use crate::{body::parse_json, outcome::HUNG_UP};
+use crate::{body::parse_json, mcp, outcome::HUNG_UP};
 
 pub const QUERY: &str = "query";
 pub const CHANGE: &str = "change";
@@ -95,11 +95,18 @@ impl Event {
     pub fn end(&mut self, body: &[u8], told: Option<&String>) {
         self.took = self.began.elapsed();
         // A route may take what is no object here, such as its fields in a list.
-        let whole = |_| json!({ "text": told.is_none().then(|| String::from_utf8_lossy(body)) });
-        let body = parse_json(body).map_or_else(whole, Value::Object);
+        let whole = || json!({ "text": told.is_none().then(|| String::from_utf8_lossy(body)) });
+        let is_mcp = (self.request.as_ref()).is_some_and(|it| it.2.as_str() == mcp::PATH);
+        let messages = match parse_json(body) {
+            Ok(Value::Array(batch)) if is_mcp => batch,
+            Ok(object @ Value::Object(_)) => vec![object],
+            _ => vec![whole()],
+        };
         // A tool's call, and an alert's preview, have their search within.
-        let parts = [&body, &body["params"]["arguments"], &body["rule"]];
-        let members = |name: &'static str| parts.into_iter().filter_map(move |it| it.get(name));
+        let parts = messages
+            .iter()
+            .flat_map(|it| [it, &it["params"]["arguments"], &it["rule"]]);
+        let members = |name: &'static str| parts.clone().filter_map(move |it| it.get(name));
         let mut texts = vec![self.asked.as_str()];
         texts.extend(told.map(String::as_str));
         TELLING

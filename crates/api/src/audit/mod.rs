@@ -39,8 +39,11 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-pub use self::writer::{AuditWriter, audit_routes};
 use self::{event::Event, queue::Queue, redact::Redactor};
+pub use self::{
+    event::TEXT_BYTES_MAX,
+    writer::{AuditWriter, audit_routes},
+};
 use crate::{
     AppState,
     access::{

@@ -32,6 +32,7 @@ use crate::{
         browser::check_origin,
         policy::{Delivery, Kind, Policy},
     },
+    audit,
     body::{parse_json, read_bytes},
     failure::Failure,
     openapi::DescribedRouter,
@@ -39,13 +40,16 @@ use crate::{
 
 type Message = Map<String, Value>;
 
+pub const PATH: &str = "/mcp";
+/// A batch is one event of the audit trail, which must have all that it asks.
+const BATCH_BYTES_MAX: usize = audit::TEXT_BYTES_MAX;
 /// They are answered in turn, in one place among the tenant's concurrent queries.
 const BATCH_MESSAGES_MAX: usize = 32;
 
 /// Adds the one.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
     let policy = Policy::json(Kind::Query(Delivery::Whole));
-    router.route(Method::POST, "/mcp", policy, call, |it| {
+    router.route(Method::POST, PATH, policy, call, |it| {
         it.summary("The Model Context Protocol, over streamable HTTP")
             .takes::<Message>(json!({ "jsonrpc": "2.0", "id": 1, "method": "tools/list" }))
             .gives::<Message>();
@@ -86,9 +90,9 @@ async fn call(
 
     // The revision 2025-03-26 lets a client send several messages as one batch.
     let batch: Vec<Message> = parse_json(&body)?;
-    if !(1..=BATCH_MESSAGES_MAX).contains(&batch.len()) {
+    if !(1..=BATCH_MESSAGES_MAX).contains(&batch.len()) || body.len() > BATCH_BYTES_MAX {
         return Err(Failure::invalid(format!(
-            "a batch has 1 to {BATCH_MESSAGES_MAX} messages"
+            "a batch has 1 to {BATCH_MESSAGES_MAX} messages, and up to {BATCH_BYTES_MAX} bytes: send them singly"
         )));
     }
     let mut answers = Vec::new();

@@ -163,6 +163,13 @@ impl Provider {
                     StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN,
                     ..,
                 )) if claims.groups.is_some() => {}
+                // The token names the person, and the provider has signed that.
+                Err(error) if claims.groups.is_some() && claims.email.is_some() => {
+                    tracing::warn!(
+                        error = with_causes(&error),
+                        "cannot ask the provider's userinfo"
+                    );
+                }
                 Err(error) => return Err(refused(error)),
             }
         }

@@ -54,22 +54,27 @@ pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
     // its `/elasticsearch/_bulk` is that of an index.
     let paths = [
         "/elasticsearch",
-        "/elasticsearch/",
         "/elasticsearch/_license",
         "/elasticsearch/_cluster/health",
         "/_cluster/health",
         "/_cat/health",
     ];
+    let router = router.route(
+        Method::GET,
+        "/elasticsearch/",
+        look,
+        describe_cluster,
+        |it| about_cluster(it.id("get_elasticsearch_root")),
+    );
     paths.into_iter().fold(router, |router, path| {
-        router.route(Method::GET, path, look, describe_cluster, |it| {
-            if path.ends_with('/') {
-                it.id("get_elasticsearch_root");
-            }
-            it.summary("Answers a shipper that looks for Elasticsearch")
-                .gives::<Map<String, Value>>()
-                .fails_with::<Map<String, Value>>();
-        })
+        router.route(Method::GET, path, look, describe_cluster, about_cluster)
     })
+}
+
+fn about_cluster(it: &mut Operation) {
+    it.summary("Answers a shipper that looks for Elasticsearch")
+        .gives::<Map<String, Value>>()
+        .fails_with::<Map<String, Value>>();
 }
 
 fn about(it: &mut Operation) {

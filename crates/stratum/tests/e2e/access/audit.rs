@@ -263,3 +263,18 @@ async fn known_issue_keys_alone_keep_no_trail() {
     assert_eq!(search(&client(&bed, 0, &ann)).await, Some(true));
     check_anns_answer_is_recorded(&client(&bed, 0, &root)).await;
 }
+
+#[tokio::test]
+async fn the_event_of_a_batch_of_calls_has_what_each_asked() {
+    let (bed, secrets, _keys) = audited(&["all"]).await;
+    let [ann, _, root] = secrets.each_ref().map(|key| client(&bed, 0, key));
+    let call = |query: &str| {
+        let params = json!({ "name": "search", "arguments": { "query": query } });
+        json!({ "jsonrpc": "2.0", "id": query.len(), "method": "tools/call", "params": params })
+    };
+    let batch = ["level:error", r#"service:"pay""#].map(call);
+    assert_eq!(status(ann.post("/mcp").json(&batch)).await, 200);
+    await_events(&root, r#"body LIKE '%/mcp level:error service:"pay"'"#, 1).await;
+    let long = vec![call(&"a ".repeat(5000)); 5];
+    assert_eq!(status(ann.post("/mcp").json(&long)).await, 400);
+}

@@ -193,7 +193,12 @@ async fn a_log_that_is_too_large_or_too_early_is_stored_and_marked() {
     let (long, ahead) = ("订".repeat(400_000), now() + 25 * HOUR);
     let mut wide = log(now(), "wide");
     wide.attributes = attributes(&[("dump", &long)]);
-    let logs = logs_of("shop", [log(now(), &long), wide, log(ahead, "early")]);
+    let mut quoted = log(now(), "fits");
+    quoted.attributes = attributes(&[("dump", &r#""a":"b","#.repeat(100_000))]);
+    let logs = logs_of(
+        "shop",
+        [log(now(), &long), quoted, wide, log(ahead, "early")],
+    );
     rig.collector.receiver().send(&logs).await.unwrap();
     rig.stored("logs", json!({})).await;
     let sql = "SELECT left(body, 5), attributes['stratum.truncated'], attributes['stratum.stated_time'] \
@@ -202,6 +207,7 @@ async fn a_log_that_is_too_large_or_too_early_is_stored_and_marked() {
         rig.bed.rows(sql).await,
         json!([
             ["early", null, rfc3339(ahead)],
+            ["fits", null, null],
             ["wide", "true", null],
             ["订".repeat(5), "true", null]
         ])
