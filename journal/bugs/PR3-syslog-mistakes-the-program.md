@@ -9,6 +9,6 @@ Found by independent testing. `backup@nightly[71]` and `shop[web.1]` got the ser
 
 **Fix.** A program is any word before `:` or `[id]`. After a priority the host and the time are optional, and a host does not end in one colon. A level is no program, as in `<11>ERROR: down`.
 
-**Cost.** A message without any header that begins with a label, as `<14>Retrying: …`, now has that for its program. rsyslog reads it so too.
+**Cost.** A message without any header that begins with a label, as `<14>Retrying: …`, at first had that for its program, as in rsyslog. That was undone: see [TF2](TF2-a-first-word-becomes-the-service.md).
 
 The test failed before the fix and passes after it. So does the script that first showed the bug.

@@ -174,7 +174,10 @@ impl RuleState {
             if let Found::Rows(row) = found {
                 (series.seen, series.silent, series.is_excluded) = (at, None, false);
                 series.is_dropped_without_rows = !row.is_kept_without_rows;
-            } else if !reading.has_lost_rows && !series.is_missed(rule, at) {
+                series.has_every_label = true;
+            } else if series.is_superseded(reading)
+                || !reading.has_lost_rows && !series.is_missed(rule, at)
+            {
                 *found = Found::Nothing;
             }
         }
@@ -195,6 +198,15 @@ impl Series {
     fn without_rows(&self, rule: &Rule, reading: &Reading) -> (Option<f64>, Option<String>) {
         let value = (reading.table.value_without_rows).filter(|_| !self.is_dropped_without_rows);
         (value, breach(rule, reading, value, false))
+    }
+
+    /// Whether its rows now come under more labels than it was remembered by.
+    fn is_superseded(&self, reading: &Reading) -> bool {
+        let own = borrowed(&self.labels);
+        !self.has_every_label
+            && (1..reading.label_count()).contains(&own.len())
+            && (reading.rows.iter().map(|row| reading.labels(row)))
+                .any(|labels| labels.len() > own.len() && own.iter().all(|it| labels.contains(it)))
     }
 
     /// It has no rows in the window that ends `at`. Returns whether any are still expected.

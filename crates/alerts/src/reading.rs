@@ -77,6 +77,10 @@ impl Reading<'_> {
         self.names.contains_key(name)
     }
 
+    pub fn label_count(&self) -> usize {
+        self.names.len()
+    }
+
     pub fn is_grouped(&self) -> bool {
         !self.names.is_empty()
     }

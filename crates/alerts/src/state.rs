@@ -103,6 +103,8 @@ pub struct RuleState {
 #[serde(default)]
 pub struct Series {
     pub labels: Labels,
+    /// False for one that only release 0.2 has seen, which left out the labels that `fields` hides.
+    pub has_every_label: bool,
     /// When it last had rows.
     pub seen: Nanos,
     /// The first window after that.

@@ -16,7 +16,7 @@ const PROCESS_KEY: &str = "syslog.procid";
 static FORMS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
     let priority = r"<\d{1,3}>";
     let own_time = r"[A-Z][a-z]{2} [ \d]\d \d\d:\d\d:\d\d";
-    let time = r"(?:[A-Z][a-z]{2} [ \d]?\d (?:\d{4} )?\d\d:\d\d:\d\d(?:\.\d+)?|\d\S+|-)";
+    let time = r"(?:[A-Z][a-z]{2} [ \d]?\d (?:\d{4} )?\d\d:\d\d:\d\d(?:\.\d+)?|\d\S*[^\s:]|-)";
     let host = r"([\w.:-]*(?:[\w.-]|::))";
     let tag = r#"([^\s\[\]{":=]+)(?:\[([^\s\]]+)\](?:: ?| )|:(?: |$))"#;
     // Heroku sends no structured data, not even a dash, and its `[error]` is none.
@@ -25,7 +25,8 @@ static FORMS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
     [
         format!(r"^{priority}1 \S+ (\S+) (\S+) (\S+) \S+(?: (?:-|{data}))?(?: |$)"),
         format!(r"^{priority} ?{time} (?:{host} )?{tag}"),
-        format!(r"^{priority}()(?:{tag})?"),
+        // With no time before it, a first word may be a running number, an id or a label.
+        format!(r"^{priority}()(?:([A-Za-z][\w./@-]*)\[(\d+)\]: ?)?"),
         format!(r"^{own_time} {host} {tag}"),
     ]
     .map(|it| Regex::new(&it).expect("the pattern is valid"))
@@ -45,7 +46,7 @@ impl<'t> Header<'t> {
         }
         let groups = FORMS.iter().find_map(|it| it.captures(message))?;
         let names = [1, 2, 3].map(|it| groups.get(it).map_or("", |it| it.as_str()));
-        // As in `<11>ERROR: no bank`.
+        // As in `<11>Jan  9 12:00:00 ERROR: no bank`.
         let is_a_level = matches!(names, ["", word, ""] if level::of_plain_word(word).is_some());
         let text = &message[groups[0].len()..];
         // rsyslog leaves the space that followed the program's name, and RFC 5424 allows the mark.

@@ -60,6 +60,47 @@ async fn alerts_groups_and_queues_outlast_the_upgrade() {
     }
 }
 
+/// That release's groups lack the labels that `fields` hides.
+#[test]
+fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
+    use crate::{
+        node::{Row, Table},
+        quota::{Quota, Reservation},
+        reading::Readings,
+        rule::Rule,
+        state::RuleState,
+    };
+
+    let definition = with_defaults(json!({ "below": 1 })).to_string();
+    let rule = Rule::unsaved(
+        Tenant::default(),
+        serde_json::from_str(&definition).unwrap(),
+    );
+    let series = ["cart", "pay"].map(|it| json!({ "labels": { "service": it }, "seen": ORIGIN }));
+    let mut state: RuleState = serde_json::from_value(json!({ "series": series })).unwrap();
+    let row = Row {
+        keys: ["cart", "eu"].map(|it| Some(it.into())).into(),
+        value: Some(9.0),
+        is_kept: true,
+        is_kept_without_rows: true,
+    };
+    let table = Table {
+        keys: vec!["service".into(), "zone".into()],
+        measure: "count".into(),
+        is_duration: false,
+        finds_no_number: false,
+        value_without_rows: Some(0.0),
+        rows: vec![row],
+    };
+    let (readings, mut memory) = (
+        Readings::new(&table, &rule),
+        Reservation::new(Quota::new(1 << 20)),
+    );
+    state.judge(&rule, &readings.of(&rule), ORIGIN + SECOND, &mut memory);
+    let firing = state.firing().map(|it| &it.labels["service"]);
+    assert_eq!(Vec::from_iter(firing), ["pay"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn at_level_1_a_state_has_the_cursor_and_the_queues_of_the_last_release() {
     let world = World::new(&[("cart", 0..20), ("pay", 80..900)]);

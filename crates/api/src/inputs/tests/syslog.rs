@@ -65,7 +65,9 @@ async fn the_program_and_the_host_are_those_of_the_header() {
         ),
         (format!("1 {new} - shop 7 - up"), "shop", None),
         ("shop[71]: up".into(), "shop", None),
-        ("shop: up".into(), "shop", None),
+        ("order-7: not paid".into(), "syslog", None),
+        ("123: r1: %LINK-3-UPDOWN: down".into(), "syslog", None),
+        ("items[3] is empty".into(), "syslog", None),
         ("ERROR: down".into(), "syslog", None),
         ("the payment failed: no bank".into(), "syslog", None),
     ];
