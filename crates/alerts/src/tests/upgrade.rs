@@ -73,7 +73,7 @@ fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
 
     let definition = with_defaults(json!({ "below": 1 })).to_string();
     let rule = Rule::unsaved(
-        Tenant::default(),
+        Default::default(),
         serde_json::from_str(&definition).unwrap(),
     );
     let series = ["cart", "pay"].map(|it| json!({ "labels": { "service": it }, "seen": ORIGIN }));
