@@ -166,7 +166,8 @@ impl RetentionPolicy {
             let rule = RetentionRule {
                 tenant: Some(Tenant::of_audit_trail()),
                 signal: None,
-                query: String::new(),
+                // Spelt as nobody would, so that an operator's own rule for the trail is not taken for it.
+                query: "((service:*))".into(),
                 selector: Selector::ALL,
                 retention: self.longest(),
             };

@@ -438,6 +438,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the earlier version is gone")]
+    async fn known_issue_unchanged_saves_push_out_earlier_versions() {
+        let library = node(&Arc::default(), 1);
+        for value in [987_654].into_iter().chain([2; REVISIONS_KEPT]) {
+            put(&library, "a", value, Expected::Anything).await.unwrap();
+        }
+        let all = revisions::list(&*library.objects, &"saved".into())
+            .await
+            .unwrap();
+        let are_alike = all.iter().all(|it| it.object.size == all[0].object.size);
+        assert!(!are_alike, "the earlier version is gone");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn nothing_is_saved_while_the_bucket_ignores_conditions() {
         let bucket = Arc::new(FaultyStore::default());
         let library = Library::new(bucket.clone());

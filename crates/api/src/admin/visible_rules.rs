@@ -10,7 +10,8 @@ use stratum_search::spell_value;
 /// `None` if it applies to none of the `own` services, in whose names `*` stands for any text.
 pub fn as_seen_by(own: &[String], rule: RetentionRule) -> Option<RetentionRule> {
     match narrowed(&rule.selector, own) {
-        selector if selector == rule.selector => Some(rule),
+        // A relation's own terms are in its text alone.
+        selector if selector == rule.selector && !rule.has_a_relation() => Some(rule),
         selector if selector == Selector::NONE => None,
         selector => Some(RetentionRule {
             query: spell(&selector),
@@ -100,6 +101,18 @@ mod tests {
         };
         let rule = as_seen_by(&["cart".into(), "pay-*".into()], rule);
         assert_eq!(rule.map(|it| it.query).as_deref(), seen);
+    }
+
+    #[test]
+    fn a_relation_of_the_last_release_is_not_shown() {
+        let rule = RetentionRule {
+            tenant: None,
+            signal: None,
+            query: "in_trace:(service:ledger)".into(),
+            selector: Selector::ALL,
+            retention: Duration::ZERO,
+        };
+        assert_eq!(as_seen_by(&["cart".into()], rule).unwrap().query, "");
     }
 
     #[test]

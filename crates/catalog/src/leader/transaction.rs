@@ -228,6 +228,9 @@ impl Transaction {
     pub fn migrate_rules(&mut self) {
         let Head { rules, version, .. } = &mut self.head;
         if let Some(policy) = rules.migrated() {
+            tracing::warn!(
+                "changed the retention rules of an earlier release, as the changelog says: check them"
+            );
             rules.change(policy, *version);
         }
     }

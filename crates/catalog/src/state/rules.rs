@@ -193,13 +193,20 @@ impl RuleHistory {
     }
 
     /// What must take the place of a policy that release 0.2.0 stored: one that spares the audit trail, and
-    /// has no rule that expires records early by a relation.
+    /// has no rule that expires records early by a relation. It shortens no row's retention.
     pub fn migrated(&self) -> Option<RetentionPolicy> {
         let stored = &self.generations.last()?.policy;
         let mut policy = stored.without_audit_rule();
-        policy
-            .rules
-            .retain(|it| !it.has_a_relation() || it.retention >= stored.default);
+        for at in (0..policy.rules.len()).rev() {
+            let (rule, later) = (&policy.rules[at], &policy.rules[at + 1..]);
+            if rule.has_a_relation() && rule.retention < stored.default {
+                // Its rows must not fall to a shorter rule.
+                match later.iter().any(|it| it.retention < rule.retention) {
+                    true => policy.rules[at].retention = stored.default,
+                    false => _ = policy.rules.remove(at),
+                }
+            }
+        }
         (policy.clone().with_audit_rule() != *stored).then_some(policy)
     }
 

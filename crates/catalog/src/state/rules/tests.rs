@@ -148,3 +148,21 @@ fn a_policy_of_the_last_release_loses_its_relations_and_spares_the_audit_trail()
         []
     );
 }
+
+#[test]
+fn no_migration_shortens_a_retention_or_drops_a_rule_for_the_trail() {
+    let lengths = [3, 14, 2000, 3000];
+    for (related, later, trail) in iproduct!(lengths, lengths, [2000, 3000]) {
+        let mut stored = policy(&[("", trail), ("in_trace:(x)", related), ("DEBUG", later)]);
+        stored.rules[0].tenant = Some(Tenant::of_audit_trail());
+        (stored.rules[..2].iter_mut()).for_each(|it| it.selector = Selector::ALL);
+        let generations = vec![Generation::new(stored.clone(), Version(1)).into()];
+        let migrated = RuleHistory { generations }.migrated().unwrap();
+        assert!(!migrated.may_shorten(&stored), "{stored:?}");
+        assert_eq!(migrated.rules[0], stored.rules[0]);
+        assert!(
+            (migrated.rules.iter())
+                .all(|it| !it.has_a_relation() || it.retention >= stored.default)
+        );
+    }
+}
