@@ -444,9 +444,7 @@ mod tests {
         for value in [987_654].into_iter().chain([2; REVISIONS_KEPT]) {
             put(&library, "a", value, Expected::Anything).await.unwrap();
         }
-        let all = revisions::list(&*library.objects, &"saved".into())
-            .await
-            .unwrap();
+        let all = revisions::list(&*library.objects, "saved").await.unwrap();
         let are_alike = all.iter().all(|it| it.object.size == all[0].object.size);
         assert!(!are_alike, "the earlier version is gone");
     }
