@@ -1,5 +1,7 @@
 # Stored rows answer old retries
 
+The ids of logs without a uid have since [become lasting again](lasting-pairs.md).
+
 ## The problem
 
 [Every record has an id](record-ids.md), kept twice and for as long as its row. On 9246220c that was 38 of the 83 bytes that a dense record took in the bucket, and of the 103 of a wide one: 207 TB of a month at the brief's size.

@@ -21,3 +21,6 @@
 **Cost.** After a stall each node may again read all that the cluster wrote during it, but once. A lone retry takes one more round trip, since the HEAD now comes before the read. A small file takes two requests in place of one.
 
 **Evidence.** The outside script was broken before, and holds now. The test is too small to have spent the old allowance, so it was not seen to fail on the old code. It guards the draining, and replaces a test which asserted that a flood is acknowledged unread.
+
+On real processes, 400 requests of 1,000 logs and 100 services were sent again within 10 s to an ingester of 1 GiB, with the bucket held to 1 MB a second for each request. They drained in 190 s and 8,831 tries.
+None of 713 new writes to that node was refused, the slowest took 0.34 s, and the count was exact. That was one run, of a partly optimised server on a busy machine.

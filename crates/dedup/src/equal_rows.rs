@@ -7,30 +7,26 @@
 //!    own, back into records as they were sent, and takes the [`Fingerprint`] of each.
 //! 3. [`EqualRows`] counts the stored ones, and notes in the identity which of its rows have equals.
 //! 4. For neighbours whose equals came in one block, the caller reads the times of that block's other
-//!    rows ([`Identity::gaps_to_check`]). If [`BlockTimes`] has none between, they were neighbours there too.
+//!    rows (`gaps`). If it has none between, they were neighbours there too.
 //!
 //! Whether that makes them a retry is judged by `selection::by_rows`.
 //!
 //! Invariant: records with equal ids have equal fingerprints, whatever a parser has added to their rows.
 //! Both are made by `digest`. `stratum-ingest`'s `equal_ids_give_equal_rows` holds that through files.
 
-use std::collections::BTreeMap;
+mod gaps;
 
-use ahash::{AHashMap, AHashSet};
+use ahash::AHashSet;
 use itertools::Itertools;
-use stratum_model::{
-    Delivery, Log, MINUTE, Nanos, Origin, Signal, Span, Tenant, TimeRange, Version,
-};
+use stratum_model::{Delivery, Log, Origin, Signal, Span, Tenant, Version};
 
+pub use self::gaps::{BlockTimes, Gap};
 use crate::{
     IdHorizon, Identity, Ids, Known, Part, Shape,
     digest::{Hasher, Tag},
     ledger::Ledger,
     record_ids::{OriginHashes, UID_KEY, value_of},
 };
-
-/// The rows between neighbours that lie further apart are not read.
-const GAP_MAX: Nanos = MINUTE;
 
 /// What is compared of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -122,17 +118,23 @@ impl Fingerprinter {
     }
 }
 
-/// A row of a request, of which equal ones are stored.
+/// A late row of a request, of which equal ones are stored.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct EqualRow {
     pub row: u32,
-    pub fingerprint: Fingerprint,
+    /// Enough of its fingerprint to tell the rows of one request apart.
+    pub hash: u64,
+    /// As in [`Fingerprint`].
+    pub is_name: bool,
     /// How many.
     pub stored: u32,
-    /// That of one of them, and this row's own if any has that.
+    /// That of one of them, as [`BlockTimes::block_of`] has it, and this row's own if any has that.
     stored_block: Option<u32>,
-    /// Whether the equal of the row before came just before it in that block, by their times.
-    pub follows_neighbour: bool,
+    /// Whether an equal row came in the very block that this one is in.
+    pub is_of_same_block: bool,
+    /// Whether the request has all that the stored block has between the times of the last equal row and this one.
+    /// `None` if that is unknown.
+    pub follows_last: Option<bool>,
     /// Of the first row of a block: whether that block has just the logs which the stored one has within its
     /// times, in whatever order.
     pub fills_its_times: bool,
@@ -142,156 +144,142 @@ pub(crate) struct EqualRow {
     pub is_purged: bool,
 }
 
-impl EqualRow {
-    /// Whether an equal row came in the very block that this one is in.
-    pub fn is_of_same_block(&self) -> bool {
-        self.stored_block.is_some() && self.stored_block == self.fingerprint.block
-    }
-}
-
 /// The stored rows that equal any of some wanted ones. It holds nothing of the others.
 pub struct EqualRows {
-    /// Each with the greatest of their blocks.
-    counts: AHashMap<u128, (u32, Option<u32>)>,
-    found: AHashSet<Fingerprint>,
+    /// In order.
+    wanted: Vec<u128>,
+    found: Vec<Fingerprint>,
+    is_sorted: bool,
     purged: AHashSet<u128>,
 }
 
 impl EqualRows {
     /// With none found yet.
     pub fn of(wanted: impl Iterator<Item = Fingerprint>) -> Self {
-        let wanted = wanted.flat_map(|it| [it, it.with_time_observed(false)]);
+        let wanted = wanted.flat_map(|it| [it.hash, it.with_time_observed(false).hash]);
         Self {
-            counts: wanted.map(|it| (it.hash, (0, None))).collect(),
-            found: AHashSet::new(),
+            wanted: wanted.dedup().sorted_unstable().collect(),
+            found: Vec::new(),
+            is_sorted: true,
             purged: AHashSet::new(),
         }
     }
 
     /// Each stored row must be added only once, so all must be of one snapshot.
     pub fn add(&mut self, stored: Fingerprint) {
-        if let Some((count, block)) = self.counts.get_mut(&stored.hash) {
-            (*count, *block) = (count.saturating_add(1), stored.block.max(*block));
-            self.found.insert(stored);
+        if self.wanted.binary_search(&stored.hash).is_ok() {
+            self.found.push(stored);
+            self.is_sorted = false;
         }
     }
 
     /// The same, for a row of which only a tombstone may be left.
     pub fn add_purged(&mut self, stored: Fingerprint) {
         self.add(stored);
-        if self.counts.contains_key(&stored.hash) {
+        if self.wanted.binary_search(&stored.hash).is_ok() {
             self.purged.insert(stored.hash);
         }
     }
 
-    /// Tells a `request` what was found of its `own` rows, which come in order.
-    pub fn note_in(&self, request: &mut Identity, own: &[(u32, Fingerprint)], horizon: IdHorizon) {
-        let equal = own.iter().filter_map(|&(row, fingerprint)| {
+    /// In the order of their blocks.
+    fn copies_of(&self, row: Fingerprint) -> &[Fingerprint] {
+        let rest = &self.found[self.found.partition_point(|it| it.hash < row.hash)..];
+        &rest[..rest.partition_point(|it| it.hash == row.hash)]
+    }
+
+    /// Tells a `request` what was found of some of its `own` rows. They come in order, and after those of any
+    /// earlier call.
+    pub fn note_in(
+        &mut self,
+        request: &mut Identity,
+        own: &[(u32, Fingerprint)],
+        horizon: IdHorizon,
+    ) {
+        if !std::mem::replace(&mut self.is_sorted, true) {
+            self.found.sort_unstable_by_key(|it| (it.hash, it.block));
+        }
+        let late = request.late_rows(horizon);
+        let key = request
+            .key_hash
+            .map(Delivery::Key)
+            .and_then(BlockTimes::block_of);
+        for &(row, own) in own {
             let may_lack_any_id = request.rows[row as usize].time < horizon.lost.before;
+            let mut copies = self.copies_of(own);
             // Rows of format 4 do not say that their time was observed. Their ids last, unless they are lost.
-            let unmarked = may_lack_any_id.then(|| fingerprint.with_time_observed(false));
-            let (fingerprint, (stored, any_block)) = (std::iter::once(fingerprint).chain(unmarked))
-                .filter_map(|it| Some((it, *self.counts.get(&it.hash)?)))
-                .find(|(_, (stored, _))| *stored > 0)?;
-            let own_block = fingerprint
-                .block
-                .filter(|_| self.found.contains(&fingerprint));
-            Some(EqualRow {
+            if copies.is_empty() && may_lack_any_id {
+                copies = self.copies_of(own.with_time_observed(false));
+            }
+            let (Some(last), stored) = (copies.last(), copies.len() as u32) else {
+                continue;
+            };
+            request.counted_rows.push((row, stored));
+            if late.binary_search(&row).is_err() {
+                continue;
+            }
+            let is_own = |_: &u32| {
+                copies
+                    .binary_search_by_key(&own.block, |it| it.block)
+                    .is_ok()
+            };
+            let own_block = own.block.filter(is_own);
+            request.equal_rows.push(EqualRow {
                 row,
-                fingerprint,
+                hash: last.hash as u64,
+                is_name: own.is_name,
                 stored,
-                stored_block: own_block.or(any_block),
-                follows_neighbour: false,
+                stored_block: own_block.or(last.block).or(key),
+                is_of_same_block: own_block.is_some(),
+                follows_last: None,
                 fills_its_times: false,
                 may_lack_any_id,
-                is_purged: self.purged.contains(&fingerprint.hash),
-            })
-        });
-        let (mut equal, late) = (equal.collect_vec(), request.late_rows(horizon));
-        request.counted_rows = equal.iter().map(|it| (it.row, it.stored)).collect();
-        equal.retain(|it| late.binary_search(&it.row).is_ok());
-        request.equal_rows = equal;
-    }
-}
-
-/// The times between two neighbours of a request, or those of a whole block, whose equals came in one stored `block`.
-#[derive(Clone, Copy, Debug)]
-pub struct Gap {
-    /// The second of the two, or the first of the block.
-    pub row: u32,
-    pub times: TimeRange,
-    block: u32,
-    is_of_block: bool,
-}
-
-/// The times of the rows of some stored blocks, as far as they lie in some [`Gap`]s.
-pub struct BlockTimes(AHashMap<u32, BTreeMap<Nanos, usize>>);
-
-impl BlockTimes {
-    /// With none found yet.
-    pub fn of<'a>(gaps: impl Iterator<Item = &'a Gap>) -> Self {
-        Self(gaps.map(|it| (it.block, BTreeMap::new())).collect())
-    }
-
-    /// Each stored row in any of the gaps must be added once. Others may be.
-    pub fn add(&mut self, block: u32, time: Nanos) {
-        if let Some(times) = self.0.get_mut(&block) {
-            *times.entry(time).or_default() += 1;
+                is_purged: self.purged.contains(&last.hash),
+            });
         }
+        request.equal_rows.shrink_to_fit();
+        let twins = request.twins.chunk_by(|a, b| a.0 == b.0);
+        let counts = twins.map(|it| (it[0].0, self.copies_in_pieces(request, it, own)));
+        let counts = counts.filter(|it| it.1 > 0).collect_vec();
+        request.copies_in_pieces.extend(counts);
     }
 
-    /// Tells a `request` in which of its gaps the stored block has no row that the request lacks.
-    pub fn note_in(&self, request: &mut Identity) {
-        let equal = request.equal_rows.iter();
-        let own = equal.counts_by(|it| (it.stored_block, request.rows[it.row as usize].time));
-        let is_closed = |&Gap { times, block, .. }: &Gap| {
-            let mut stored = self.0[&block].range(times.min..=times.max);
-            stored.all(|(&time, count)| own.get(&(Some(block), time)) >= Some(count))
+    /// An equal log that came apart from all the others may be another event, so it is not counted.
+    fn copies_in_pieces(
+        &self,
+        request: &Identity,
+        twins: &[(u32, u32)],
+        own: &[(u32, Fingerprint)],
+    ) -> u32 {
+        let of_row = |row| Some(own[own.binary_search_by_key(&row, |it| it.0).ok()?].1);
+        let Some(log) = of_row(twins[0].0) else {
+            return 0;
         };
-        for gap in request.gaps_to_check().into_iter().filter(is_closed) {
-            let at = request.equal_rows.partition_point(|it| it.row < gap.row);
-            let row = &mut request.equal_rows[at];
-            (row.fills_its_times, row.follows_neighbour) = (gap.is_of_block, !gap.is_of_block);
-        }
+        let block = request.block_of(twins[0].0 as usize);
+        let neighbours = twins
+            .iter()
+            .flat_map(|it| [it.1.saturating_sub(1), it.1 + 1]);
+        let neighbours = neighbours.filter(|&row| request.block_of(row as usize) == block);
+        let neighbours = neighbours
+            .filter_map(of_row)
+            .filter(|it| it.hash != log.hash)
+            .unique();
+        let theirs = AHashSet::from_iter(
+            neighbours
+                .flat_map(|it| self.copies_of(it))
+                .map(|it| it.block),
+        );
+        let by_block = self.copies_of(log).chunk_by(|a, b| a.block == b.block);
+        let beside = by_block.clone().filter(|it| theirs.contains(&it[0].block));
+        by_block
+            .map(<[_]>::len)
+            .fold(beside.flatten().count(), Ord::max) as u32
     }
 }
 
 impl Identity {
     /// Must come before its ids are asked about again. A recovery may have given those rows up since.
     pub fn forget_equal_rows(&mut self) {
-        (self.equal_rows, self.counted_rows) = (Vec::new(), Vec::new());
-    }
-
-    /// Those on which it depends whether a piece of a stored block is certain, in order. No two
-    /// have the same row.
-    pub fn gaps_to_check(&self) -> Vec<Gap> {
-        let gap_of = |equal: &[EqualRow], row, is_of_block| {
-            let block = equal[0].stored_block?;
-            let times = equal.iter().map(|it| self.rows[it.row as usize].time);
-            let (min, max) = times.clone().minmax().into_option()?;
-            let is_gap = (is_of_block || times.is_sorted())
-                && max.saturating_sub(min) <= GAP_MAX
-                && (equal.iter())
-                    .all(|it| it.stored_block == Some(block) && !it.is_of_same_block());
-            is_gap.then_some(Gap {
-                row,
-                times: TimeRange { min, max },
-                block,
-                is_of_block,
-            })
-        };
-        let mut gaps = Vec::new();
-        for rows in self.blocks().map(|it| &it.rows) {
-            let place = |row| self.equal_rows.partition_point(|it| it.row < row);
-            let equal = &self.equal_rows[place(rows.start)..place(rows.end)];
-            let has_twins = || !equal.iter().map(|it| it.fingerprint).all_unique();
-            if equal.len() == rows.len() && equal.len() > 1 && !has_twins() {
-                gaps.extend(gap_of(equal, rows.start, true));
-            }
-            let neighbours = equal.windows(2).filter(|it| it[0].row + 1 == it[1].row);
-            gaps.extend(neighbours.filter_map(|it| gap_of(it, it[1].row, false)));
-        }
-        gaps
+        (self.equal_rows, self.counted_rows, self.copies_in_pieces) = Default::default();
     }
 
     /// The rows for which the `known` ids do not suffice, in order.
@@ -299,7 +287,8 @@ impl Identity {
         let mut rows = self.rows_to_locate(&known.stored);
         if known.receipt(self).is_none() {
             rows.extend(self.late_rows(known.horizon));
-            rows.extend(self.rows_to_count(&known.stored));
+            rows.extend(self.twins_to_count(&known.stored));
+            rows.extend(self.repeats_to_count(&known.stored));
         }
         rows.sort_unstable();
         rows.dedup();
@@ -328,7 +317,8 @@ impl Identity {
     }
 
     /// The first row of each log that lies under a `stored` pair, and that its block has more often than ids show.
-    fn rows_to_count(&self, stored: &Ids) -> Vec<u32> {
+    /// Also the neighbours of its copies.
+    fn twins_to_count(&self, stored: &Ids) -> Vec<u32> {
         if self.twins.is_empty() || stored.is_empty() {
             return Vec::new();
         }
@@ -346,14 +336,28 @@ impl Identity {
                 && !whole.contains(&self.block_of(first))
         };
         let of_logs = self.twins.chunk_by(|a, b| a.0 == b.0);
-        of_logs.filter(is_in_doubt).map(|it| it[0].0).collect()
+        let rows = of_logs.filter(is_in_doubt).flatten();
+        let rows = rows.flat_map(|&(first, row)| [first, row.saturating_sub(1), row + 1]);
+        rows.filter(|&row| self.rows.get(row as usize).is_some_and(|it| !it.is_stamped))
+            .collect()
+    }
+
+    /// The first row of each log that several blocks under a key have, if any part of them is `stored`.
+    fn repeats_to_count(&self, stored: &Ids) -> Vec<u32> {
+        if self.repeats.is_empty() || !self.parts.iter().any(|it| stored[it.kind].contains(it.id)) {
+            return Vec::new();
+        }
+        let rows = self.repeated_logs().map(|it| it[0].1);
+        rows.filter(|&row| !self.rows[row as usize].is_stamped)
+            .collect()
     }
 
     /// The rows that may be stored under ids which a look-up with this `horizon` has missed, in order.
     pub fn late_rows(&self, horizon: IdHorizon) -> Vec<u32> {
         let IdHorizon { expired, lost, .. } = horizon;
         let before = expired.join(lost).before;
-        if self.request.is_none() || self.rows.iter().all(|row| row.time >= before) {
+        let has_ids = self.request.is_some() || !self.parts.is_empty();
+        if !has_ids || self.rows.iter().all(|row| row.time >= before) {
             return Vec::new();
         }
         let mut has_parts = vec![false; self.rows.len()];
@@ -362,6 +366,10 @@ impl Identity {
         }
         let rows = (0..).zip(&self.rows).zip(has_parts);
         let wanted = rows.filter(|((_, row), has_parts)| {
+            let expired = match row.names_itself {
+                true => expired,
+                false => horizon.expired_pairs(),
+            };
             (row.time < expired.before && row.is_findable && *has_parts)
                 || (row.time < lost.before && !row.is_stamped)
         });
@@ -382,7 +390,10 @@ impl Identity {
     /// But of a log that occurs twice in its block, only a count of all its rows tells how many are stored. And a
     /// record that is known by its id may be of any age.
     pub fn newest_version_to_read(&self, known: &Known) -> Version {
-        match self.twins.is_empty() && self.rows_to_locate(&known.stored).is_empty() {
+        match self.twins.is_empty()
+            && self.repeats.is_empty()
+            && self.rows_to_locate(&known.stored).is_empty()
+        {
             true => known.horizon.expired.join(known.horizon.lost).version,
             false => Version(u64::MAX),
         }

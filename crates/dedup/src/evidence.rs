@@ -54,7 +54,7 @@ pub(crate) struct Row {
     pub clock: Nanos,
     /// It stated no time, and was given that of its arrival.
     pub is_stamped: bool,
-    /// Every try of it has this time and service, and a row that gives back what was sent.
+    /// Any try of it whose id may have expired has this time and service, and its row gives back what was sent.
     pub is_findable: bool,
     pub names_itself: bool,
     /// Its id does not cover the service of its row, so another try may have been stored under another.
@@ -178,11 +178,13 @@ pub(crate) fn runs_of(
 ///
 /// A stored `x a y` matches both `a`s of `x a a y`, one by each of its pairs. So a log stays matched only as often as
 /// it begins one of the `known_pairs`, or as often as it ends one, or once more than it follows itself. Those are
-/// in order, and `twins` is as in `Identity::twins`.
+/// in order, and `twins` is as in `Identity::twins`. It also stays matched as often as stored rows show it
+/// `in_pieces`, which is as in `Identity::copies_in_pieces`.
 pub(crate) fn spare_surplus(
     is_matched: &mut [bool],
     known_pairs: &[Range<usize>],
     twins: &[(u32, u32)],
+    in_pieces: &[(u32, u32)],
 ) {
     let is_known = |start: usize, end: usize| {
         (known_pairs.binary_search_by_key(&(start, end), |it| (it.start, it.end))).is_ok()
@@ -195,7 +197,9 @@ pub(crate) fn spare_surplus(
         let neighbours = rows.iter().tuple_windows();
         let follows = neighbours.filter(|&(&a, &b)| b == a + 1 && is_known(a, b + 1));
         let matches = begins.count().max(ends.count()).max(follows.count() + 1);
-        for &row in rows.iter().skip(matches) {
+        let counted = in_pieces.binary_search_by_key(&of_line[0].0, |it| it.0);
+        let counted = counted.map_or(0, |at| in_pieces[at].1 as usize);
+        for &row in rows.iter().skip(matches.max(counted)) {
             is_matched[row] = false;
         }
     }

@@ -7,7 +7,10 @@
 //! beside their own, and such a file holds its rows under them too. *Former* ids prove as much as its
 //! own. *Legacy* ids are weak, and only ever make repeats of a legacy file's rows.
 
-use std::{collections::HashMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::RangeInclusive,
+};
 
 use itertools::{Itertools, izip};
 use stratum_model::{Nanos, Version};
@@ -43,7 +46,7 @@ pub struct FileIds {
     /// What its commit adds, unless that is all the ids of its requests.
     added: Option<Ids>,
 }
-message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as, 67 lasting, 68 added });
+message!(FileIds { 1 asked_after, 2 requests, 3 revised, 4 has_deliveries, 5 uploaded_as, 68 added, 69 lasting });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RequestIds {
@@ -101,7 +104,15 @@ impl FileIds {
                 is_short_lived: false,
                 ..part.clone()
             };
-            let parts = request.parts.iter().map(ungrouped);
+            // Such a row is one more than those under a stored id, and must not pass for them.
+            let repeats = request.repeats.iter().map(|it| it.1);
+            let surplus = repeats.filter(|&row| kept.as_ref().is_none_or(|it| it[row as usize]));
+            let surplus = BTreeSet::from_iter(surplus);
+            let is_its_own = |part: &&Part| {
+                surplus.range(part.rows.clone()).next().is_none()
+                    || selection.ids[part.kind].contains(part.id)
+            };
+            let parts = request.parts.iter().filter(is_its_own).map(ungrouped);
             let mut receipt = request.receipt();
             receipt.notes.equal_rows = *equal_rows;
             let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();

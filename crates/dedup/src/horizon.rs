@@ -1,12 +1,12 @@
 //! Which ids a look-up may lack, so that stored rows must answer for them.
 //!
-//! Ids take as much room as their rows. But most say nothing that those rows do not, and only spare
+//! Ids take as much room as their rows. But some say nothing that those rows do not, and only spare
 //! the reading of them. So there are two *families*:
 //!
-//! - *Short-lived* ids are kept for the store's id window. They are those of blocks, pairs and
-//!   records whose rows a retry could find by its own service and time (`equal_rows`).
-//! - *Lasting* ids are kept for as long as their rows. They are all the others, and those of whole
-//!   requests.
+//! - *Short-lived* ids are kept for the store's id window. They are those of spans, and of logs with a uid,
+//!   whose rows a retry can find by its own service and time (`equal_rows`). The number of such rows tells
+//!   exactly which ids there were.
+//! - *Lasting* ids are kept for as long as their rows. They are all the others.
 //!
 //! The family only says how long an id is kept. Look-ups and conflicts know nothing of it.
 //!
@@ -67,14 +67,24 @@ pub struct IdHorizon {
     pub lost: Cutoff,
     /// Rows before this time may be gone too.
     pub dropped_before: Nanos,
+    /// See [`Self::expired_pairs`]. `None` stands for all of `expired`, so that is what release 0.2 says.
+    pub(crate) expired_pairs: Option<Cutoff>,
 }
-message!(IdHorizon { 1 expired, 2 lost, 3 dropped_before });
+message!(IdHorizon { 1 expired, 2 lost, 3 dropped_before, 4 expired_pairs });
 
 impl IdHorizon {
+    /// The part of `expired` within which release 0.2 has dropped the ids of blocks and pairs too.
+    pub fn expired_pairs(self) -> Cutoff {
+        self.expired_pairs.unwrap_or(self.expired)
+    }
+
     #[must_use]
     pub fn join(self, other: Self) -> Self {
+        let expired = self.expired.join(other.expired);
+        let expired_pairs = self.expired_pairs().join(other.expired_pairs());
         Self {
-            expired: self.expired.join(other.expired),
+            expired,
+            expired_pairs: Some(expired_pairs).filter(|it| *it != expired),
             lost: self.lost.join(other.lost),
             dropped_before: self.dropped_before.max(other.dropped_before),
         }

@@ -8,7 +8,7 @@
 //! 1. As a request is decoded, an [`IdentityBuilder`] gives it its [`Identity`].
 //! 2. The ingester asks about the batch's [`Ids`]. The registrar of each [`Shard`] looks them up in
 //!    its [`IdIndex`], and gives the ingester [`Holds`] on those that are new.
-//! 3. Most ids are kept only for some hours. For records that lie within the answer's [`IdHorizon`], the
+//! 3. The ids of spans and uids last only for hours. For records that lie within the answer's [`IdHorizon`], the
 //!    ingester looks for [`EqualRows`] in the data files. It also counts there the copies of a log that its
 //!    block repeats, if ids leave their number in doubt.
 //! 4. From what is [`Known`], a [`Selection`] leaves out the rows that are stored, as far as the

@@ -15,11 +15,11 @@
 //!    each has an id for its *half* of the pair, whatever becomes of the other.
 //!
 //! A record or a pair that occurs again in its block gets another id each time. So a stored one
-//! cancels only one of them, and a line that is meant twice is kept twice.
+//! cancels only one of them, and a line that is meant twice is kept twice. Under a key, records that name
+//! themselves are numbered through the whole request.
 //!
-//! An id is short-lived if stored rows can stand in for it (`horizon`). That takes records which state
-//! their time and their service, and are stored as they were sent. Nor can rows show that a log lay beside
-//! one that was refused, or one that names itself.
+//! An id is short-lived only if stored rows show all that it does (`horizon`). That takes a record which names itself,
+//! states its time and its service, and is stored as it was sent. Rows do not show which logs were neighbours.
 //!
 //! Every id covers the tenant, the signal and the key. None covers which records were refused as too
 //! old or too new: a receipt tells that, or else each row has an id for its place (`holes`).
@@ -39,6 +39,7 @@ use crate::{
 
 mod deliveries;
 mod holes;
+mod keyed;
 mod pairs;
 
 pub(crate) const UID_KEY: &str = "log.record.uid";
@@ -64,16 +65,19 @@ pub struct Identity {
     pub(crate) equal_rows: Vec<EqualRow>,
     /// Each row of which that search has counted the stored copies, with their number. In order.
     pub(crate) counted_rows: Vec<(u32, u32)>,
+    /// The same for the first row of some `twins`, of only those copies that came in one block, or with the equals
+    /// of their neighbours.
+    pub(crate) copies_in_pieces: Vec<(u32, u32)>,
     pub(crate) has_idempotency_key: bool,
     /// See [`IdentityBuilder::require_certainty`].
     pub(crate) requires_certainty: bool,
-    key_hash: Option<u64>,
+    pub(crate) key_hash: Option<u64>,
     /// In order.
     weak_blocks: Vec<deliveries::WeakBlock>,
     pub(crate) rows: Vec<Row>,
     /// For each block that has rows, the row after its last.
     block_ends: Vec<u32>,
-    /// For each row of a block that has pairs, a hash of its record. It ends with the last such row.
+    /// For each row of a block that has pairs or a key, a hash of its record. It ends with the last such row.
     pub(crate) record_hashes: Vec<u64>,
     /// For each record that was too old or too new, the rows before it. Another try of the request
     /// may have a row for it.
@@ -87,6 +91,8 @@ pub struct Identity {
     /// The logs without a uid that occur several times in their block: each row after the first row
     /// that equals it, in order.
     pub(crate) twins: Vec<(u32, u32)>,
+    /// Under a key, the records that occur in several blocks: a hash of each with its row, in order.
+    pub(crate) repeats: Vec<(u64, u32)>,
     /// The times between those of the records that were too old and too new.
     pub(crate) accepted: RangeInclusive<Nanos>,
     /// Whether this try or an earlier one has holes, so that every row has an id of its own.
@@ -209,6 +215,7 @@ impl Identity {
             + capacity_bytes(&self.ranks)
             + capacity_bytes(&self.scattered_pairs)
             + capacity_bytes(&self.twins)
+            + capacity_bytes(&self.repeats)
             + capacity_bytes(&self.dropped_rows)
     }
 }
@@ -225,6 +232,8 @@ pub struct IdentityBuilder {
     /// Whether a record was refused for a time that only a parser found in it.
     refused_a_parsed_time: bool,
     block: Block,
+    /// `None` without a key.
+    keyed: Option<keyed::Records>,
     identity: Identity,
 }
 
@@ -339,12 +348,14 @@ impl IdentityBuilder {
             all_name_themselves: true,
             refused_a_parsed_time: false,
             block: Block::default(),
+            keyed: has_idempotency_key.then(keyed::Records::default),
             identity: Identity {
                 request: None,
                 parts: Vec::new(),
                 doubtful_rows: 0,
                 equal_rows: Vec::new(),
                 counted_rows: Vec::new(),
+                copies_in_pieces: Vec::new(),
                 requires_certainty: false,
                 has_idempotency_key,
                 key_hash,
@@ -356,6 +367,7 @@ impl IdentityBuilder {
                 ranks: Vec::new(),
                 scattered_pairs: Vec::new(),
                 twins: Vec::new(),
+                repeats: Vec::new(),
                 accepted: Nanos::MIN..=Nanos::MAX,
                 has_holes: false,
                 dropped_rows: Vec::new(),
@@ -413,7 +425,7 @@ impl IdentityBuilder {
         } else {
             !row.is_stamped
         };
-        row.is_findable = has_time && block.states_service;
+        row.is_findable = has_time && (block.states_service || row.names_itself);
         let record = Record {
             hash,
             neighbourhood,
@@ -484,6 +496,7 @@ impl IdentityBuilder {
             + capacity_bytes(rows)
             + capacity_bytes(records)
             + self.block.aliases.memory_bytes()
+            + self.keyed.as_ref().map_or(0, keyed::Records::memory_bytes)
     }
 
     pub fn finish(mut self) -> Result<Identity, TooManyIds> {
@@ -500,6 +513,9 @@ impl IdentityBuilder {
         }
         if self.has_holes() {
             self.identity.add_places()?;
+        }
+        if let Some(keyed) = self.keyed {
+            keyed.note_repeats(&mut self.identity, &mut self.hasher);
         }
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
@@ -551,8 +567,6 @@ impl IdentityBuilder {
 
         let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
         let refused_before = refused_before.count() as u32;
-        let is_short_lived = std::iter::zip(&block.rows, &block.records)
-            .all(|(row, record)| row.is_findable && record.has_time && record.is_accepted);
         self.add_aliases(block);
         let rows = self.take_accepted(block);
         (self.identity.block_ends).extend((!rows.is_empty()).then_some(rows.end));
@@ -574,8 +588,15 @@ impl IdentityBuilder {
             }
             return match unnamed == rows.len() {
                 true => Ok(()),
-                false => self.add_records(&block.records, halves, rows.start, group),
+                false => self.add_records(block, halves, rows.start, group),
             };
+        }
+        if let Some(keyed) = &mut self.keyed {
+            let logs = (rows.clone().zip(&block.records))
+                .filter(|it| !self.identity.rows[it.0 as usize].names_itself);
+            keyed
+                .logs
+                .extend(logs.map(|(row, record)| (record.hash as u64, row)));
         }
         let part = |hash: u128, shape| Part {
             kind: IdKind::Block,
@@ -583,7 +604,7 @@ impl IdentityBuilder {
             shape,
             group,
             rows: rows.clone(),
-            is_short_lived,
+            is_short_lived: false,
         };
         let Identity { parts, ranks, .. } = &mut self.identity;
         if !all_name_themselves {
@@ -594,7 +615,7 @@ impl IdentityBuilder {
             ranks.resize(rows.start as usize, 0);
             ranks.extend(own_ranks);
         }
-        self.add_records(&block.records, halves, rows.start, group)
+        self.add_records(block, halves, rows.start, group)
     }
 
     /// Makes rows of the block's accepted records, and leaves only those in `block.records`.

@@ -9,7 +9,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use stratum_wire::message;
 
 use crate::{
@@ -189,7 +189,12 @@ fn claim_pieces(request: &Identity, known: &[&Part], ledger: &mut Ledger) {
         }
     }
     let mut is_matched = Vec::from_iter(verdicts.iter().map(|it| *it != Fate::Kept));
-    spare_surplus(&mut is_matched, &pairs, &request.twins);
+    spare_surplus(
+        &mut is_matched,
+        &pairs,
+        &request.twins,
+        &request.copies_in_pieces,
+    );
     for at in (0..rows.len()).filter(|&at| is_matched[at]) {
         ledger.claim(at, verdicts[at]);
     }
@@ -220,8 +225,12 @@ impl Batch<'_> {
     fn add(&mut self, number: usize, request: &Identity) -> (Option<Vec<bool>>, u32) {
         let rows = &request.rows;
         let mut ledger = Ledger::new(rows.len(), &request.twins);
-        let mut claim = |range: Range<usize>, receipt: Option<Receipt>| {
+        // Equal blocks have one id, which cannot tell whose copy of such a record is stored. Its own id does.
+        let repeats = request.repeats.iter().map(|it| it.1 as usize);
+        let repeated_names = AHashSet::from_iter(repeats.filter(|&at| rows[at].names_itself));
+        let mut claim = |range: Range<usize>, receipt: Option<Receipt>, is_block: bool| {
             let fate = request.fate_of_match(&rows[range.clone()]);
+            let range = range.filter(|at| !(is_block && repeated_names.contains(at)));
             for at in range.filter(|&at| receipt.is_none_or(|it| it.covers(&rows[at]))) {
                 ledger.claim_own_copy(at, fate);
             }
@@ -233,7 +242,7 @@ impl Batch<'_> {
             self.meet(IdKind::Request, item, (number, 0), widen)?.1
         });
         if earlier.is_some() {
-            claim(0..rows.len(), earlier);
+            claim(0..rows.len(), earlier, false);
         }
         let (mut known_pairs, mut known_places) = (Vec::new(), Vec::new());
         let mut told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
@@ -242,12 +251,12 @@ impl Batch<'_> {
             let known = self.meet(part.kind, request.item(part), (number, part.group), widen);
             match (known, part.shape) {
                 (None, _) => {}
-                (Some(_), Shape::Named) => claim(part.range(), None),
+                (Some(_), Shape::Named) => claim(part.range(), None, false),
                 (Some(_), Shape::Pair) => known_pairs.push(part),
                 (Some(_), Shape::Place { is_certain }) => known_places.push((part, is_certain)),
                 (Some((_, receipt)), Shape::Block { .. } | Shape::Sorted) => {
                     told_before = told_before.max(receipt.map_or(0, |it| it.notes.equal_rows));
-                    claim(part.range(), receipt)
+                    claim(part.range(), receipt, true)
                 }
             }
         }
@@ -260,8 +269,7 @@ impl Batch<'_> {
             by_rows::claim(request, &known_pairs, &mut ledger);
         }
         (request.dropped_rows.iter()).for_each(|&row| ledger.revoke(row as usize));
-        self.added.show_and_add(request, &mut ledger);
-        let fates = ledger.settle(0..rows.len());
+        let fates = self.added.settle(request, ledger, earlier);
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);

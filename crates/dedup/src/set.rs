@@ -451,7 +451,8 @@ pub struct Ids {
     /// all are lasting, which is never wrong.
     pub lasting: Option<IdSet>,
 }
-message!(Ids { 1 requests, 2 legacy_blocks, 3 records, 4 blocks, 67 lasting });
+// Field 67 is the list of release 0.2, which lacks the ids of blocks and pairs. So all of that release's ids last.
+message!(Ids { 1 requests, 2 legacy_blocks, 3 records, 4 blocks, 68 lasting });
 
 impl Ids {
     pub fn from_fn(set_of: impl FnMut(IdKind) -> IdSet) -> Self {

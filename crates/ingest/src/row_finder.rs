@@ -14,7 +14,9 @@
 //! overlaps a file which cannot be read is refused, retryably: it may repeat that file's rows. So is one
 //! whose step 4 an outage has interrupted, or its reply would count a certain retry as rejected.
 //!
-//! Invariant: all the files are of one snapshot, which is no older than the answer about ids. So every
+//! A large request is sought a slice at a time, so that its search takes no more memory than a batch of small ones.
+//!
+//! Invariant: the files of a slice are all of one snapshot, which is no older than the answer about ids. So every
 //! row under an id that the answer lacks is seen, and none twice.
 //!
 //! A purge lists *tombstones* for its rows before it removes any. Step 1 names those with the files, and
@@ -34,13 +36,13 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream};
-use itertools::izip;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Revision};
-use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, Gap, Known};
+use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon, Known};
 use stratum_model::{Entry, Kind, Signal, Tenant, Version};
 use stratum_store::{Store, StoreError};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 pub(crate) use self::wanted::fingerprint;
 use self::{
@@ -49,12 +51,14 @@ use self::{
 };
 use crate::{Config, WriteError, intake::Request, retry_check::refusal};
 
-/// Outlasts a takeover. What has been read by then is cached for the next try.
+/// Outlasts a takeover. Reads that have begun by then go on, and are cached for the next try.
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// For step 4, on top of that.
 const GAPS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Files or row groups, of one search. The bytes of all searches are bounded too.
 const READS_AT_ONCE_MAX: usize = 128;
+/// Of one request. Each takes about 200 bytes while it is sought.
+const SLICE_ROWS: usize = if cfg!(test) { 1 << 12 } else { 1 << 17 };
 /// The cache may take this fraction of the memory for writes, on top of that.
 const CACHE_DIVISOR: usize = 8;
 const SLOW: &str = "this node is still looking for these late records among the stored ones";
@@ -72,8 +76,7 @@ struct Search<'a> {
     history: Option<Revision>,
     /// Files whose rows are all younger are passed over.
     stored_by: Version,
-    /// For each request.
-    late: Arc<[LateRows]>,
+    horizon: IdHorizon,
 }
 
 /// What the files of one snapshot have shown.
@@ -102,7 +105,7 @@ impl RowFinder {
         requests: &mut [&mut Request],
     ) -> Vec<Result<(), WriteError>> {
         let horizon = known.horizon;
-        let late = Arc::from_iter(requests.iter().map(|it| LateRows::of(it, known)));
+        let late = Vec::from_iter(requests.iter().map(|it| LateRows::of(it, known)));
         let versions = std::iter::zip(&*requests, &*late).filter(|it| !it.1.is_empty());
         let versions = versions.map(|it| it.0.identity.newest_version_to_read(known));
         let Some(stored_by) = versions.max() else {
@@ -116,43 +119,38 @@ impl RowFinder {
             signal: requests[0].signal,
             history,
             stored_by,
-            late,
+            horizon,
         };
+        let mut verdicts =
+            Vec::from_iter(std::iter::zip(&*requests, &late).map(|(request, late)| {
+                match !late.is_empty() && request.identity.has_dropped_rows(horizon) {
+                    true => Err(WriteError::unavailable(
+                        "some of its records have just expired",
+                    )),
+                    false => Ok(()),
+                }
+            }));
+        let deadline = Instant::now() + TIMEOUT;
+        for first in (0..late.iter().map(LateRows::len).max().unwrap_or(0)).step_by(SLICE_ROWS) {
+            let slices = Arc::from_iter(late.iter().map(|it| it.slice(first, SLICE_ROWS)));
+            let found = search.note_equal_rows(slices, requests, deadline).await;
+            std::iter::zip(&mut verdicts, found)
+                .for_each(|(all, next)| *all = all.clone().and(next));
+        }
 
-        let found = timeout(TIMEOUT, search.equal_rows()).await;
-        let found = found.unwrap_or_else(|_| Err(WriteError::unavailable(SLOW)));
-        let verdict = |(at, request): (usize, &mut &mut Request)| {
-            if search.late[at].is_empty() {
-                return Ok(());
-            }
-            if request.identity.has_dropped_rows(horizon) {
-                return Err(WriteError::unavailable(
-                    "some of its records have just expired",
-                ));
-            }
-            let (found, unreadable) = found.as_ref().map_err(Clone::clone)?;
-            if !unreadable.is_empty() {
-                let own = Wanted::of_rows(&search.late[at..=at]);
-                if let Some((_, error)) = unreadable.iter().find(|it| own.may_be_in(&it.0)) {
-                    return Err(refusal(&self.reader.store, "may have been", error));
+        let has_gaps = |it: &&mut Request| it.identity.gaps_to_check().next().is_some();
+        let with_gaps = Vec::from_iter(requests.iter().positions(has_gaps));
+        if !with_gaps.is_empty() {
+            let mut blocks = search.block_times(&late, requests).await;
+            for at in with_gaps {
+                match &mut blocks {
+                    Ok(Some(blocks)) => blocks.note_in(&mut requests[at].identity),
+                    Ok(None) => {}
+                    Err(error) => verdicts[at] = verdicts[at].clone().and(Err(error.clone())),
                 }
             }
-            (found.equal).note_in(&mut request.identity, &found.own[at], horizon);
-            Ok(())
-        };
-        let verdicts = Vec::from_iter(requests.iter_mut().enumerate().map(verdict));
-
-        let gaps = Vec::from_iter(requests.iter().map(|it| it.identity.gaps_to_check()));
-        let blocks = search.block_times(&gaps).await;
-        let finish = |(verdict, request, gaps): (Result<_, _>, &mut &mut Request, Vec<_>)| {
-            if !gaps.is_empty()
-                && let Some(blocks) = blocks.as_ref().map_err(Clone::clone)?
-            {
-                blocks.note_in(&mut request.identity);
-            }
-            verdict
-        };
-        izip!(verdicts, requests, gaps).map(finish).collect()
+        }
+        verdicts
     }
 }
 
@@ -186,22 +184,45 @@ impl Search<'_> {
         Ok(files)
     }
 
-    async fn equal_rows(&self) -> Result<(Found, Unreadable), WriteError> {
-        let wanted = &Wanted::of_rows(&self.late);
-        let read = |files| self.equal_rows_in(files, wanted).boxed();
-        self.read_live_files(wanted, read).await
+    /// Steps 1 to 3, for some `late` rows of each request.
+    async fn note_equal_rows(
+        &self,
+        late: Arc<[LateRows]>,
+        requests: &mut [&mut Request],
+        deadline: Instant,
+    ) -> Vec<Result<(), WriteError>> {
+        let wanted = &Wanted::of_rows(&late);
+        let read = |files| self.equal_rows_in(files, &late, wanted).boxed();
+        let found = timeout_at(deadline, self.read_live_files(wanted, read)).await;
+        let mut found = found.unwrap_or_else(|_| Err(WriteError::unavailable(SLOW)));
+        let verdict = |(at, request): (usize, &mut &mut Request)| {
+            if late[at].is_empty() {
+                return Ok(());
+            }
+            let (found, unreadable) = found.as_mut().map_err(|it| it.clone())?;
+            if !unreadable.is_empty() {
+                let own = Wanted::of_rows(&late[at..=at]);
+                if let Some((_, error)) = unreadable.iter().find(|it| own.may_be_in(&it.0)) {
+                    return Err(refusal(&self.finder.reader.store, "may have been", error));
+                }
+            }
+            (found.equal).note_in(&mut request.identity, &found.own[at], self.horizon);
+            Ok(())
+        };
+        requests.iter_mut().enumerate().map(verdict).collect()
     }
 
     async fn equal_rows_in(
         &self,
         files: Vec<Arc<Entry>>,
+        late: &Arc<[LateRows]>,
         wanted: &Wanted,
     ) -> Result<(Found, Unreadable), WriteError> {
         let (reader, mut hits) = (&self.finder.reader, Vec::new());
         let reads = files.iter().map(|it| (it, reader.hits(it, wanted).boxed()));
         let mut unreadable = read_all(reads.collect(), |it| hits.extend(it)).await;
 
-        let own = self.own_fingerprints(&hits).await?;
+        let own = self.own_fingerprints(late.clone(), &hits).await?;
         let mut equal = EqualRows::of(own.iter().flatten().map(|it| it.1));
         let reads = (hits.iter()).map(|it| {
             let kind = it.file.object.kind;
@@ -220,13 +241,14 @@ impl Search<'_> {
 
     async fn own_fingerprints(
         &self,
+        late: Arc<[LateRows]>,
         hits: &[Hit],
     ) -> Result<Vec<Vec<(u32, Fingerprint)>>, WriteError> {
         if hits.is_empty() {
-            return Ok(vec![Vec::new(); self.late.len()]);
+            return Ok(vec![Vec::new(); late.len()]);
         }
         let mut keys = Vec::from_iter(hits.iter().flat_map(|it| &it.keys).copied());
-        let (tenant, signal, late) = (self.tenant.clone(), self.signal, self.late.clone());
+        let (tenant, signal) = (self.tenant.clone(), self.signal);
         let job = move || {
             keys.sort_unstable();
             let of_request = |it: &LateRows| it.fingerprints(&tenant, signal, &keys);
@@ -235,19 +257,21 @@ impl Search<'_> {
         self.finder.reader.cpu.run(self.tenant, job).await
     }
 
-    /// For the `gaps` of each request. `None` if there are none, or if no later try would get further, because
-    /// a file is damaged or too much must be read. Senders are then told of more of the rows that are left out.
-    async fn block_times(&self, gaps: &[Vec<Gap>]) -> Result<Option<BlockTimes>, WriteError> {
-        if gaps.iter().all(Vec::is_empty) {
-            return Ok(None);
-        }
-        let (reader, wanted) = (&self.finder.reader, &Wanted::of_gaps(&self.late, gaps));
+    /// Step 4. `None` if no later try would get further, because a file is damaged or too much must be read. No
+    /// piece is then certain.
+    async fn block_times(
+        &self,
+        late: &[LateRows],
+        requests: &[&mut Request],
+    ) -> Result<Option<BlockTimes>, WriteError> {
+        let gaps = || requests.iter().map(|it| it.identity.gaps_to_check());
+        let (reader, wanted) = (&self.finder.reader, &Wanted::of_gaps(late, gaps()));
         let rows_to_read = &AtomicUsize::new(0);
         let read = |mut files: Vec<Arc<Entry>>| {
             files.retain(|it| it.object.kind == Kind::Data);
             rows_to_read.store(0, Ordering::Relaxed);
             let read = async move {
-                let found = Mutex::new(BlockTimes::of(gaps.iter().flatten()));
+                let found = Mutex::new(BlockTimes::of(gaps().flatten()));
                 let reads = files
                     .iter()
                     .map(|it| (it, reader.blocks(it, wanted, &found, rows_to_read).boxed()));

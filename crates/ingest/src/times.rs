@@ -17,6 +17,7 @@ impl Times {
             }
             joins
         });
+        ranges.shrink_to_fit();
         Self(ranges)
     }
 

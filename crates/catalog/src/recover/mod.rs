@@ -166,6 +166,8 @@ pub(crate) async fn recover_in(
         // A file that is listed by its own account does not say how old its rows are.
         let before = state.head().timeline.id_cutoff().before;
         segments.note_expired(Cutoff { version, before });
+        let before = before.min(surviving.short_lived_pairs_before());
+        segments.note_expired_pairs(Cutoff { version, before });
         // Retries are acknowledged on the strength of these files from now on.
         let (markers, live) = (&surviving.inventory.markers, &rebuilt.recovery.live);
         markers.remove_of(bucket, live).await?;

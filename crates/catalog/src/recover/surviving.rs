@@ -335,6 +335,13 @@ impl SurvivingObjects {
         all.fold(Cutoff::default(), Cutoff::join)
     }
 
+    /// The ids of blocks and pairs have always been lasting ones, for rows from this time on.
+    pub fn short_lived_pairs_before(&self) -> Nanos {
+        let checkpoint = (self.checkpoints.first()).filter(|it| it.level >= Level::LASTING_PAIRS);
+        let segments = checkpoint.and_then(|it| it.segments.as_ref());
+        segments.map_or(Nanos::MAX, |it| it.short_lived_pairs().before)
+    }
+
     /// A checkpoint of format 3 names no segments, so then only the loss of all shows.
     pub fn ids_lost_before(&self) -> Option<Version> {
         let checkpoint = self.checkpoints.first()?;

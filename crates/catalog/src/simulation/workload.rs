@@ -319,10 +319,10 @@ impl Worker {
         }
     }
 
-    /// Rows forget their neighbours. So once their ids are gone, a new line that equals one of them passes for
+    /// Rows forget their neighbours. So once their ids are lost, a new line that equals one of them passes for
     /// a retry if it is a whole block, or the line beside it does too. That is allowed only if the reply counts it.
     fn note_rejections(&self, requests: &[Request], selection: &Selection, horizon: IdHorizon) {
-        let times = TimeRange::until(horizon.expired.join(horizon.lost).before - 1);
+        let times = TimeRange::until(horizon.lost.before - 1);
         let mut oracle = self.universe.oracle.lock();
         for ((_, rows), kept, &equal_rows) in
             izip!(requests, &selection.kept_rows, &selection.equal_rows)

@@ -44,6 +44,8 @@ impl Level {
     pub const ALERTS_BY_NAME: Self = Self(2);
     /// The leader can be asked to replace the retention rules only if they are still those that were read.
     pub const CONDITIONAL_RULES: Self = Self(2);
+    /// No node archives the ids of blocks and pairs as short-lived ones.
+    pub const LASTING_PAIRS: Self = Self(2);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::ALERTS_BY_NAME;
 

@@ -86,7 +86,7 @@ impl RequestIds {
                 }
             }
         }
-        spare_surplus(&mut is_paired, &pairs, &self.twins);
+        spare_surplus(&mut is_paired, &pairs, &self.twins, &[]);
         for row in is_paired.into_iter().positions(|it| it) {
             ledger.claim(row, Fate::Retry);
         }

@@ -126,7 +126,7 @@ impl Archiver {
             let mut dated_ahead = Vec::new();
             let mut lasting = Vec::from_iter(memtable.lasting.of(kind));
             if let Some(generation) = now.generation() {
-                let latest = generation.saturating_add(AHEAD_MAX);
+                let latest = generation.end().saturating_add(AHEAD_MAX);
                 let slices: Slices =
                     Box::new(union_of(memtable.short_lived.of(kind)).map(|slice| {
                         if slice.newest_rows().all(|it| it <= latest) {

@@ -80,7 +80,7 @@ impl Edit {
     pub async fn expire_in_lists(&mut self, reader: &Reader, now: Now) -> Result<()> {
         let has_expired = |it: &&Segment| {
             it.list.is_some_and(|list| {
-                list.first_to_expire < now.dropped_before || it.is_past(now.cutoff())
+                list.first_to_expire < now.dropped_before || it.has_outlived(now.cutoff())
             })
         };
         for _ in 0..EXPIRING_LISTS_MAX {

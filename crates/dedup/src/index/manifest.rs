@@ -16,7 +16,7 @@ use stratum_wire::message;
 
 use super::{
     objects::SegmentName,
-    segment::{Segment, Tree},
+    segment::{Generation, Segment, Tree},
 };
 use crate::{Cutoff, Id, IdExpiry, IdHorizon, IdKind, Shard};
 
@@ -42,8 +42,10 @@ pub struct Manifest {
     pub(super) lost_by: Option<Version>,
     /// Covers the short-lived ids that are gone. It never falls.
     pub(super) cutoff: Cutoff,
+    /// As in [`IdHorizon::expired_pairs`]. Release 0.2 leaves it out, and it is then all of `cutoff`.
+    pub(super) pairs_cutoff: Option<Cutoff>,
 }
-message!(Manifest { 1 archived_through, 2 segments, 3 swept_through, 4 lost_through, 67 lost_by, 68 cutoff });
+message!(Manifest { 1 archived_through, 2 segments, 3 swept_through, 4 lost_through, 67 lost_by, 68 cutoff, 69 pairs_cutoff });
 
 /// The times by which ids are archived, and expire.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,8 +63,8 @@ impl Now {
         self.expiry.unwrap_or_default().cutoff
     }
 
-    pub(super) fn generation(self) -> Option<Nanos> {
-        self.expiry.map(|it| it.generation)
+    pub(super) fn generation(self) -> Option<Generation> {
+        self.expiry.map(|it| Generation::ending_at(it.generation))
     }
 }
 
@@ -103,6 +105,7 @@ impl Manifest {
             all.archived_through = all.archived_through.min(shard.archived_through);
             all.segments.extend_from_slice(&shard.segments);
             all.note_expired(shard.cutoff);
+            all.note_expired_pairs(shard.horizon().expired_pairs());
             all.note_lost(shard.horizon().lost);
         }
         all
@@ -118,13 +121,35 @@ impl Manifest {
 
     /// Says that short-lived ids within the `cutoff` may be gone.
     pub fn note_expired(&mut self, cutoff: Cutoff) {
-        self.cutoff = self.cutoff.join(cutoff);
+        self.widen(cutoff, Cutoff::default());
+    }
+
+    /// Says that those of blocks and pairs may be gone too, if release 0.2 stored them.
+    pub fn note_expired_pairs(&mut self, cutoff: Cutoff) {
+        self.widen(cutoff, cutoff);
+    }
+
+    fn widen(&mut self, expired: Cutoff, pairs: Cutoff) {
+        let all = self.horizon().join(IdHorizon {
+            expired,
+            expired_pairs: Some(pairs),
+            ..IdHorizon::default()
+        });
+        (self.cutoff, self.pairs_cutoff) = (all.expired, all.expired_pairs);
+    }
+
+    /// Covers the ids of blocks and pairs that were ever archived as short-lived, whether or not they are gone.
+    pub fn short_lived_pairs(&self) -> Cutoff {
+        let kept =
+            (self.segments.iter()).filter(|it| it.generation.is_some_and(Generation::has_pairs));
+        (kept.map(Segment::cutoff)).fold(self.horizon().expired_pairs(), Cutoff::join)
     }
 
     /// Which ids it is known to lack.
     pub fn horizon(&self) -> IdHorizon {
         IdHorizon {
             expired: self.cutoff,
+            expired_pairs: self.pairs_cutoff,
             lost: Cutoff::through(self.lost_by, self.lost_through),
             ..IdHorizon::default()
         }
@@ -145,7 +170,9 @@ impl Manifest {
     pub(super) fn expired(&self, now: Now) -> HashSet<SegmentName> {
         let has_expired = |segment: &&Segment| match segment.newest_row {
             Some(_) if segment.list.is_some() => false,
-            Some(newest_row) => newest_row < now.dropped_before || segment.is_past(now.cutoff()),
+            Some(newest_row) => {
+                newest_row < now.dropped_before || segment.has_outlived(now.cutoff())
+            }
             None => now.uptime.saturating_sub(segment.written_at) > LEGACY_PARTS_LIFETIME,
         };
         self.segments

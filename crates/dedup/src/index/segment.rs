@@ -52,11 +52,34 @@ pub struct Segment {
     pub filter: Option<Extent>,
     pub list: Option<List>,
     /// `None` for lasting ids.
-    pub generation: Option<Nanos>,
+    pub generation: Option<Generation>,
 }
 
 /// A kind and a generation. Each has levels of its own, and only segments of one are merged.
-pub type Tree = (IdKind, Option<Nanos>);
+pub type Tree = (IdKind, Option<Generation>);
+
+/// The period in which some short-lived ids were archived. It is stored as the time of its end, negated.
+/// Release 0.2 does not negate it. It only compares generations, so it keeps both kinds apart as well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Generation(Nanos);
+convert!(Generation as Nanos, |it| it.0, |stored| Ok(Generation(
+    stored
+)));
+
+impl Generation {
+    pub fn ending_at(time: Nanos) -> Self {
+        Self(-time)
+    }
+
+    pub fn end(self) -> Nanos {
+        self.0.saturating_abs()
+    }
+
+    /// Whether it is one of release 0.2, and so has ids of blocks and pairs, for which rows cannot stand in.
+    pub fn has_pairs(self) -> bool {
+        self.0 > 0
+    }
+}
 
 /// What else is known of all that lies beneath a list, without reading it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -84,7 +107,7 @@ struct StoredSegment {
     written_at: Option<Duration>,
     filter: Option<Extent>,
     list: Option<List>,
-    generation: Option<Nanos>,
+    generation: Option<Generation>,
 }
 message!(StoredSegment {
     1 name, 2 kind, 3 level, 4 ids, 5 first, 6 last, 7 footer, 8 newest_row, 9 written_at, 10 filter, 11 list,
@@ -136,6 +159,11 @@ impl Segment {
     /// Whether all its ids are short-lived, and within the `cutoff`.
     pub fn is_past(&self, cutoff: Cutoff) -> bool {
         self.generation.is_some() && cutoff.covers(self.cutoff())
+    }
+
+    /// Whether it is past the `cutoff`, and rows can stand in for all its ids.
+    pub fn has_outlived(&self, cutoff: Cutoff) -> bool {
+        self.is_past(cutoff) && !self.generation.is_some_and(Generation::has_pairs)
     }
 
     /// 0 unless it is a list.
@@ -199,7 +227,7 @@ pub struct Footer {
     filter: Option<Extent>,
     /// Of a list, in order. They have the level of the list, whichever they state.
     pub entries: Vec<Segment>,
-    generation: Option<Nanos>,
+    generation: Option<Generation>,
 }
 message!(Footer { 1 version, 2 kind, 3 pages, 4 ids, 5 newest_row, 6 filter, 7 entries, 8 generation });
 

@@ -98,7 +98,7 @@ impl IdentityBuilder {
             clock: log.observed_time.unwrap_or(log.time).max(0),
             is_stamped: log.time == 0 && log.observed_time.is_none(),
             // By its program's uid, under which it may have come without a loader.
-            is_findable: line.own_uid.is_some() && log.time != 0 && block.states_service,
+            is_findable: line.own_uid.is_some() && log.time != 0,
             names_itself: true,
             may_change_service: true,
             ..Row::default()
@@ -127,6 +127,9 @@ impl IdentityBuilder {
         }));
         let mut occurrences = AHashMap::new();
         for alias in block.aliases.0.drain(..) {
+            if let Some(keyed) = &mut self.keyed {
+                keyed.add_name(alias.hash, identity.parts.len());
+            }
             let count = occurrences.entry(alias.hash).or_default();
             let hash = self.hasher.occurrence(alias.hash, count);
             let kind = alias.time.map_or(IdKind::Block, |_| IdKind::Record);

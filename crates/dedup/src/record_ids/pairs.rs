@@ -58,15 +58,16 @@ fn later_copies(records: &[Record], rows: &[Row]) -> Vec<(u32, u32)> {
 }
 
 impl IdentityBuilder {
-    /// Gives ids to those of a block's `records` that name themselves, and to the other pairs.
+    /// Gives ids to those records of a `block` that name themselves, and to the other pairs.
     pub(super) fn add_records(
         &mut self,
-        records: &[Record],
+        block: &Block,
         mut halves: Vec<(usize, Id)>,
         first_row: u32,
         group: u32,
     ) -> Result<(), TooManyIds> {
-        let has_pairs = !self.identity.requires_certainty;
+        let (records, has_pairs) = (&block.records, !self.identity.requires_certainty);
+        let has_key = self.identity.has_idempotency_key;
         let Identity {
             rows,
             parts,
@@ -74,7 +75,7 @@ impl IdentityBuilder {
             ..
         } = &mut self.identity;
         let rows = &rows[first_row as usize..];
-        if has_pairs && !rows.iter().all(|it| it.names_itself) {
+        if (has_pairs || has_key) && !rows.iter().all(|it| it.names_itself) {
             record_hashes.resize(first_row as usize, 0);
             record_hashes.extend(records.iter().map(|it| it.hash as u64));
         }
@@ -103,6 +104,9 @@ impl IdentityBuilder {
                 if *before > 0 {
                     repeats.extend((shape == Shape::Pair).then_some((*earliest, start)));
                 }
+                if let Some(keyed) = self.keyed.as_mut().filter(|_| shape == Shape::Named) {
+                    keyed.add_name(hash, parts.len());
+                }
                 let hash = self.hasher.occurrence(hash, before);
                 let times = std::iter::zip(records, rows).filter(|(record, _)| record.has_time);
                 let newest = times.map(|(_, row)| row.time).max();
@@ -111,15 +115,15 @@ impl IdentityBuilder {
                 } else {
                     IdKind::Block
                 };
-                let is_shown_by_its_row =
-                    |row: &Row| row.is_findable && row.names_itself == (shape == Shape::Named);
                 parts.push(Part {
                     kind,
                     id: id(kind, newest, records[0].neighbourhood, hash),
                     shape,
                     group,
                     rows: start..first_row + last as u32 + 1,
-                    is_short_lived: kind == IdKind::Record && rows.iter().all(is_shown_by_its_row),
+                    is_short_lived: shape == Shape::Named
+                        && rows[0].is_findable
+                        && block.states_service,
                 });
             }
             while let Some((_, id)) = halves.next_if(|it| it.0 == last && has_room_for_halves) {

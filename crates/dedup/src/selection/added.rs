@@ -1,9 +1,10 @@
 //! The copies of a repeated log that are on their way to the store in the same batch.
 
 use ahash::AHashMap;
+use itertools::Itertools;
 
 use crate::{
-    Identity, Part,
+    Identity, Part, Receipt,
     ledger::{Fate, Ledger},
 };
 
@@ -11,37 +12,73 @@ use crate::{
 pub(super) struct AddedCopies(AHashMap<u64, u32>);
 
 impl AddedCopies {
-    /// It follows only the logs that some block has twice. For any other, one id shows copies enough.
+    /// It follows only the logs that some block, or some request with a key, has twice. For any other, one id shows copies enough.
     pub fn of_logs_repeated_in(requests: &[&Identity]) -> Self {
         let hashes = requests.iter().flat_map(|request| {
-            (request.twins.iter()).filter_map(|it| request.record_hashes.get(it.0 as usize))
+            let twins =
+                (request.twins.iter()).filter_map(|it| request.record_hashes.get(it.0 as usize));
+            twins.chain(request.repeated_logs().map(|it| &it[0].0))
         });
         Self(hashes.map(|&hash| (hash, 0)).collect())
     }
 
-    /// For each block in turn, shows the copies that earlier blocks have added to the stored rows, and then adds
-    /// those that it keeps itself. The `ledger` must have all the claims of the `request`.
-    pub fn show_and_add(&mut self, request: &Identity, ledger: &mut Ledger) {
+    /// The fates of the rows of a `request`, whose claims must all be in the `ledger`. For each block in turn, it
+    /// shows the copies that earlier ones have added to the stored rows. `earlier` is the request's own receipt.
+    pub fn settle(
+        &mut self,
+        request: &Identity,
+        mut ledger: Ledger,
+        earlier: Option<Receipt>,
+    ) -> Vec<Fate> {
+        let (hashes, all) = (&request.record_hashes, 0..request.rows.len());
         if self.0.is_empty() {
-            return;
+            return ledger.settle(all);
         }
-        let hashes = &request.record_hashes;
-        let mut kept = Vec::new();
-        let blocks = request.blocks().map(Part::range);
-        for block in blocks.take_while(|it| it.end <= hashes.len()) {
+        let blocks = || (request.blocks().map(Part::range)).take_while(|it| it.end <= hashes.len());
+        for block in blocks() {
             for &(first, _) in request.twins_in_block_of(block.start) {
-                let stored = request.stored_copies(first as usize);
-                let added = self.0[&hashes[first as usize]];
-                ledger.show(first as usize, stored.saturating_add(added));
+                ledger.show(first as usize, self.copies(request, first as usize));
             }
-            let fates = std::iter::zip(&hashes[block.clone()], ledger.settle(block));
-            kept.extend(fates.filter(|it| it.1 == Fate::Kept).map(|it| *it.0));
             // The blocks of a request with a key are all meant, so none cancels another.
             if !request.has_idempotency_key {
-                self.add(kept.drain(..));
+                let fates = std::iter::zip(&hashes[block.clone()], ledger.settle(block));
+                self.add(fates.filter(|it| it.1 == Fate::Kept).map(|it| *it.0));
             }
         }
-        self.add(kept);
+        let mut fates = ledger.settle(all);
+        if request.has_idempotency_key {
+            self.share_between_blocks(request, &mut fates, earlier);
+            let kept = blocks().flatten().filter(|&at| fates[at] == Fate::Kept);
+            self.add(kept.map(|at| hashes[at]));
+        }
+        fates
+    }
+
+    /// Each block has left out no more copies of a log than are stored. This keeps those that are too many together.
+    fn share_between_blocks(
+        &self,
+        request: &Identity,
+        fates: &mut [Fate],
+        earlier: Option<Receipt>,
+    ) {
+        for of_log in request.repeated_logs() {
+            let first = of_log[0].1 as usize;
+            if earlier.is_some_and(|it| it.covers(&request.rows[first])) {
+                continue;
+            }
+            let rows = of_log.iter().map(|it| it.1 as usize);
+            let left_out = rows.filter(|&at| fates[at] != Fate::Kept).collect_vec();
+            let blocks = left_out.chunk_by(|&a, &b| request.block_of(a) == request.block_of(b));
+            let stored = blocks
+                .map(<[_]>::len)
+                .fold(self.copies(request, first) as usize, Ord::max);
+            (left_out.into_iter().skip(stored)).for_each(|at| fates[at] = Fate::Kept);
+        }
+    }
+
+    /// Those that have been counted in the store, and those that are on their way.
+    fn copies(&self, request: &Identity, row: usize) -> u32 {
+        (request.stored_copies(row)).saturating_add(self.0[&request.record_hashes[row]])
     }
 
     fn add(&mut self, hashes: impl IntoIterator<Item = u64>) {

@@ -1,24 +1,19 @@
 //! The rule for rows that equal stored ones, whose ids may have expired or been lost.
 //!
-//! It leaves out all that those ids would have:
-//!
-//! | the id of | is stood in for by |
+//! | where | the rule |
 //! |---|---|
-//! | a record that names itself | a row with its name and key |
-//! | a block | rows that came in that very block, or else an equal row for each of its logs |
-//! | a pair | an equal row for each of the two, within a run that has an identity by itself |
-//! | a request | rows that came in that very request |
+//! | The id of a span or a uid has expired | Exactly that of ids: *n* rows with its name stand for its first *n* occurrences |
+//! | Release 0.2 has dropped the ids of blocks and pairs | Only what is certain is left out: rows that came in this very block, and a piece with certain times whose rows lie next to each other in one stored block, by their times |
+//! | Any id may be lost | All is left out that those ids would have: also a block of which each log has an equal row, any run of such logs that has an identity, and rows that came in this very request |
 //!
-//! Rows forget their order in their block, so it leaves out somewhat more: new logs that equal every third
-//! of a stored block look like a piece of that. So a piece is certain only if its rows lie next to each
-//! other in the stored block by their times. The sender is told of any other. A row that came under a
-//! key does not tell its block, and keys get reused, so no piece of such is certain.
+//! Rows forget their order in their block, so the last rule leaves out more than ids: new logs that equal every third
+//! of a stored block look like a piece of that. Their sender is told.
 //!
 //! One stored row cancels one record of a block, which the `ledger` sees to.
 
 use std::ops::Range;
 
-use ahash::{AHashMap, AHashSet};
+use ahash::AHashSet;
 
 use crate::{
     Identity, Part,
@@ -42,7 +37,7 @@ pub(super) fn claim(request: &Identity, known_pairs: &[&Part], ledger: &mut Ledg
         ledger,
     };
     judge.show_copies();
-    judge.named_records();
+    judge.purged_records();
     judge.fates = judge.ledger.settle(0..request.rows.len());
     request.blocks().for_each(|it| judge.block(it.range()));
     judge.rest_of_request();
@@ -62,29 +57,40 @@ struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// Rows with one fingerprint share its stored rows: within their block, or their request if only that knew them.
+    /// Rows with one fingerprint share its stored rows: within their block, or their request if that knew or numbered them.
+    /// For a record that names itself, each stored row stands for the id of one occurrence.
     fn show_copies(&mut self) {
-        let mut first_rows = AHashMap::new();
-        for equal in &self.request.equal_rows {
-            let at = equal.row as usize;
-            let block = (!self.is_known_only_by_request(at)).then(|| self.request.block_of(at));
-            let first = first_rows.entry((block, equal.fingerprint.hash));
-            self.ledger.join(at, *first.or_insert(at));
-            self.ledger.show(at, equal.stored);
+        let (request, mut rows) = (self.request, Vec::from_iter(&self.request.equal_rows));
+        let is_of_request = Vec::from_iter((0..self.equal.len()).map(|at| {
+            self.is_known_only_by_request(at)
+                || request.has_idempotency_key && request.rows[at].names_itself
+        }));
+        let account = |it: &&EqualRow| {
+            let at = it.row as usize;
+            (it.hash, (!is_of_request[at]).then(|| request.block_of(at)))
+        };
+        rows.sort_unstable_by_key(|it| (it.hash, it.row));
+        for twins in rows.chunk_by(|a, b| account(a) == account(b)) {
+            for (before, equal) in (0..).zip(twins) {
+                let at = equal.row as usize;
+                if !self.is_compared_by_name(at) {
+                    self.ledger.join(at, twins[0].row as usize);
+                    self.ledger.show(at, equal.stored);
+                } else if before < equal.stored {
+                    self.ledger.claim_own_copy(at, Fate::Retry);
+                }
+            }
         }
     }
 
-    fn named_records(&mut self) {
-        for at in 0..self.equal.len() {
-            if self.is_compared_by_name(at) {
-                self.ledger.claim(at, Fate::Retry);
-            } else if let Some(equal) = self.equal[at]
-                && equal.is_purged
-                && equal.may_lack_any_id
-                && self.request.rows[at].names_itself
-            {
-                // Its row may not show its name. To double it would do less harm than to lose it, but not to undo a purge.
-                let fate = if equal.fingerprint.is_name {
+    /// A named record's row may not show its name. To double it would do less harm than to lose it, but not to
+    /// undo a purge.
+    fn purged_records(&mut self) {
+        let request = self.request;
+        for equal in (request.equal_rows.iter()).filter(|it| it.is_purged && it.may_lack_any_id) {
+            let at = equal.row as usize;
+            if request.rows[at].names_itself && !self.is_compared_by_name(at) {
+                let fate = if equal.is_name {
                     Fate::Retry
                 } else {
                     Fate::Equal
@@ -97,27 +103,40 @@ impl Judge<'_> {
     /// The logs of a block that do not name themselves.
     fn block(&mut self, block: Range<usize>) {
         let request = self.request;
-        let mut equal = self.equal[block.clone()].iter().flatten();
-        let may_lack_any_id = equal.any(|it| it.may_lack_any_id);
-        let as_by_its_id = request.fate_of_match(&request.rows[block.clone()]);
+        let equal = || self.equal[block.clone()].iter().flatten();
+        if equal().all(|it| request.rows[it.row as usize].names_itself && !it.may_lack_any_id) {
+            return;
+        }
+        let may_lack_any_id = equal().any(|it| it.may_lack_any_id);
+        let skips_stored_rows = equal().any(|it| it.follows_last == Some(false));
+        let rows = &request.rows[block.clone()];
+        let as_by_its_id = request.fate_of_match(rows);
         let of_all = match self.equal[block.start] {
             // Its other rows may have been in a file that is lost, or have been stamped on arrival.
-            _ if request.has_idempotency_key && may_lack_any_id => Fate::Retry,
-            _ if request.requires_certainty => Fate::Kept,
-            Some(first) if first.fills_its_times => as_by_its_id,
-            _ if self.is_wholly_stored(block.clone(), may_lack_any_id) => Fate::Equal,
-            _ => Fate::Kept,
+            _ if request.has_idempotency_key && may_lack_any_id && !skips_stored_rows => {
+                Fate::Retry
+            }
+            _ if request.requires_certainty && !request.has_idempotency_key => Fate::Kept,
+            Some(first) if first.fills_its_times && has_certain_times(rows) => Fate::Retry,
+            _ if !(may_lack_any_id && self.is_wholly_stored(block.clone())) => Fate::Kept,
+            _ if request.requires_certainty => Fate::Retry,
+            _ => Fate::Equal,
+        };
+        let of_doubt = if may_lack_any_id {
+            Fate::Equal
+        } else {
+            Fate::Kept
         };
         let mut verdicts = vec![of_all; block.len()];
         if !request.requires_certainty {
             self.visit_pieces(block.clone(), |piece, is_certain| {
-                let verdict = if is_certain { Fate::Retry } else { Fate::Equal };
+                let verdict = if is_certain { Fate::Retry } else { of_doubt };
                 (piece.iter()).for_each(|at| verdicts[at - block.start] = verdict.max(of_all));
             });
         }
         for (at, verdict) in (block.zip(verdicts)).filter(|it| !request.rows[it.0].names_itself) {
             self.ledger.claim(at, verdict);
-            if self.equal[at].is_some_and(EqualRow::is_of_same_block) {
+            if self.equal[at].is_some_and(|it| it.is_of_same_block) {
                 self.ledger.claim(at, as_by_its_id);
             }
         }
@@ -143,7 +162,8 @@ impl Judge<'_> {
 
     /// A row that a parser has made may show a uid, but is not named by it.
     fn is_compared_by_name(&self, at: usize) -> bool {
-        self.equal[at].is_some_and(|it| it.fingerprint.is_name) && !self.request.requires_certainty
+        self.equal[at].is_some_and(|it| it.is_name)
+            && (self.request.rows[at].is_findable || !self.request.requires_certainty)
     }
 
     /// Whether it is a log without a name, and has an equal row.
@@ -151,13 +171,8 @@ impl Judge<'_> {
         self.equal[at].is_some() && !self.request.rows[at].names_itself
     }
 
-    fn is_wholly_stored(&self, mut block: Range<usize>, may_lack_any_id: bool) -> bool {
-        let has_key = self.request.has_idempotency_key;
-        // Threads that log one line do get the same nanosecond. So a lone log needs a row of its own
-        // block, unless its first try may have left none such.
-        let may_stand_alone = has_key || may_lack_any_id || !self.request.refused.is_empty();
-        (block.len() > 1 || may_stand_alone)
-            && block.all(|at| self.is_equal_log(at) || self.fates[at] != Fate::Kept)
+    fn is_wholly_stored(&self, mut block: Range<usize>) -> bool {
+        block.all(|at| self.is_equal_log(at) || self.fates[at] != Fate::Kept)
     }
 
     /// Visits the runs of neighbours that have an identity, and then those parts of them that are certain.
@@ -192,7 +207,8 @@ impl Judge<'_> {
             return;
         }
         let were_neighbours = |&a: &usize, &b: &usize| {
-            is_known(a..b + 1) || self.equal[b].is_some_and(|it| it.follows_neighbour)
+            is_known(a..b + 1)
+                || a + 1 == b && self.equal[b].is_some_and(|it| it.follows_last == Some(true))
         };
         for part in runs.iter().flat_map(|run| run.chunk_by(were_neighbours)) {
             if has_certain_times(&evidence(part)) {

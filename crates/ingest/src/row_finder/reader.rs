@@ -2,6 +2,8 @@
 //!
 //! Files never change, so nothing here goes stale. That a row which was found is still there is for
 //! `retry_check` to see.
+//!
+//! A read that has begun runs to its end, in a task of its own. Over a narrow link it can outlast several tries.
 
 mod tombstones;
 
@@ -13,14 +15,15 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use foyer::{Cache, CacheBuilder};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
-use stratum_format::{Column, Fixed, Footer, FormatError, GroupReader, Severities};
-use stratum_model::{Delivery, Entry, Extent, Kind, Nanos, ObjectName};
+use stratum_format::{Column, Fixed, Footer, GroupReader, Severities};
+use stratum_model::{Entry, Extent, Kind, Nanos, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::wanted::{Key, Wanted, fingerprint};
 use crate::{cpu_pool::CpuPool, retry_check::unreadable};
@@ -55,16 +58,18 @@ enum Part {
     Tombstones(usize),
 }
 
+#[derive(Default)]
 struct Cached {
-    value: Arc<dyn Any + Send + Sync>,
+    /// It is locked while the value is loaded.
+    value: Arc<tokio::sync::Mutex<Option<Arc<dyn Any + Send + Sync>>>>,
     bytes: usize,
 }
 
 pub(super) struct Reader {
     pub store: Store,
-    pub cpu: CpuPool,
+    pub cpu: Arc<CpuPool>,
     cache: Cache<(ObjectName, Part), Cached>,
-    memory: Semaphore,
+    memory: Arc<Semaphore>,
 }
 
 impl Reader {
@@ -73,9 +78,9 @@ impl Reader {
         let cache = cache.with_weighter(|_, it: &Cached| it.bytes + OVERHEAD_BYTES);
         Self {
             store,
-            cpu: CpuPool::new(cores),
+            cpu: CpuPool::new(cores).into(),
             cache: cache.build(),
-            memory: Semaphore::new(BYTES_AT_ONCE_MAX as usize),
+            memory: Semaphore::new(BYTES_AT_ONCE_MAX as usize).into(),
         }
     }
 
@@ -101,25 +106,26 @@ impl Reader {
         if file.object.kind == Kind::Tombstones {
             return self.fingerprints_of_tombstones(hit).await.map(Arc::new);
         }
-        let load = async {
-            let (footer, keys) = (self.footer(file).await?, hit.keys.clone());
-            let columns = Footer::all_columns(file.signal);
-            let found = self.decode(&footer, group, &columns, move |footer, reader| {
-                let stored = keys_of_rows(footer, group, &reader)?;
-                let wanted = stored.iter().map(|it| keys.binary_search(it).is_ok());
-                let rows = reader.into_rows(footer.signal(), &Vec::from_iter(wanted))?;
-                let mut fingerprinter = Fingerprinter::new(&footer.object().tenant, rows.signal());
-                let fingerprints = rows.iter().map(|it| fingerprint(&mut fingerprinter, it));
-                Ok(fingerprints.collect::<Option<Vec<_>>>())
-            });
-            let found = found.await?;
-            let found = found.ok_or_else(|| StoreError::Damaged(file.object.clone()))?;
+        let (footer, keys) = (self.footer(file).await?, hit.keys.clone());
+        let part = Part::Fingerprints(group, keys.clone());
+        let load = move |footer: &Footer, reader: GroupReader| {
+            let (file, signal) = (footer.object(), footer.signal());
+            let stored = keys_of_rows(footer, group, &reader)?;
+            let wanted = Vec::from_iter(stored.iter().map(|it| keys.binary_search(it).is_ok()));
+            let rows = (reader.into_rows(signal, &wanted)).map_err(|it| unreadable(file, it))?;
+            let mut fingerprinter = Fingerprinter::new(&file.tenant, signal);
+            let found: Option<Vec<_>> = rows
+                .iter()
+                .map(|it| fingerprint(&mut fingerprinter, it))
+                .collect();
+            let mut found = found.ok_or_else(|| StoreError::Damaged(file.clone()))?;
+            found.shrink_to_fit();
             metrics::counter!("stratum_ingest_compared_rows_total").increment(found.len() as u64);
-            let bytes = found.capacity() * size_of::<Fingerprint>() + size_of_val(&hit.keys[..]);
-            Ok((bytes, found))
+            Ok((size_of_val(&found[..]) + size_of_val(&keys[..]), found))
         };
-        let part = Part::Fingerprints(group, hit.keys.clone());
-        self.cached(&file.object, part, load).await
+        let columns = Footer::all_columns(file.signal);
+        self.cached_of_group(&footer, (group, &columns), part, load)
+            .await
     }
 
     /// Adds to what is `found` the rows of the row groups that overlap what is `wanted`. It first adds their
@@ -152,107 +158,96 @@ impl Reader {
     }
 
     async fn blocks_of_group(&self, footer: &Arc<Footer>, group: usize) -> Result<Blocks> {
-        let load = async {
-            let columns = [Fixed::Time, Fixed::Types].map(Column::Fixed);
-            let blocks = self.decode(footer, group, &columns, |_, reader| {
-                let rows = std::iter::zip(reader.row_deliveries()?, reader.row_times()?);
-                let blocks = Vec::from_iter(rows.filter_map(|row| match row {
-                    (Some(Delivery::Block(block)), time) => Some((block, time)),
-                    _ => None,
-                }));
-                Ok((blocks.capacity() * size_of::<(u32, Nanos)>(), blocks))
-            });
-            blocks.await
+        let load = |footer: &Footer, reader: GroupReader| {
+            let unreadable = |error| unreadable(footer.object(), error);
+            let deliveries = reader.row_deliveries().map_err(unreadable)?;
+            let rows = std::iter::zip(deliveries, reader.row_times().map_err(unreadable)?);
+            let blocks =
+                rows.filter_map(|(delivery, time)| Some((BlockTimes::block_of(delivery?)?, time)));
+            let blocks = Vec::from_iter(blocks);
+            Ok((blocks.capacity() * size_of::<(u32, Nanos)>(), blocks))
         };
-        self.cached(footer.object(), Part::Blocks(group), load)
-            .await
+        let columns = [Fixed::Time, Fixed::Types].map(Column::Fixed);
+        (self.cached_of_group(footer, (group, &columns), Part::Blocks(group), load)).await
     }
 
     async fn footer(&self, file: &Arc<Entry>) -> Result<Arc<Footer>> {
-        let load = async {
-            let (_held, fetched) = self.fetch(&file.object, &[file.footer]).await?;
-            let footer = Footer::decode(file, &fetched[0]);
-            let footer = footer.map_err(|error| unreadable(&file.object, error))?;
+        let entry = file.clone();
+        let load = move |fetched: Vec<Bytes>| {
+            let footer = Footer::decode(&entry, &fetched[0]);
+            let footer = footer.map_err(|error| unreadable(&entry.object, error))?;
             Ok((footer.memory_bytes(), footer))
         };
-        self.cached(&file.object, Part::Footer, load).await
+        (self.cached(&file.object, Part::Footer, vec![file.footer], load)).await
     }
 
     async fn keys(&self, footer: &Arc<Footer>, group: usize) -> Result<Arc<Vec<Key>>> {
-        let load = async {
-            let columns = [Column::Fixed(Fixed::Time)];
-            let keys = self.decode(footer, group, &columns, move |footer, reader| {
-                let mut keys = keys_of_rows(footer, group, &reader)?;
-                keys.sort_unstable();
-                Ok((size_of_val(&keys[..]), keys))
-            });
-            keys.await
+        let load = move |footer: &Footer, reader: GroupReader| {
+            let mut keys = keys_of_rows(footer, group, &reader)?;
+            keys.sort_unstable();
+            Ok((size_of_val(&keys[..]), keys))
         };
-        self.cached(footer.object(), Part::Keys(group), load).await
+        let columns = [Column::Fixed(Fixed::Time)];
+        (self.cached_of_group(footer, (group, &columns), Part::Keys(group), load)).await
     }
 
-    /// `load` gives the bytes that the value takes, and the value. The batches of a backlog all want the same
-    /// parts at once, so only the first loads each.
+    /// As [`Self::cached`], of some columns of a row group.
+    async fn cached_of_group<T: Send + Sync + 'static>(
+        &self,
+        footer: &Arc<Footer>,
+        (group, columns): (usize, &[Column]),
+        part: Part,
+        load: impl FnOnce(&Footer, GroupReader) -> Result<(usize, T)> + Send + 'static,
+    ) -> Result<Arc<T>> {
+        let (extents, own) = (footer.extents(group, columns), footer.clone());
+        let wanted = extents.clone();
+        let load = move |fetched: Vec<Bytes>| {
+            let mut reader = GroupReader::new(own.clone(), group);
+            reader.supply(std::iter::zip(extents, fetched));
+            load(&own, reader)
+        };
+        self.cached(footer.object(), part, wanted, load).await
+    }
+
+    /// From the bytes of the `extents`, `load` gives the memory that the value takes, and the value. It may block.
+    /// The batches of a backlog all want the same parts at once, so only the first loads each.
     async fn cached<T: Send + Sync + 'static>(
         &self,
         file: &ObjectName,
         part: Part,
-        load: impl Future<Output = Result<(usize, T)>>,
+        extents: Vec<Extent>,
+        load: impl FnOnce(Vec<Bytes>) -> Result<(usize, T)> + Send + 'static,
     ) -> Result<Arc<T>> {
         let key = (file.clone(), part);
-        let found = self.cache.get(&key).map(|it| it.value().value.clone());
-        let keep = |value, bytes| self.cache.insert(key.clone(), Cached { value, bytes });
-        let empty = || keep(Arc::new(OnceCell::<Arc<T>>::new()), 0);
-        let place = found.unwrap_or_else(|| empty().value().value.clone());
-        let fill = || async {
-            let (bytes, value) = Box::pin(load).await?;
-            keep(place.clone(), bytes);
-            Ok(Arc::new(value))
-        };
-        let cell: &OnceCell<Arc<T>> = place.downcast_ref().expect("each part has one type");
-        cell.get_or_try_init(fill).await.cloned()
-    }
-
-    /// Fetches some `columns` of a row group, and runs `job` on them where it may block.
-    async fn decode<T: Send + 'static>(
-        &self,
-        footer: &Arc<Footer>,
-        group: usize,
-        columns: &[Column],
-        job: impl FnOnce(&Footer, GroupReader) -> std::result::Result<T, FormatError> + Send + 'static,
-    ) -> Result<T> {
-        let (file, extents) = (footer.object(), footer.extents(group, columns));
-        let (_held, fetched) = self.fetch(file, &extents).await?;
-        let (footer, mut reader) = (footer.clone(), GroupReader::new(footer.clone(), group));
-        reader.supply(std::iter::zip(extents, fetched));
-        let outcome = self
-            .cpu
-            .run(&file.tenant, move || job(&footer, reader))
-            .await;
-        let outcome = outcome.map_err(|error| StoreError::Config(error.to_string()))?;
-        outcome.map_err(|error| unreadable(file, error))
-    }
-
-    /// The bytes count against the bound until the first part is dropped.
-    async fn fetch(
-        &self,
-        file: &ObjectName,
-        extents: &[Extent],
-    ) -> Result<(impl Send + use<'_>, Vec<bytes::Bytes>)> {
+        let empty = || self.cache.insert(key.clone(), Cached::default());
+        let value = (self.cache.get(&key).unwrap_or_else(empty).value().value).clone();
+        let mut place = value.clone().lock_owned().await;
+        if let Some(found) = place.clone() {
+            return Ok(found.downcast().expect("each part has one type"));
+        }
         let bytes = (extents.iter()).fold(0, |sum, it| it.length.saturating_add(sum));
-        let held = self.memory.acquire_many(bytes.min(BYTES_AT_ONCE_MAX)).await;
-        let reads = Reads::default();
-        Ok((held, self.store.read_uncached(file, extents, &reads).await?))
+        let held = (self.memory.clone())
+            .acquire_many_owned(bytes.min(BYTES_AT_ONCE_MAX))
+            .await;
+        let (store, cpu, cache) = (self.store.clone(), self.cpu.clone(), self.cache.clone());
+        let task = tokio::spawn(async move {
+            let (_held, reads) = (held, Reads::default());
+            let fetched = store.read_uncached(&key.0, &extents, &reads).await?;
+            let loaded = cpu.run(&key.0.tenant, move || load(fetched)).await;
+            let (bytes, loaded) =
+                loaded.map_err(|error| StoreError::Config(error.to_string()))??;
+            let loaded = Arc::new(loaded);
+            *place = Some(loaded.clone());
+            cache.insert(key, Cached { value, bytes });
+            Ok(loaded)
+        });
+        (task.await).map_err(|error| StoreError::Config(error.to_string()))?
     }
 }
 
 /// In the order of the rows.
-fn keys_of_rows(
-    footer: &Footer,
-    group: usize,
-    reader: &GroupReader,
-) -> std::result::Result<Vec<Key>, FormatError> {
-    let times = reader.row_times()?;
+fn keys_of_rows(footer: &Footer, group: usize, reader: &GroupReader) -> Result<Vec<Key>> {
+    let times = (reader.row_times()).map_err(|it| unreadable(footer.object(), it))?;
     let mut keys = Vec::with_capacity(times.len());
     for (_, segment) in (footer.segments(Severities(u16::MAX))).filter(|it| it.0 == group) {
         let times = &times[segment.rows.start as usize..segment.rows.end as usize];

@@ -84,6 +84,21 @@ impl LateRows {
         std::iter::once(row.service()).chain(former)
     }
 
+    /// Up to `count` of them, after the `first`.
+    pub fn slice(&self, first: usize, count: usize) -> Self {
+        Self {
+            parts: self.parts.clone(),
+            inferred: self.inferred.clone(),
+            numbers: self
+                .numbers
+                .iter()
+                .skip(first)
+                .take(count)
+                .copied()
+                .collect(),
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.numbers.len()
     }
@@ -131,9 +146,12 @@ impl Wanted {
     }
 
     /// Of the `gaps` of each request.
-    pub fn of_gaps(requests: &[LateRows], gaps: &[Vec<Gap>]) -> Self {
+    pub fn of_gaps(
+        requests: &[LateRows],
+        gaps: impl Iterator<Item = impl Iterator<Item = Gap>>,
+    ) -> Self {
         Self::of(std::iter::zip(requests, gaps).flat_map(|(request, gaps)| {
-            let mut gaps = gaps.iter().peekable();
+            let mut gaps = gaps.peekable();
             request
                 .iter()
                 .filter_map(move |(number, row)| {

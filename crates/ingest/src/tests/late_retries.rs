@@ -1,7 +1,7 @@
 //! Retries that come after their ids have expired.
 
-use stratum_dedup::{IdKind, Ids};
-use stratum_model::HOUR;
+use stratum_dedup::{Cutoff, IdKind, Ids, Known};
+use stratum_model::{HOUR, Value};
 
 use super::*;
 use crate::flush::ASK_TIMEOUT;
@@ -12,6 +12,8 @@ struct Forgetful {
     ingester: Ingester,
     /// Every seventh log is one.
     sends_errors: bool,
+    /// Only then do their ids expire.
+    gives_uids: bool,
 }
 
 impl Forgetful {
@@ -30,6 +32,7 @@ impl Forgetful {
             cluster,
             ingester,
             sends_errors: true,
+            gives_uids: true,
         }
     }
 
@@ -43,7 +46,7 @@ impl Forgetful {
             blocks.to_vec(),
             (self.cluster.now - HOUR) / 1_000_000 * 1_000_000,
         );
-        let sends_errors = self.sends_errors;
+        let (sends_errors, gives_uids) = (self.sends_errors, self.gives_uids);
         let decode = move |intake: &mut Intake| {
             for (resource, numbers) in blocks {
                 let (key, value) = resource.split_once('=').unwrap();
@@ -52,9 +55,11 @@ impl Forgetful {
                     ..Origin::default()
                 };
                 for number in numbers.filter(|it| sends_errors || it % 7 != 0) {
+                    let uid = ("log.record.uid".into(), Value::Int(number));
                     let mut log = Log {
                         time: first + 2001 + number * 1000,
                         severity_number: if number % 7 == 0 { 17 } else { 9 },
+                        attributes: Vec::from_iter(gives_uids.then_some(uid)),
                         ..Log::default()
                     };
                     intake.push_log(&origin, &mut log)?;
@@ -147,6 +152,37 @@ async fn a_uid_is_unique_within_the_service_that_kubernetes_gives() {
     assert!(!store.send_named("k8s.deployment.name=shop", false).await);
     assert!(store.send_named("k8s.deployment.name=shop", false).await);
     assert!(store.send_named(CART, false).await);
+    assert!(!store.send_named(CART, true).await);
+    store.wait_out_the_window().await;
+    assert!(store.send_named("k8s.deployment.name=cart", true).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_late_retry_is_sought_in_slices() {
+    let store = Forgetful::new().await;
+    store.send(&[(CART, 0..10_000)]).await.unwrap();
+    store.wait_out_the_window().await;
+    assert_eq!(store.send(&[(CART, 1..10_010)]).await.unwrap(), (9999, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_outlasts_its_try_serves_the_next() {
+    let cluster = Cluster::new().await;
+    let (flusher, tenant, times) = (cluster.flusher(), Tenant::default(), [cluster.now]);
+    (write(&cluster.ingester(Duration::ZERO), "a", &times).await).unwrap();
+    let (mut member, _) = cluster.member_at(cluster.catalog.clock().unwrap(), &times);
+    let mut known = Known::default();
+    known.horizon.lost = Cutoff::through(None, Some(cluster.now));
+    let slow = Fault::DelayRead(Duration::from_millis(1500));
+    cluster.bucket.fail_under(Some(("", slow)));
+    for _ in 0..10 {
+        let requests = &mut [&mut member.request];
+        let search = flusher.row_finder.find(&tenant, None, &known, requests);
+        if let Ok(verdicts) = tokio::time::timeout(Duration::from_secs(1), search).await {
+            return verdicts[0].clone().unwrap();
+        }
+    }
+    panic!("no try gets through");
 }
 
 #[tokio::test(start_paused = true)]
@@ -161,14 +197,16 @@ async fn rows_tell_a_stated_time_from_an_observed_one() {
     assert!(store.send_named(SHOP, true).await);
 }
 
-/// The errors lie in another row group than their neighbours.
 #[tokio::test(start_paused = true)]
-async fn late_logs_that_skip_some_of_a_stored_block_are_not_left_out_in_silence() {
+async fn late_logs_that_skip_some_of_a_stored_block_are_judged_by_their_ids() {
     let mut store = Forgetful::new().await;
-    store.send(&[(CART, 0..20_000)]).await.unwrap();
+    store.gives_uids = false;
+    store.send(&[(CART, 0..100)]).await.unwrap();
+    store.send_named(SHOP, true).await;
     store.wait_out_the_window().await;
     store.sends_errors = false;
-    assert_eq!(store.send(&[(CART, 5..10)]).await.unwrap(), (4, 4));
+    assert_eq!(store.send(&[(CART, 6..9)]).await.unwrap(), (0, 0));
+    assert_eq!(store.send(&[(CART, 8..12)]).await.unwrap(), (4, 0));
 }
 
 /// The bucket fails for a while, from each of the search's reads in turn. A takeover stalls it in the same way.
@@ -236,7 +274,8 @@ async fn a_log_that_a_cut_retry_repeats_is_counted_in_young_rows_too() {
 
 #[tokio::test(start_paused = true)]
 async fn only_late_records_that_a_lost_file_may_hold_are_refused() {
-    let store = Forgetful::new().await;
+    let mut store = Forgetful::new().await;
+    store.sends_errors = false;
     store.send(&[(CART, 0..10)]).await.unwrap();
     store.wait_out_the_window().await;
     store.lose_all_files().await;
@@ -246,6 +285,7 @@ async fn only_late_records_that_a_lost_file_may_hold_are_refused() {
     assert_eq!(other.unwrap(), (0, 0));
     // A backlog is not compared with its own files, so it does not miss them.
     store.lose_all_files().await;
+    store.sends_errors = true;
     assert_eq!(store.send(&[(SHOP, 7..8)]).await.unwrap(), (0, 0));
 }
 

@@ -1,7 +1,11 @@
 //! Retries whose ids have expired, or are lost.
 
-use proptest::{collection::vec, prelude::*, sample::select};
-use stratum_model::{MINUTE, Version};
+use proptest::{
+    collection::vec,
+    prelude::*,
+    sample::{Index, select},
+};
+use stratum_model::{Delivery, MINUTE, Version};
 
 use super::*;
 use crate::{BlockTimes, Cutoff, EqualRows, Fingerprint, record_ids::tests::decode};
@@ -11,7 +15,8 @@ use crate::{BlockTimes, Cutoff, EqualRows, Fingerprint, record_ids::tests::decod
 struct Model {
     lasting: Ids,
     short_lived: Ids,
-    rows: Vec<(Version, Fingerprint, Nanos)>,
+    /// Each with its time, and with what stands for its block if it came under a key.
+    rows: Vec<(Version, Fingerprint, Nanos, Option<u32>)>,
     version: Version,
     horizon: IdHorizon,
 }
@@ -30,6 +35,16 @@ impl Model {
     fn expired(&self) -> Self {
         let mut model = self.clone();
         (model.short_lived, model.horizon.expired) = (Ids::default(), self.now());
+        model.horizon.expired_pairs = Some(self.horizon.expired_pairs());
+        model
+    }
+
+    /// As release 0.2 leaves it, if all its logs state their time.
+    fn without_pairs(&self) -> Self {
+        let mut model = self.expired();
+        model.lasting[IdKind::Block] = IdSet::default();
+        model.lasting[IdKind::Record] = IdSet::default();
+        model.horizon.expired_pairs = None;
         model
     }
 
@@ -61,11 +76,15 @@ impl Model {
         let newest = identity.newest_version_to_read(&known);
         (self.rows.iter().filter(|it| it.0 <= newest)).for_each(|it| equal.add(it.1));
         equal.note_in(&mut identity, &late, self.horizon);
-        let mut blocks = BlockTimes::of(identity.gaps_to_check().iter());
-        for &(_, row, time) in &self.rows {
-            row.block.inspect(|&block| blocks.add(block, time));
+        let mut blocks = BlockTimes::of(identity.gaps_to_check());
+        for &(_, row, time, key) in &self.rows {
+            row.block.or(key).inspect(|&block| blocks.add(block, time));
         }
         blocks.note_in(&mut identity);
+        let key = identity
+            .key_hash
+            .map(Delivery::Key)
+            .and_then(BlockTimes::block_of);
         let rows = std::iter::zip(rows, identity.rows.iter().map(|it| it.time)).collect_vec();
 
         let stored = known.stored;
@@ -79,8 +98,10 @@ impl Model {
         let (kept, left_out): (Vec<_>, Vec<_>) =
             marks.chars().zip(rows).partition(|it| it.0 == '+');
         self.version.0 += 1;
-        self.rows
-            .extend(kept.into_iter().map(|it| (self.version, it.1.0, it.1.1)));
+        self.rows.extend(
+            kept.into_iter()
+                .map(|it| (self.version, it.1.0, it.1.1, key)),
+        );
         (marks, left_out.into_iter().map(|it| it.1.0.hash).collect())
     }
 
@@ -93,32 +114,62 @@ impl Model {
 const LIVE: &str = "a@1001 b@1002 c@1003 d@1004 e@1005";
 
 #[test]
-fn rows_make_a_retry_by_the_same_rule_as_their_ids() {
-    for model in [Model::with(LIVE).expired(), Model::with(LIVE).without_ids()] {
-        model.check(LIVE, "-----");
-        model.check(&format!("x@1006 | {LIVE}"), "+-----");
-        model.check("c@1003 d@1004 e@1005 f@1006", "---+");
-        model.check("e@1005 d@1004 c@1003 b@1002 a@1001", "-----");
-        // Chance could explain these, so the sender is told.
-        model.check("a@1001 b@1002 d@1004 e@1005", "----4");
-        model.check("c@1003 a@1001 e@1005 | x@1006", "---+3");
-        model.check("a@1001 b@1002 x@1003", "--+2");
-        model.check("a@1001 b@1002 x@1003 d@1004 e@1005", "--+--4");
-        // A log without a time has no equal row, so it does not part its neighbours.
-        model.check("a@1001 x@0 b@1002", "-+-2");
-        // And these are no retries.
-        model.check("a@1001 x@1002", "++");
-        model.check("a@1001 a@1001 b@1002", "-+-2");
-        model.check(&format!("key:{LIVE}"), "+++++");
-    }
+fn rows_leave_out_all_that_lost_ids_would() {
+    let model = Model::with(LIVE).without_ids();
+    model.check(LIVE, "-----");
+    model.check(&format!("x@1006 | {LIVE}"), "+-----");
+    model.check("c@1003 d@1004 e@1005 f@1006", "---+");
+    model.check("e@1005 d@1004 c@1003 b@1002 a@1001", "-----");
+    // Chance could explain these, so the sender is told.
+    model.check("a@1001 b@1002 d@1004 e@1005", "----4");
+    model.check("c@1003 a@1001 e@1005 | x@1006", "---+3");
+    model.check("a@1001 b@1002 x@1003", "--+2");
+    model.check("a@1001 b@1002 x@1003 d@1004 e@1005", "--+--4");
+    // A log without a time has no equal row, so it does not part its neighbours.
+    model.check("a@1001 x@0 b@1002", "-+-2");
+    // And these are no retries.
+    model.check("a@1001 x@1002", "++");
+    model.check("a@1001 a@1001 b@1002", "-+-2");
+    model.check(&format!("key:{LIVE}"), "+++++");
     let coarse = Model::with("a@1000 b@2000").without_ids();
     coarse.check("a@1000 b@2000", "++");
     coarse.check("a@1000 b@2000 x@2001", "+++");
 }
 
 #[test]
+fn where_an_earlier_release_dropped_the_pairs_only_a_certain_match_is_left_out() {
+    for how in ["", "key:"] {
+        let model = Model::with(&format!("{how}{LIVE}")).without_pairs();
+        let check = |request: &str, expected| model.check(&format!("{how}{request}"), expected);
+        check(LIVE, "-----");
+        check(&format!("x@1006 | {LIVE}"), "+-----");
+        check("c@1003 d@1004 e@1005 f@1006", "---+");
+        check("e@1005 d@1004 c@1003 b@1002 a@1001", "-----");
+        check("a@1001 c@1003 e@1005", "+++");
+        check("a@1001 b@1002", "++");
+        check("a@1001 | !x@1", "+");
+    }
+    let coarse = "instance@1000 instance@2000";
+    let model = Model::with(coarse).without_pairs();
+    model.check(&format!("{coarse} | x@1"), "--+2");
+}
+
+/// Each gap spans a third of the block, so this would take hours if each were walked.
+#[test]
+fn a_large_block_that_is_not_in_time_order_is_compared_with_its_rows() {
+    let logs = (0..100_000i64)
+        .map(|it| format!("a@{}", 1001 + it * 38_197 % 100_000))
+        .collect_vec();
+    let (marks, _) = Model::with(&logs.join(" "))
+        .without_ids()
+        .send(&logs[1..].join(" "));
+    assert!(!marks.contains('+'));
+}
+
+#[test]
 fn one_log_out_of_a_stored_block_is_new_unless_ids_were_lost() {
     Model::with(LIVE).expired().check("a@1001", "+");
+    Model::with(LIVE).expired().check("a@1001 | !x@1", "+");
     Model::with(LIVE).without_ids().check("a@1001", "-1");
     Model::with("a@1001").expired().check("a@1001 | x@1", "-+1");
 }
@@ -127,8 +178,7 @@ fn one_log_out_of_a_stored_block_is_new_unless_ids_were_lost() {
 fn scattered_lines_that_equal_live_rows_are_kept_as_they_are_by_ids() {
     for how in ["", "key:"] {
         let model = Model::with(&format!("{how}{LIVE}"));
-        let without_ids = how.is_empty().then(|| model.without_ids());
-        for model in [model.expired(), model].into_iter().chain(without_ids) {
+        for model in [model.expired(), model.without_ids(), model] {
             for new in [
                 "a@1001 x@1002 c@1003",
                 "a@1001 x@1002 c@1003 x@1004 e@1005",
@@ -142,13 +192,18 @@ fn scattered_lines_that_equal_live_rows_are_kept_as_they_are_by_ids() {
 
 /// As `lines_that_are_all_scattered_over_a_stored_block_may_be_new`, but too late for ids.
 #[test]
-fn a_late_block_that_equals_every_third_stored_log_is_not_dropped_in_silence() {
+fn a_late_block_that_equals_every_third_stored_log_is_kept_or_counted_where_ids_are_lost() {
     let tick = 4 * MILLISECOND + 13;
     let (busy, quiet) = (lines(123_457, tick, 60), lines(123_457, 3 * tick, 20));
     let model = Model::with(&busy);
-    model.expired().check(&quiet, &("-".repeat(20) + "20"));
-    let under_a_key = Model::with(&format!("key:{busy}")).expired();
-    under_a_key.check(&format!("key:{quiet}"), &("-".repeat(20) + "20"));
+    for how in ["", "key:"] {
+        let (model, quiet) = (
+            Model::with(&format!("{how}{busy}")),
+            format!("{how}{quiet}"),
+        );
+        model.expired().check(&quiet, &"+".repeat(20));
+        model.without_ids().check(&quiet, &("-".repeat(20) + "20"));
+    }
     (model.without_ids()).check(&format!("certain:{quiet}"), &"+".repeat(20));
     (model.without_ids()).check(&format!("certain:{busy}"), &"-".repeat(60));
 }
@@ -163,9 +218,8 @@ fn a_line_that_is_meant_twice_is_stored_twice_whichever_knows_each() {
 
 #[test]
 fn one_stored_log_without_a_time_cancels_one_of_two() {
-    let mut model = Model::with("b@1002 e@0 d@2000").expired();
-    let (marks, _) = model.send("e@0 d@2000 b@1002 e@0");
-    assert_eq!(marks.matches('+').count(), 1, "{marks}");
+    let model = Model::with("b@1002 e@0 d@2001").expired();
+    model.check("e@0 d@2001 b@1002 e@0", "---+3");
 }
 
 #[test]
@@ -182,7 +236,7 @@ fn a_stored_log_without_a_time_is_not_spent_on_a_twin_that_is_kept() {
 fn a_row_that_has_cancelled_a_span_by_its_name_cancels_no_other_through_a_pair() {
     let model = Model::with("key:span@1000 | b@1002 span@1000");
     let request = "key:span@1000 span@1000 b@1002 span@1000";
-    model.check(request, "-+-+");
+    model.check(request, "---+");
     model.expired().check(request, "---+");
     Model::with("b@1002 span@1000").check("span@1000 b@1002 span@1000", "--+");
 }
@@ -198,7 +252,8 @@ fn one_stored_log_cancels_one_however_many_pairs_it_lies_under() {
     }
     let mut model = Model::with("a@1001 e@0 d@2000 | a@1001 e@0 b@1002").expired();
     model.send("c@1003");
-    model.check("e@0 d@2000 a@1001 e@0 b@1002", "---+-4");
+    // Its first two logs have no identity by themselves.
+    model.check("e@0 d@2000 a@1001 e@0 b@1002", "++---3");
 }
 
 /// Its pairs are all different, so they show only one copy.
@@ -206,6 +261,8 @@ fn one_stored_log_cancels_one_however_many_pairs_it_lies_under() {
 fn a_log_that_a_cut_block_repeats_is_counted_in_the_rows_and_in_its_batch() {
     let (head, tail) = ("a@1 b@2", "a@1 c@3");
     let whole = format!("{head} {tail}");
+    Model::with(&whole).check("a@1 b@2 a@1", "---3");
+    Model::with("a@1 b@2 | c@3 a@1").check("a@1 b@2 c@3 a@1", "----4");
     Model::with(&format!("{whole} d@4")).check(&whole, "----4");
     Model::with(&format!("{head} | {tail}")).check(&whole, "----4");
     Model::with(head).check(&format!("{tail} | {whole}"), "++----4");
@@ -219,7 +276,7 @@ fn a_log_that_a_cut_block_repeats_is_counted_in_the_rows_and_in_its_batch() {
 fn an_equal_row_of_another_block_cancels_no_log_in_silence() {
     let model = Model::with("a@1001 | span@1000 a@1001 span@1000");
     model.check("a@1001 span@1000 a@1001", "--+");
-    model.expired().check("a@1001 span@1000 a@1001", "---1");
+    model.expired().check("a@1001 span@1000 a@1001", "--+");
 }
 
 /// Both stores know the same pairs of the request, and no row can be found of a log without a time.
@@ -236,14 +293,14 @@ fn a_repeated_log_without_a_time_is_kept_where_ids_cannot_count_it() {
 
 /// The same late request is a piece of the one block, and new beside the other.
 #[test]
-fn rows_cannot_tell_a_reused_key_from_a_cut_retry_so_its_sender_is_told() {
+fn only_ids_can_tell_a_reused_key_from_a_cut_retry_so_they_last() {
     let late = "key:a@1001 c@1003";
     let [cut, other] = ["key:a@1001 c@1003 b@1002", "key:a@1001 b@1002 c@1003"].map(Model::with);
     cut.check(late, "--");
     other.check(late, "++");
     assert_eq!(cut.rows.iter().counts(), other.rows.iter().counts());
-    cut.expired().check(late, "--2");
-    other.expired().check(late, "--2");
+    cut.expired().check(late, "--");
+    other.expired().check(late, "++");
 }
 
 #[test]
@@ -251,6 +308,20 @@ fn a_record_that_names_itself_needs_a_row_for_each_occurrence() {
     let model = Model::with("span@1 span@1 uid@2").expired();
     model.check("span@1 span@3 span@1 span@1 | uid@2", "-+-+-");
     model.check("key:span@1 uid@2", "++");
+}
+
+#[test]
+fn under_a_key_one_stored_record_cancels_one_of_the_whole_request() {
+    for (block, once, twice) in [
+        ("a@1 b@2", "--++", "----+"),
+        ("span@1 uid@0", "--++", "----+"),
+        ("a@1 uid@2", "--++", "----+"),
+    ] {
+        let (one, two) = (format!("key:{block}"), format!("key:{block} | {block}"));
+        Model::with(&one).check(&two, once);
+        Model::with(&two).check(&format!("{two} | x@3"), twice);
+    }
+    Model::with("key:a@1 b@2 c@3").check("key:a@1 b@2 | b@2 c@3", "--+-");
 }
 
 #[test]
@@ -295,10 +366,11 @@ fn any_request() -> impl Strategy<Value = String> {
         ("g", far),
         ("span", 1000),
         ("uid", 0),
+        ("uid", 1004),
     ];
     let block = (3..=records.len())
         .prop_flat_map(move |kinds| vec(select(records[..kinds].to_vec()), 1..6));
-    let how = select(vec!["", "", "", "key:"]);
+    let how = select(vec!["", "", "", "key:", "key:", "certain:"]);
     let newest = select(vec![Nanos::MAX, Nanos::MAX, Nanos::MAX, 1001, 2000]);
     (how, newest, vec(block, 1..3)).prop_map(|(how, newest, blocks)| {
         let spell = |&(body, time): &(&str, Nanos)| {
@@ -312,52 +384,75 @@ fn any_request() -> impl Strategy<Value = String> {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases.max(5000)))]
 
-    /// The `young` requests come after the ids of the `old` have expired. Beside that store is one that has
-    /// the same rows, and has kept every id.
+    /// Beside a store whose ids expire now and then is one that keeps them all.
     #[test]
-    fn rows_leave_out_all_that_expired_ids_would_and_nothing_that_is_not_stored(
-        old in vec(any_request(), 1..5), young in vec(any_request(), 1..4),
+    fn the_id_window_changes_neither_what_is_stored_nor_any_reply(
+        history in vec((any_request(), any::<bool>()), 2..9),
     ) {
-        let mut before = Model::default();
-        old.iter().for_each(|it| drop(before.send(it)));
-        let mut model = before.expired();
-        for request in &young {
-            let mut with_ids = Model {
-                short_lived: Ids::from_fn(|it| model.short_lived[it].merged(&before.short_lived[it])),
-                horizon: IdHorizon::default(),
-                ..model.clone()
-            };
-            let stored = model.rows.iter().counts_by(|it| it.1.hash);
-            let ((expected, by_ids), (marks, by_rows)) = (with_ids.send(request), model.send(request));
-            let (by_ids, by_rows) = (by_ids.iter().counts(), by_rows.iter().counts());
-            for (record, count) in &by_ids {
-                // The others were cancelled by an earlier block of this request.
-                let due = Some(count).min(stored.get(record));
-                prop_assert!(by_rows.get(record) >= due, "{marks}, not {expected}");
+        let (mut model, mut with_ids) = (Model::default(), Model::default());
+        for (request, expires) in history {
+            prop_assert_eq!(model.send(&request).0, with_ids.send(&request).0, "{}", request);
+            if expires {
+                model = model.expired();
             }
+        }
+    }
+
+    /// A block is new if no earlier one has any of its pairs, though each of its logs may equal stored ones. A
+    /// retry is any piece of an earlier block that has an identity.
+    #[test]
+    fn every_new_log_is_stored_and_no_retry_is(
+        how in select(vec!["", "key:"]),
+        history in vec((vec(1001..1008, 2..7), any::<[Index; 3]>(), any::<bool>()), 2..9),
+    ) {
+        let (mut model, mut stored) = (Model::default(), Vec::<Vec<i32>>::new());
+        let mut pieces = Vec::new();
+        for (block, [earlier, first, last], expires) in history {
+            let mut send = |logs: &[i32]| {
+                let request = logs.iter().map(|time| format!("a@{time}")).join(" ");
+                model.send(&format!("{how}{request}")).0.matches('+').count()
+            };
+            let is_like = |other: &Vec<i32>| {
+                block.windows(2).any(|pair| other.windows(2).contains(&pair))
+                    || block.iter().sorted().eq(other.iter().sorted())
+            };
+            if !stored.iter().chain(&pieces).any(is_like) {
+                prop_assert_eq!(send(&block), block.len());
+                stored.push(block);
+            }
+            let block = earlier.get(&stored);
+            let ends = [first, last].map(|it| it.index(block.len()));
+            let piece = &block[ends[0].min(ends[1])..=ends[0].max(ends[1])];
+            if !piece.iter().all_equal() {
+                prop_assert_eq!(send(piece), 0, "{:?}", piece);
+                pieces.push(piece.to_vec());
+            }
+            if expires {
+                model = model.expired();
+            }
+        }
+    }
+
+    #[test]
+    fn nothing_is_left_out_that_is_not_stored_whichever_ids_are_gone(
+        history in vec((any_request(), 0..6), 2..9),
+    ) {
+        let mut model = Model::default();
+        for (request, accident) in history {
+            let before = model.rows.iter().counts_by(|it| it.1.hash);
+            let (marks, left_out) = model.send(&request);
             // One row cancels one record of each block, and may have come in an earlier block.
-            let blocks = request.split('|').count();
-            for (model, left_out, marks) in [(&model, &by_rows, &marks), (&with_ids, &by_ids, &expected)] {
-                let now_stored = model.rows.iter().counts_by(|it| it.1.hash);
-                let cancelling = if blocks == 1 { &stored } else { &now_stored };
-                for (record, count) in left_out {
-                    prop_assert!(*count <= cancelling.get(record).unwrap_or(&0) * blocks, "{marks}");
-                }
+            let (blocks, after) = (request.split('|').count(), model.rows.iter().counts_by(|it| it.1.hash));
+            let cancelling = if blocks == 1 { before } else { after };
+            for (record, count) in left_out.iter().counts() {
+                prop_assert!(count <= cancelling.get(record).unwrap_or(&0) * blocks, "{request}: {marks}");
             }
-            let records = request.split(' ').filter(|it| it.contains('@') && !it.ends_with('!'));
-            let logs_left_out = |marks: &str| {
-                let marked = records.clone().zip(marks.chars());
-                marked.filter(|it| it.1 == '-' && !it.0.starts_with("span")).map(|it| it.0).collect_vec()
+            model = match accident {
+                0 => model.without_ids(),
+                1 => model.without_pairs(),
+                2 | 3 => model.expired(),
+                _ => model,
             };
-            let left_out = logs_left_out(&marks);
-            let more = left_out.len().saturating_sub(logs_left_out(&expected).len());
-            let told = marks.trim_start_matches(['+', '-']).parse().unwrap_or(0);
-            let has = |body| left_out.iter().any(|it| it.starts_with(body));
-            // A far record gives its neighbour a half, even if it is itself refused or new.
-            let has_half = request.contains(['f', 'g']);
-            // Only these three have certain times. Under a key, a half that has lasted is certain by itself.
-            let may_be_certain = "abc".chars().all(has) || request.starts_with("key") && has_half;
-            prop_assert!(more <= told || may_be_certain, "{marks}, not {expected}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_dedup::Fingerprint;
 use stratum_format::{TombstoneBlock, TombstoneFooter};
@@ -46,36 +47,33 @@ impl Reader {
         Ok(found.map(|it| it.1).collect())
     }
 
-    async fn footer_of_tombstones(&self, file: &Entry) -> Result<Arc<TombstoneFooter>> {
-        let load = async {
-            let (_held, fetched) = self.fetch(&file.object, &[file.footer]).await?;
-            let footer = TombstoneFooter::decode(file, &fetched[0])
-                .map_err(|it| unreadable(&file.object, it))?;
+    async fn footer_of_tombstones(&self, file: &Arc<Entry>) -> Result<Arc<TombstoneFooter>> {
+        let entry = file.clone();
+        let load = move |fetched: Vec<Bytes>| {
+            let footer = TombstoneFooter::decode(&entry, &fetched[0])
+                .map_err(|it| unreadable(&entry.object, it))?;
             Ok((footer.blocks.len() * BYTES_PER_BLOCK, footer))
         };
-        self.cached(&file.object, Part::Footer, load).await
+        (self.cached(&file.object, Part::Footer, vec![file.footer], load)).await
     }
 
     /// Those of one block, in the order of their keys.
     async fn tombstones(
         &self,
-        file: &Entry,
+        file: &Arc<Entry>,
         number: usize,
     ) -> Result<Arc<Vec<(Key, Fingerprint)>>> {
-        let load = async {
-            let footer = self.footer_of_tombstones(file).await?;
-            let (block, key) = (
-                &footer.blocks[number],
-                Key::of(&footer.blocks[number].service),
-            );
-            let (_held, fetched) = self.fetch(&file.object, &[block.extent]).await?;
+        let footer = self.footer_of_tombstones(file).await?;
+        let block = &footer.blocks[number];
+        let key = Key::of(&block.service);
+        let load = move |fetched: Vec<Bytes>| {
             let all = TombstoneBlock::decode(&fetched[0]);
             let mut all =
                 Vec::from_iter(all.map(|it| (key(it.time), Fingerprint::from_bytes(it.identity))));
             all.sort_unstable_by_key(|it| it.0);
             Ok((size_of_val(&all[..]), all))
         };
-        self.cached(&file.object, Part::Tombstones(number), load)
-            .await
+        let part = Part::Tombstones(number);
+        (self.cached(&file.object, part, vec![block.extent], load)).await
     }
 }
