@@ -7,12 +7,23 @@
 //! S3's form for what Stratum writes is known from the start. Any other, as of a store that guesses
 //! types or of an object that was copied in, is known once a listing has borne one reply out. A listing
 //! cannot be mistaken for a page (`absence`). Until then such a reply is an outage.
+//!
+//! A page can have that form too, but not the MD5 of what was sent. So in a bucket that has given that as an ETag, an
+//! upload that gets another needs a listing each time.
 
-use std::{collections::HashSet, fmt, sync::Arc};
+use std::{
+    collections::HashSet,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use async_trait::async_trait;
 use chrono::TimeDelta;
 use futures::{StreamExt, TryStreamExt, future, stream::BoxStream};
+use md5::{Digest, Md5};
 use object_store::{
     Attribute, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
@@ -71,6 +82,15 @@ fn bare(tag: Option<&str>) -> &str {
     tag.trim_start_matches("W/").trim_matches('"')
 }
 
+fn md5_of(body: &PutPayload) -> u128 {
+    u128::from_be_bytes(
+        body.iter()
+            .fold(Md5::new(), Md5::chain_update)
+            .finalize()
+            .into(),
+    )
+}
+
 /// Passes on only what the bucket itself has said of an object.
 #[derive(Debug)]
 pub(crate) struct Authentic {
@@ -82,6 +102,8 @@ pub(crate) struct Authentic {
     spelling: Arc<EtagSpelling>,
     /// Only the bucket's own replies add to it, and its forms are few.
     known: Mutex<HashSet<Form>>,
+    /// Whether an upload has had its MD5 as its ETag. None has under SSE-KMS, or on Azure.
+    gives_md5: AtomicBool,
     /// So that a burst of replies of one form makes one listing.
     turn: tokio::sync::Mutex<()>,
 }
@@ -104,6 +126,7 @@ impl Authentic {
             provider,
             spelling,
             known: Mutex::new([usual].into()),
+            gives_md5: AtomicBool::new(false),
             turn: Default::default(),
         }
     }
@@ -238,7 +261,8 @@ impl ObjectStore for Authentic {
     }
 
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
-        let bytes = body.content_length() as u64;
+        let (bytes, sent) = (body.content_length() as u64, body.clone());
+        let md5 = tokio::task::spawn_blocking(move || md5_of(&sent));
         let reply = match self.provider {
             Provider::S3 => self.spelling.put(&self.objects, path, body, how).await?,
             Provider::Gcs | Provider::Azure => self.objects.put_opts(path, body, how).await?,
@@ -248,6 +272,15 @@ impl ObjectStore for Authentic {
             tag: reply.e_tag.as_deref(),
             bytes,
         };
+        let tag = u128::from_str_radix(bare(statement.tag), 16);
+        if md5.await.is_ok_and(|md5| tag == Ok(md5)) {
+            // An empty page may well have the MD5 of nothing.
+            self.gives_md5.fetch_or(bytes > 0, Relaxed);
+        } else if self.gives_md5.load(Relaxed)
+            && !matches!(self.is_borne_out(path, &statement).await, Ok(true))
+        {
+            return Err(outage(path, "its ETag is not the MD5 of what was sent"));
+        }
         self.check(path, statement).await?;
         Ok(reply)
     }

@@ -609,6 +609,20 @@ mod tests {
         }
     }
 
+    /// Each reply has the tag of "abc", as a gateway's page has the same whatever is sent.
+    #[tokio::test]
+    async fn an_upload_does_not_count_if_its_tag_has_ceased_to_be_its_md5() {
+        let reply = |_, text: &str| match text.get(..3)? {
+            "GET" => Some((200, "<ListBucketResult></ListBucketResult>")),
+            "PUT" => Some((200, "")),
+            _ => None,
+        };
+        let tag = "etag: \"900150983cd24fb0d6963f7d28e17f72\"";
+        let client = served_with(tag.into(), reply).await.data;
+        client.put(&"a".into(), "abc".into()).await.unwrap();
+        client.put(&"b".into(), "rows".into()).await.unwrap_err();
+    }
+
     #[tokio::test]
     async fn a_range_is_beyond_an_objects_end_only_if_the_bucket_says_so() {
         let reply = |_, text: &str| Some((if text.starts_with("GET") { 416 } else { 200 }, "abc"));

@@ -64,10 +64,28 @@ fn is_mark(path: &str) -> bool {
     (path.strip_prefix(MARK)).is_some_and(|it| u64::from_str_radix(it, 16).is_ok())
 }
 
+/// Whether a `directory` of the store at `root` is a link, or a mount point.
+pub(crate) fn lies_elsewhere(root: &Path, directory: &Path) -> io::Result<bool> {
+    let found = fs::symlink_metadata(directory)?;
+    Ok(found.is_symlink() || found.dev() != fs::metadata(root)?.dev() || is_mount_root(directory))
+}
+
+/// A bind mount may have the device of its parent.
+#[cfg(target_os = "linux")]
+fn is_mount_root(directory: &Path) -> bool {
+    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+    statx(CWD, directory, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_mount_root(_: &Path) -> bool {
+    false
+}
+
 /// Leaves the mark and the note, if `data/` lies elsewhere and has been used.
 pub(crate) fn mark(root: &Path) -> io::Result<()> {
-    let (data, own) = (fs::symlink_metadata(root.join(DATA))?, fs::metadata(root)?);
-    if (!data.is_symlink() && data.dev() == own.dev()) || is_noted(root) {
+    if !lies_elsewhere(root, &root.join(DATA))? || is_noted(root) {
         return Ok(());
     }
     let entries = fs::read_dir(root.join(DATA))?.flatten();

@@ -3,6 +3,7 @@
 //! `data/` may be a link to a larger disk. `cp -a` copies the link, so a node on the copy would merge and
 //! delete the original's files. Hence a store leaves its path in each directory that it links to, and
 //! refuses one that is another store's. A store may have been renamed since, so it leaves its inode too.
+//! A directory that is mounted counts as a link.
 
 use std::{
     ffi::OsStr,
@@ -11,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::layout::StoreFolder;
+use crate::{folder_disk::lies_elsewhere, layout::StoreFolder};
 
 /// Holds the store's inode, a space, and its path.
 const OWNER: &str = ".stratum-owner";
@@ -40,7 +41,9 @@ pub(crate) fn claim(root: &Path) -> io::Result<()> {
 /// Those that a store could follow.
 fn links(root: &Path) -> Vec<PathBuf> {
     let paths = StoreFolder::ALL.iter().map(|it| root.join(it.name()));
-    paths.filter(|it| it.is_symlink() && it.is_dir()).collect()
+    paths
+        .filter(|it| lies_elsewhere(root, it).is_ok_and(|it| it) && it.is_dir())
+        .collect()
 }
 
 fn owner(link: &Path) -> Option<(u64, PathBuf)> {

@@ -7,7 +7,7 @@
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use nix::sys::statvfs::statvfs;
 use stratum_catalog::Catalog;
 use stratum_model::{Entry, Extent};
@@ -19,7 +19,11 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Config, audit::audit, placement::Room};
+use crate::{
+    Config,
+    audit::{SoundCopy, audit},
+    placement::Room,
+};
 
 /// An object is fetched in about so many parts at once, since one GET brings only 90 MB/s.
 const PARTS: u64 = 8;
@@ -49,6 +53,7 @@ pub(crate) struct Disk {
     /// By [`Urgency`].
     lanes: [Lane; 2],
     readers: Arc<Semaphore>,
+    whole_files: Arc<Semaphore>,
     closing: Closing,
 }
 
@@ -107,6 +112,7 @@ impl Disk {
         config.transfers.spawn(close_each(to_close));
         Arc::new(Self {
             closing,
+            whole_files: Semaphore::new(1).into(),
             room: Room {
                 bytes: config.bytes,
                 objects_max: config.objects_max,
@@ -141,7 +147,8 @@ impl Disk {
             };
             filled.set(fetched.ok()).ok();
             metrics::counter!("stratum_tier_fills_total", "outcome" => outcome).increment(1);
-            audit(&disk.catalog, &disk.store, &entry, to_audit).await;
+            let sound_copy = || disk.sound_copy(entry.clone(), filled.clone()).boxed();
+            audit(&disk.catalog, &disk.store, &entry, to_audit, sound_copy).await;
         };
         let runtime = match urgency {
             Urgency::New => &self.config.transfers,
@@ -203,6 +210,27 @@ impl Disk {
             .try_for_each_concurrent(PARTS as usize, fetch_part)
             .await?;
         Ok(Arc::into_inner(copy).expect("every part has been written"))
+    }
+
+    /// All of a data file, if it matches its checksums. Only one is in memory at a time.
+    async fn sound_copy(
+        &self,
+        entry: Arc<Entry>,
+        copy: Arc<SetOnce<Option<LocalFile>>>,
+    ) -> Option<SoundCopy> {
+        let turn = self.whole_files.clone().acquire_owned().await.ok()?;
+        let read = move || {
+            let mut bytes = vec![0; entry.bytes as usize];
+            copy.get()?
+                .as_ref()?
+                .file()
+                .read_exact_at(&mut bytes, 0)
+                .ok()?;
+            let bytes = Bytes::from(bytes);
+            stratum_format::verify_checksums(&entry, &bytes).ok()?;
+            Some((bytes, turn))
+        };
+        self.reading(read).await?
     }
 
     /// Waits until the object is here, which may be never.

@@ -12,6 +12,7 @@ use stratum_model::{Entry, Kind, ObjectName, Rederiving, Tenant, Version};
 use super::handle::{ATTEMPT_TIMEOUT, Catalog, DEADLINE};
 use crate::{
     error::{CatalogError, Result},
+    naming::Issuer,
     node::{Contact, Link},
     protocol::{CarriedFile, Change, Operation, OperationId, Outcome, Reply, Request},
     provenance::file_unique,
@@ -263,7 +264,15 @@ impl Catalog {
         // No leader wrote a recovery's version, so a file named by it would pass for another history's.
         let revision = revision.filter(|it| it.epoch != 0);
         let revision = revision.ok_or_else(|| CatalogError::unavailable("no leader found yet"))?;
-        let ticket = self.latest().ok().and_then(|it| it.heartbeat.ticket);
+        let ticket = self.latest().ok().and_then(|heard| {
+            let heartbeat = heard.heartbeat;
+            let issuer = match heartbeat.version < revision.version {
+                _ if heartbeat.term == revision.epoch => Issuer::Writer,
+                true => Issuer::Earlier,
+                false => Issuer::Later,
+            };
+            Some((heartbeat.ticket?, issuer))
+        });
         let own = (self.link.names).next(ticket, self.link.context.host.random());
         Ok(OperationId {
             began: revision.version,

@@ -216,10 +216,14 @@ impl StoredIds {
     }
 
     fn noting_failure<T>(&self, answer: std::result::Result<T, Failure>) -> Option<T> {
-        if let Err(Failure::Gone(grant)) = answer {
+        if let Err(failure @ (Failure::Gone(grant) | Failure::Silent(grant))) = answer {
+            let now = self.context.host.now();
             self.log.update(|log| {
                 let remote = log.session(grant).filter(|it| it.owner.address.is_some());
-                remote.into_iter().for_each(|it| it.has_failed = true);
+                remote.into_iter().for_each(|session| match failure {
+                    Failure::Gone(_) => session.has_failed = true,
+                    _ => session.note_timeout(now),
+                });
             });
         }
         answer.ok()

@@ -7,12 +7,15 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 
-use super::id_log::ShardState;
+use super::id_log::{Session, ShardState};
+use crate::registrar::client::CALL_TIMEOUT;
 
 /// A registrar polls twice a second at least.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For how long a node that has failed as a registrar is given no shard.
 const PENALTY: Duration = Duration::from_secs(30);
+/// That doubles up to this each time that a node is too slow, since every trial holds all writes up for seconds.
+const PENALTY_MAX: Duration = Duration::from_mins(16);
 /// For how long the leader keeps the shards once a registrar is stuck. That may be on an object that nobody can
 /// read, and its successors would each be replaced before they had waited long enough to do without it.
 const RECALL: Duration = Duration::from_mins(1);
@@ -24,8 +27,23 @@ const BUSY_SPELL: Duration = Duration::from_secs(if cfg!(test) { 5 } else { 600 
 /// `None` stands for the leader.
 type Place = Option<String>;
 
+impl Session {
+    pub fn note_timeout(&mut self, now: Instant) {
+        let series = self.timeouts.filter(|(_, last)| now < *last + PENALTY);
+        self.timeouts = Some((series.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Whether a call has timed out that was sent after another had.
+    fn is_too_slow(&self) -> bool {
+        (self.timeouts).is_some_and(|(first, last)| last >= first + CALL_TIMEOUT)
+    }
+}
+
 pub struct Placement {
+    /// Until when each is given no shard.
     failed: BTreeMap<String, Instant>,
+    /// When each was last too slow, and its penalty for that.
+    slow: BTreeMap<String, (Instant, Duration)>,
     /// Records a second.
     spread_above: u64,
     /// When the current period began, and how many records had been committed by then.
@@ -38,6 +56,7 @@ impl Placement {
     pub fn new(spread_above: u64, now: Instant) -> Self {
         Self {
             failed: BTreeMap::new(),
+            slow: BTreeMap::new(),
             spread_above,
             period: (now, 0),
             busy_until: now,
@@ -63,7 +82,8 @@ impl Placement {
         mut nodes: Vec<String>,
         now: Instant,
     ) -> Vec<(usize, Place)> {
-        self.failed.retain(|_, since| now < *since + PENALTY);
+        self.failed.retain(|_, until| now < *until);
+        self.slow.retain(|_, it| now < it.0 + 2 * PENALTY_MAX);
         let mut places = Vec::new();
         for shard in shards {
             let place = shard
@@ -72,7 +92,16 @@ impl Placement {
                 .and_then(|session| match &session.owner.address {
                     None => (!session.has_failed).then_some(None),
                     Some(node) if session.has_failed || now > session.heard + SILENCE_MAX => {
-                        self.failed.insert(node.clone(), now);
+                        self.failed.entry(node.clone()).or_insert(now + PENALTY);
+                        None
+                    }
+                    Some(node) if session.is_too_slow() => {
+                        self.failed.entry(node.clone()).or_insert_with(|| {
+                            let last = self.slow.get(node).map_or(PENALTY, |it| it.1);
+                            let penalty = PENALTY_MAX.min(2 * last);
+                            self.slow.insert(node.clone(), (now, penalty));
+                            now + penalty
+                        });
                         None
                     }
                     node => Some(node.clone()),

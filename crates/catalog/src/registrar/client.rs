@@ -18,15 +18,15 @@ use crate::{
 };
 
 /// Longer than a registrar waits for anything but the bucket, and shorter than an ingester waits.
-const CALL_TIMEOUT: Duration = Duration::from_millis(3500);
+pub const CALL_TIMEOUT: Duration = Duration::from_millis(3500);
 
 /// Why there is no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// Ask again later.
     Busy,
-    /// It has answered no other call meanwhile either.
-    Silent,
+    /// It has answered no other call of about that size meanwhile either.
+    Silent(Grant),
     /// Its node refused the connection, or does not run it.
     Gone(Grant),
 }
@@ -93,6 +93,7 @@ impl Asking<'_> {
         let Context {
             host, registrars, ..
         } = self.context;
+        let size = ids.len().max(1).ilog2();
         let inquiry = Inquiry {
             to: owner.grant,
             tenant: self.tenant.clone(),
@@ -111,16 +112,24 @@ impl Asking<'_> {
                     level_max: Level::NEWEST.number(),
                 };
                 let (sent, shard) = (host.now(), owner.grant.shard);
+                let answers_others = || {
+                    let as_large = (shard, size.saturating_sub(1))..(shard + 1, 0);
+                    registrars
+                        .replied
+                        .lock()
+                        .range(as_large)
+                        .any(|it| *it.1 > sent)
+                };
                 tokio::select! {
                     biased;
                     reply = host.call(address, &call) => {
-                        registrars.replied.lock().extend(reply.is_ok().then(|| (shard, host.now())));
+                        registrars.replied.lock().extend(reply.is_ok().then(|| ((shard, size), host.now())));
                         reply.unwrap_or(Reply::NotLeader)
                     }
                     () = registrars.until_deposed(owner.grant) => Reply::Overloaded,
-                    () = sleep(CALL_TIMEOUT) => match registrars.replied.lock().get(&shard) > Some(&sent) {
+                    () = sleep(CALL_TIMEOUT) => match answers_others() {
                         true => Reply::Overloaded,
-                        false => return Err(Failure::Silent),
+                        false => return Err(Failure::Silent(owner.grant)),
                     },
                 }
             }

@@ -22,8 +22,8 @@ const START_WAIT_MAX: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Registrars {
     hosted: Watched<Hosted>,
-    /// When each shard's registrar last replied to this node.
-    pub(super) replied: Mutex<BTreeMap<usize, Instant>>,
+    /// When each shard's registrar last replied to this node, by the logarithm of the number of ids in the call.
+    pub(super) replied: Mutex<BTreeMap<(usize, u32), Instant>>,
     pub(super) file_reads: Arc<FileReads>,
 }
 

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use stratum_dedup::{Cutoff, Ids, Manifest};
 use stratum_model::{Entry, Version};
 use stratum_wire::{convert, message};
@@ -11,8 +12,8 @@ use super::messages::Grant;
 use crate::{env::Bucket, protocol::OperationId};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// In a row, of the bucket's own. That takes 20 s, for which an unreadable segment is waited for too.
-const READ_ERRORS_MAX: u32 = 80;
+/// For how long a file may give only errors of the bucket's own. An unreadable segment is waited for as long.
+const ERRORS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One version. As a row of the metadata DB it extends a [`Pack`](stratum_dedup::Pack), which is what
 /// a release without registrars, a recovery or a restore writes there.
@@ -59,8 +60,8 @@ impl LoggedFile {
 /// Reads a logged `file`, and tries for as long as the bucket is silent.
 /// `None` if it is lost, damaged or gives only errors.
 pub async fn read_ids(file: &Entry, bucket: &dyn Bucket) -> Option<Ids> {
-    let (object, mut errors) = (&file.object, 0);
-    while errors < READ_ERRORS_MAX {
+    let (object, mut deadline) = (&file.object, None);
+    loop {
         match bucket.ids_in(file).await {
             Ok(Some(ids)) => return Some(ids),
             Ok(None) => break,
@@ -68,7 +69,15 @@ pub async fn read_ids(file: &Entry, bucket: &dyn Bucket) -> Option<Ids> {
                 tracing::warn!(%object, %error, "could not read the ids of a flushed file");
                 let others = bucket.id_segments();
                 let is_own = !error.is_unanswered() && others.check_no_stand_in().await.is_ok();
-                errors = if is_own { errors + 1 } else { 0 };
+                let first = || Box::pin(sleep(ERRORS_TIMEOUT));
+                deadline = is_own.then(|| deadline.unwrap_or_else(first));
+                if deadline
+                    .as_mut()
+                    .and_then(FutureExt::now_or_never)
+                    .is_some()
+                {
+                    break;
+                }
             }
         }
         sleep(RETRY_PAUSE).await;

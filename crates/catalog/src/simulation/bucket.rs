@@ -229,7 +229,9 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn ids_in(&self, file: &Entry) -> Result<Option<Ids>, Unavailable> {
-        if self.universe.stored.lock().refuses_lineages {
+        let refusal = self.universe.stored.lock().refuses_lineages;
+        if let Some(delay) = refusal {
+            tokio::time::sleep(delay).await;
             return Err(Unavailable("an internal error".into()));
         }
         let object = file.object.clone();

@@ -188,6 +188,10 @@ impl Host for Process {
         {
             universe.note("commit claimed by its sender");
         }
+        let is_narrow = universe.network.lock().narrow_link_to.as_deref() == Some(address);
+        if is_narrow && matches!(call.request, Request::Inquire(_)) {
+            return std::future::pending().await;
+        }
         let serve = async move {
             let link = listeners.lock().get(&peer).and_then(Weak::upgrade);
             let link = link.ok_or_else(|| CatalogError::unavailable("connection refused"))?;

@@ -424,16 +424,38 @@ fn a_file_that_gives_only_errors_does_not_send_shards_round_in_circles() {
         for _ in 0..10 {
             cluster.expect_service(INGESTERS[0], seconds(5)).await;
         }
-        cluster.universe.stored.lock().refuses_lineages = true;
+        cluster.universe.stored.lock().refuses_lineages = Some(Duration::ZERO);
         cluster.member(REGISTRARS[0]).process.kill();
-        let catalog = cluster.member(INGESTERS[0]).worker.catalog;
-        let commit = async {
-            while !catalog
-                .commit_ids(ids(0))
-                .await
-                .is_ok_and(|it| is_committed(&it))
-            {}
-        };
-        timeout(seconds(45), commit).await.unwrap();
+        insist(&cluster, seconds(45)).await;
     });
+}
+
+#[test]
+fn a_file_whose_errors_come_slowly_holds_a_new_leaders_writes_up_no_longer() {
+    check(|cluster| async move {
+        for _ in 0..10 {
+            cluster.expect_service(INGESTERS[0], seconds(5)).await;
+        }
+        cluster.universe.stored.lock().refuses_lineages = Some(seconds(1));
+        (0..3).for_each(|node| _ = cluster.start(node, Role::All));
+        insist(&cluster, seconds(45)).await;
+    });
+}
+
+#[test]
+fn a_registrar_that_polls_but_answers_nobody_in_time_is_replaced() {
+    check(|cluster| async move {
+        let slow = cluster.member(REGISTRARS[0]).worker.catalog;
+        let address = slow.link.context.config.advertise.clone();
+        cluster.universe.network.lock().narrow_link_to = Some(address);
+        insist(&cluster, seconds(20)).await;
+    });
+}
+
+/// Commits some ids of every shard.
+async fn insist(cluster: &Cluster, limit: Duration) {
+    let catalog = cluster.member(INGESTERS[0]).worker.catalog;
+    let commit =
+        async { while !(catalog.commit_ids(ids(0)).await).is_ok_and(|it| is_committed(&it)) {} };
+    timeout(limit, commit).await.unwrap();
 }

@@ -49,6 +49,8 @@ pub struct Network {
     /// Each way, in place of the usual, which is far slower than SlateDB.
     pub metadata_db_opening_millis: Option<Range<u64>>,
     pub metadata_db_closing: Duration,
+    /// A node that no question about ids reaches in time, though all else does.
+    pub narrow_link_to: Option<String>,
     pub bucket_requests: u64,
     /// The nodes whose endpoint now leads to another store, but for a metadata DB that they have open.
     pub repointed: BTreeMap<Place, Arc<Universe>>,
@@ -79,8 +81,8 @@ pub struct Stored {
     pub refuses_deletes: bool,
     /// A request that names it deletes the others, and fails.
     pub held: Option<ObjectName>,
-    /// Every read of the ids in a file gives an error.
-    pub refuses_lineages: bool,
+    /// Every read of the ids in a file gives an error, after so long.
+    pub refuses_lineages: Option<Duration>,
     /// How long the reply to a PUT is held back, in milliseconds.
     pub slow_writes: Option<Range<u64>>,
     /// How much later than others the reply to a read of a control object comes.

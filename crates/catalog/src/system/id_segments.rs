@@ -1,6 +1,6 @@
 //! The store, as the place for segments of ids.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -69,9 +69,26 @@ pub(super) async fn get_range(
         // The client reports a range that starts past the end like any passing fault.
         Err(error) => match store.head(path).await {
             Ok(object) if object.size < range.end => Ok(Some(Bytes::new())),
+            _ if is_outage_of_disk(store, &error).await => Err(Unavailable::unanswered(error)),
             _ => Err(unavailable(error)),
         },
     }
+}
+
+/// A disk that has failed can still say that a name is absent, from the kernel's cache. So its `error` is that of
+/// a file only if another can be written and synced.
+async fn is_outage_of_disk(store: &dyn ObjectStore, error: &Error) -> bool {
+    let first: &(dyn std::error::Error + 'static) = error;
+    let is_of_disk = std::iter::successors(Some(first), |it| it.source())
+        .filter_map(|it| it.downcast_ref::<io::Error>())
+        .any(|it| it.kind() != io::ErrorKind::PermissionDenied);
+    if !is_of_disk || stratum_store::is_unanswered(error) {
+        return false;
+    }
+    let probe = Path::from("probe/disk");
+    let written = store.put(&probe, "probe".into()).await;
+    store.delete(&probe).await.ok();
+    written.is_err()
 }
 
 fn unavailable(error: Error) -> Unavailable {
@@ -170,5 +187,17 @@ mod tests {
                 (vec!['a', 'b', 'c'], unread)
             );
         }
+    }
+
+    #[tokio::test]
+    async fn an_error_of_a_disk_that_cannot_be_written_says_nothing_of_a_file() {
+        let store = stratum_store::faulty::FaultyStore::default();
+        let error = Error::Generic {
+            store: "folder",
+            source: io::Error::other("input/output error").into(),
+        };
+        assert!(!is_outage_of_disk(&store, &error).await);
+        store.fail_under(Some(("", stratum_store::faulty::Fault::Error)));
+        assert!(is_outage_of_disk(&store, &error).await);
     }
 }

@@ -76,3 +76,15 @@ async fn no_two_names_of_one_version_are_equal() {
     names.sort_unstable();
     assert!(names.windows(2).all(|it| it[0] != it[1]));
 }
+
+/// The version at which one leader took over from another is known to nodes with tickets of both.
+#[tokio::test(start_paused = true)]
+async fn equal_tickets_of_two_leaders_give_different_names() {
+    let catalog = Catalog::for_tests(Store::in_memory()).await;
+    commit(&catalog, &entry(&catalog, 0), &[0]).await;
+    catalog.snapshot(None).await.unwrap();
+    let name = |_| catalog.new_object(&Tenant::default(), Kind::Data).unwrap();
+    let first = name(0);
+    (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 1);
+    assert!((0..1 << 18).map(name).all(|it| it != first));
+}

@@ -291,6 +291,19 @@ fn a_repeated_log_without_a_time_is_kept_where_ids_cannot_count_it() {
     once.check(request, "--+-3");
 }
 
+#[test]
+#[should_panic(expected = "e@0 a@1 e@0 b@2")]
+fn known_issue_a_cut_retry_doubles_no_repeated_log_that_has_no_time() {
+    Model::with("e@0 a@1 e@0 b@2 c@3").check("e@0 a@1 e@0 b@2", "----4");
+}
+
+#[test]
+#[should_panic(expected = "a@1 b@2 c@3 a@1 b@2")]
+fn known_issue_a_block_that_came_in_pieces_doubles_no_pair_that_it_repeats() {
+    let model = Model::with("a@1 b@2 | c@3 a@1 | b@2 d@4");
+    model.check("a@1 b@2 c@3 a@1 b@2 d@4", "------6");
+}
+
 /// The same late request is a piece of the one block, and new beside the other.
 #[test]
 fn only_ids_can_tell_a_reused_key_from_a_cut_retry_so_they_last() {

@@ -1,0 +1,6 @@
+# KN12: A node of 512 MiB refuses a million logs in a large block and a small one
+
+- **State:** open
+- **Test:** `overload::known_issue_a_node_of_512_mib_takes_a_million_in_a_large_block_and_a_small_one`
+
+It is [a known issue](CL9-512-mib-do-not-take-64-mib-of-short-logs.md). Only the last block gets its ids after the request's bytes are freed. A very large block, and all after it, could wait for that too. That has not been built.
