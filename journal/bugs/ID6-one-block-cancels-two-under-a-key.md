@@ -10,6 +10,6 @@ Found by independent testing. Five logs were stored under a key. A second reques
 **Fix.** Under a key, records that name themselves are numbered through the request. For other logs that several blocks have, the stored rows are counted, and no more are left out than that (`record_ids/keyed.rs`, `selection/added.rs`).
 To number blocks and pairs as well would not have mended the overlapping pieces. The file's lineage omits the stored ids above such an extra row, so that a recovery does not take it for a repeat.
 
-**Cost.** A request with a key holds about 20 more bytes a record while it is decoded, and sorts them if it has several blocks. If it is regrouped under the same key, a log without any time that two of its blocks have is stored again, and so is such a span of release 0.2.
+**Cost.** A request with a key holds about 20 more bytes a record while it is decoded, and sorts them if it has several blocks. If it is regrouped under the same key, a log without any time that two of its blocks have is [stored again](N-a-regrouped-keyed-request-doubles-a-shared-record.md), and so is such a span of release 0.2.
 
 The test and the outside script failed before, and pass now.

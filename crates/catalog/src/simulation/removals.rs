@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// Each must happen in some run.
-pub const EVENTS: [&str; 3] = ["rewrite", "erased purge", "read of tombstones"];
+pub const EVENTS: [&str; 2] = ["rewrite", "erased purge"];
 
 /// What the oracle knows of purges.
 #[derive(Default)]
@@ -46,6 +46,7 @@ pub struct Purges {
     /// For each purge, the objects that had its rows when it was unlisted.
     to_erase: HashMap<ObjectName, Vec<ObjectName>>,
     has_rules: bool,
+    pub has_many_uids: bool,
 }
 
 #[derive(Clone)]
@@ -58,6 +59,17 @@ pub struct Purge {
 /// Ids expire, small files travel with their commits, and unknown objects have a long grace.
 pub async fn story(universe: Arc<Universe>) {
     prepare(&universe, false);
+    purge_among_faults(universe).await;
+}
+
+/// The same, but most logs have a uid. Only their ids expire, so that tombstones must answer their retries.
+pub async fn with_many_uids(universe: Arc<Universe>) {
+    prepare(&universe, false);
+    (universe.oracle.lock().purges.get_or_insert_default()).has_many_uids = true;
+    purge_among_faults(universe).await;
+}
+
+async fn purge_among_faults(universe: Arc<Universe>) {
     universe.oracle.lock().carried = universe.chance(0.5).then(Default::default);
     let (cluster, quiet) =
         faults::begin_with(universe.clone(), Duration::from_hours(1), &[16 << 10]);

@@ -217,6 +217,12 @@ fn a_purge_removes_its_rows_and_no_others_whatever_the_faults() {
 }
 
 #[test]
+fn no_retry_undoes_a_purge_after_its_ids_have_expired() {
+    let events = [&super::removals::EVENTS[..], &["read of tombstones"]].concat();
+    check_few(super::removals::with_many_uids, &events);
+}
+
+#[test]
 fn no_recovery_undoes_a_purge() {
     check_few(
         super::removals::with_recoveries,

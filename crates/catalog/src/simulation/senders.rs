@@ -209,6 +209,15 @@ impl Senders {
     /// log.
     fn block(&mut self, universe: &Universe, now: Nanos) -> Vec<Event> {
         let late = now / 1000 * 1000 - universe.roll(0..30) as Nanos * SECOND;
+        let has_many_uids =
+            (universe.oracle.lock().purges.as_ref()).is_some_and(|it| it.has_many_uids);
+        if has_many_uids && universe.chance(0.8) {
+            let named = |at| Event {
+                has_uid: true,
+                ..self.event(self.events + 2, Some(late + at))
+            };
+            return (1..=4).map(named).collect();
+        }
         if universe.chance(0.2) {
             let has_uid = universe.chance(0.5);
             let time = Some(late + 1).filter(|_| !has_uid || universe.chance(0.5));

@@ -338,6 +338,12 @@ fn under_a_key_one_stored_record_cancels_one_of_the_whole_request() {
 }
 
 #[test]
+#[should_panic(expected = "key:a@1 e@0 | b@2 e@0 | x@3")]
+fn known_issue_a_regrouped_request_with_a_key_doubles_no_log_that_two_blocks_share() {
+    Model::with("key:a@1 e@0 | b@2 e@0").check("key:a@1 e@0 | b@2 e@0 | x@3", "----+");
+}
+
+#[test]
 fn a_stored_name_says_nothing_of_a_line_that_travels_with_it() {
     let model = Model::with("uid@1000 | a@2000 b@2001").expired();
     model.check("uid@1000 a@2000 x@3000", "-++");
