@@ -163,6 +163,7 @@ These eight, in order, explain why Stratum has its shape.
 | [simulation.md](simulation.md), [checker.md](checker.md), [faults.md](faults.md), [bad-input.md](bad-input.md), [end-to-end-tests.md](end-to-end-tests.md) | how the promises are tested, and what that found |
 | [bugs/](bugs/README.md), [cost-of-fixes.md](cost-of-fixes.md), [outside-checks.md](outside-checks.md) | one file for each bug; what the fixes cost; the runs against the promises |
 | [thresholds.md](thresholds.md), [changed-tests-since-0.2.md](changed-tests-since-0.2.md), [testing-since-0.2.md](testing-since-0.2.md) | reaching the code for large data in small tests; a second reading of changed tests; what was run against the fixes |
+| [lasting-pairs.md](lasting-pairs.md), [backups-and-late-writes.md](backups-and-late-writes.md) | two redesigns that testing forced: an id window that changes no outcome; whole backups, and harmless late writes |
 | [memory-runs.md](memory-runs.md) | crowds, large queries and poisoned stores against the bounds on memory |
 | [lab-runs.md](lab-runs.md) | the checker's runs after those fixes, and why some failed |
 | [contradictions.md](contradictions.md) | where the documents disagreed, and which sentence won |

@@ -63,7 +63,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV1](CV1-late-records-fire-no-alert.md) | Errors that an outage made late fire no alert | fixed |
 | [CV2](CV2-the-readmes-way-of-sending-drops-records.md) | The README's way of sending from an SDK drops records | same as KN1 |
 | CV3 | Logs with millisecond times are doubled when a reply is lost | same as KN28 |
-| CV4 | New logs that equal a stored run are left out | same as KN7 |
+| [CV4](CV4-new-logs-that-equal-a-stored-run.md) | New logs that equal a stored run are left out | proved impossible |
 | CV5 | Syslog loses a write at a restart | same as KN11 |
 | [CV6](../testing-loader.md) | A touched or copied file is stored again | same as KN23 |
 | [CV7](CV7-lines-that-a-load-leaves-out.md) | `stratum ingest` leaves out the first lines of a file that equals a known one | partly fixed |
@@ -112,7 +112,16 @@ A row without a file of its own links to where it was first described. Where suc
 | [FW17](FW17-olddir-with-nocreate.md) | `olddir` with `nocreate` makes the follower store each generation twice | fixed |
 | [ID1](ID1-a-retry-never-stores-what-a-rule-refused.md) | A retry never stores what a retention rule once refused | same as PG1 |
 | [ID2](ID2-timeless-logs-are-acknowledged-against-dropped-rows.md) | Logs without a time are acknowledged against rows that a rule dropped | fixed |
+| [ID3](ID3-a-narrow-link-to-one-registrar.md) | A narrow link to one registrar stops every large write | fixed |
+| [ID4](ID4-late-retries-out-of-order-freeze-a-node.md) | Late retries out of time order freeze a node | fixed |
+| [ID5](ID5-a-late-write-on-a-narrow-link.md) | A late write is refused for ever on a narrow link | fixed |
+| [ID6](ID6-one-block-cancels-two-under-a-key.md) | One stored block cancels two equal blocks under a key | fixed |
+| [ID7](ID7-a-cut-retry-doubles-a-repeated-line.md) | A cut retry doubles a line that its piece has twice | fixed |
+| [ID8](ID8-a-late-retry-with-an-inferred-service.md) | A late retry of logs with uids is doubled if its service is inferred | fixed |
+| [ID9](ID9-an-unreadable-file-after-a-takeover.md) | One unreadable flushed file stops every write for a minute after a takeover | partly fixed |
 | [ID10](ID10-a-retry-under-another-service.md) | A retry of spans is acknowledged against a lost file of another service | fixed |
+| [ID11](ID11-a-large-late-retry-passes-the-memory.md) | One large late retry takes a node past its memory | fixed |
+| [ID12](ID12-a-lone-late-log-beside-a-rejected-one.md) | A lone late log is dropped beside a rejected one | fixed |
 | [IN1](IN1-rsyslog-drops-every-line-after-an-outage.md) | rsyslog, set up as the manual says, drops every line after an outage | fixed |
 | [IN2](IN2-a-retry-after-a-rule-is-lifted-is-not-stored.md) | On the other inputs, a retry after a rule is lifted is acknowledged and not stored | same as PG1 |
 | [IN3](IN3-syslog-with-a-wrong-clock-is-dropped-under-a-rule.md) | Syslog from a wrong clock is dropped once there is a retention rule | fixed |
@@ -133,36 +142,36 @@ A row without a file of its own links to where it was first described. Where suc
 | [IN18](IN18-the-collector-empties-a-deep-value-with-a-nan.md) | The supplied Collector empties a deep value that has a NaN | fixed |
 | [IN19](IN19-a-retry-of-lines-with-certain-times-is-doubled.md) | An unchanged retry of lines with certain times is stored twice | fixed |
 | [KN1](KN1-an-sdk-drops-what-outruns-its-acks.md) | An SDK that sends straight to a node drops what it logs faster than acks return | partly fixed |
-| [KN2](../id-window.md) | Past the id window, new logs under a reused key are left out | open |
-| [KN3](N-forgotten-ids-double-retries.md) | Past the id window, new logs that each equal a stored row are left out | open |
+| [KN2](KN2-a-reused-key-after-the-window.md) | New logs under a reused key are dropped after the id window | fixed |
+| [KN3](KN3-late-logs-that-equal-scattered-rows.md) | Late new logs are dropped if each equals some stored row | partly fixed |
 | [KN4](KN4-a-flood-of-retries-is-acknowledged-unread.md) | A flood of retries is acknowledged against damaged files | fixed |
 | [KN5](KN5-a-lagging-node-makes-clients-drop-writes.md) | A node whose keys lag makes clients drop valid writes | partly fixed |
-| [KN6](N-two-files-can-get-one-name.md) | At a takeover, two flushes can draw one file name, by a chance of 4 in 100 million | open |
+| [KN6](KN6-two-leaders-tickets-can-meet.md) | Two flushes can draw one name at a takeover | partly fixed |
 | [KN7](N-a-cached-clock-passes-for-certain.md) | Two writers with one resource and a cached clock pass for a retry | proved impossible |
 | [KN8](N-one-stored-line-cancels-two.md) | A new piece that begins like a stored block passes for its retry | proved impossible |
 | [KN9](N-equal-openings-of-a-file.md) | A file that is replaced unseen by its old text and more passes for one that grew | proved impossible |
 | [KN10](../following.md) | The follower loses what rotation deletes while it is down | same as CV8 |
 | [KN11](../testing-inputs.md) | Syslog has no ack, so a killed node loses what it had only read | proved impossible |
-| [KN12](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) | A node of 512 MiB refuses a 64 MiB export of over 900,000 records for good | open |
+| [KN12](KN12-a-million-logs-in-a-large-block.md) | A node of 512 MiB refuses a million logs in a large block and a small one | open |
 | [KN13](CL4-the-collector-loses-its-queue.md) | The Collector can lose its queue to a full disk, a very small queue or a reload | open |
 | [KN14](N-the-collector-drops-a-batch-for-one-value.md) | The Collector drops a JSON batch for one odd value, and a request that nginx resets | open |
 | [KN15](N-endpoint-pointed-at-a-copy.md) | A leader cannot tell its bucket from an exact clone | proved impossible |
 | [KN16](../last-commit.md) | A restore that rolls back only `data/commits/` looks like a crash | proved impossible |
 | [KN17](RC3-recover-drops-one-of-two-histories.md) | `recover --keep-all` cannot tell apart equal records of release 0.1 in two histories | proved impossible |
 | [KN18](KN18-a-backup-in-a-new-leaders-first-second.md) | A backup in a new leader's first second lacks the last request of a partly restored store | partly fixed |
-| [KN19](../isolation.md) | A data file that the bucket loses is not put back from a node's sound copy | open |
-| [KN20](N-a-gateways-page-acknowledges-a-put.md) | A gateway whose empty 200 looks exactly like the bucket's gets a write acknowledged | open |
-| [KN21](N-an-unmounted-data-disk-takes-writes.md) | In a folder, some bind mounts can send writes to the wrong place unnoticed | open |
-| [KN22](../leads.md) | Kubernetes logs with a uid and no `service.name` that release 0.1 stored are doubled by a retry | open |
+| [KN19](KN19-a-lost-file-is-not-put-back.md) | A lost file is not put back from its sound local copy | partly fixed |
+| [KN20](KN20-an-empty-page-passes-for-an-upload.md) | A gateway's empty 200 passes for an upload | partly fixed |
+| [KN21](KN21-bind-mounts-are-not-guarded.md) | The guards of a folder miss bind mounts | fixed |
+| [KN22](KN22-uids-of-kubernetes-logs-across-releases.md) | A retry across releases doubles Kubernetes logs with uids | open |
 | [KN23](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A reload stores untimed text again that was copied, packed or touched, so as to lose none | proved impossible |
 | [KN24](../following.md) | The follower stores untimed text again that was copied or packed while it was down | proved impossible |
-| [KN25](../ledger.md) | A repeated log with no time is doubled when its block is retried in other cuts | open |
-| [KN26](../ledger.md) | So, at times, is one with a time | open |
+| [KN25](KN25-a-repeated-log-without-a-time.md) | A repeated log without any time is doubled by a cut retry | open |
+| [KN26](KN26-repeated-logs-in-other-cuts.md) | A block that repeats a log gets extra copies when it is retried in other cuts | partly fixed |
 | [KN27](../ledger.md) | A retry by bulk or Loki with coarse times and no id is doubled | proved impossible |
 | [KN28](N-block-without-identity-is-doubled.md) | A retry without an identity is doubled | proved impossible |
 | [KN29](N-a-retry-to-the-collector-is-doubled.md) | So is one that a program sends twice to the Collector | proved impossible |
 | [KN30](N-a-half-written-line-is-doubled.md) | A line whose unseen writer pauses within it is stored half, and then whole | proved impossible |
-| [KN31](N-forgotten-ids-double-retries.md) | A large commit's ids have one copy for 30 s. If that and their registrar are lost, retries without a time are doubled | open |
+| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | open |
 | [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed |
 | [KN33](N-an-upload-outlives-its-retry.md) | `recover --keep-all` can double many records, with exit code 3 | open |
 | [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |
@@ -208,7 +217,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN74](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 64 to 74% of their peak, against a promise of 80% | open |
 | [KN75](../admission.md) | In a storm, quiet services' large requests are refused too | open |
 | [KN76](../leads.md) | The known issues omit losses, doubles and wrong answers | same as WP7 |
-| [KN77](../id-window-attack.md) | Past the id window, a true retry is reported as rejected | open |
+| [KN77](KN77-late-retries-count-as-rejected.md) | True retries are counted as rejected after the id window | fixed |
 | [KN78](N-rare-statements-fail-unnamed.md) | A little valid SQL gets a 400 | open |
 | [KN79](../testing-upgrade.md) | Its cursors do not cross a rolling upgrade | of release 0.1 |
 | [KN80](N-a-query-waits-for-a-flood.md) | A client that connects as a flood of connections begins waits up to 3 s | open |
@@ -321,6 +330,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [SX8](SX8-patterns-of-many-short-words-pass-the-memory.md) | The patterns of logs with many short words take a node past its memory | fixed |
 | [SX9](SX9-unfinished-saves-exhaust-the-memory.md) | Unfinished saves and purges exhaust a node's memory | fixed |
 | [SX10](SX10-unread-bulk-replies-take-a-node-past-its-memory.md) | Bulk replies that nobody reads take a node past its memory | fixed |
+| [TA1](TA1-a-disk-outage-doubles-a-keyed-retry.md) | An outage of the disk doubles a keyed retry | same as TC7 |
 | [TA2](TA2-idle-syslog-takes-every-descriptor.md) | Idle connections of syslog take every descriptor of a node | fixed |
 | [TA3](TA3-an-old-rule-refuses-writes-after-a-stop.md) | After five minutes off, a floor of an old rule refuses writes for a day | fixed |
 | [TA4](TA4-stalled-syslog-senders-lock-others-out.md) | Senders of syslog that fall silent within a message lock all others out | fixed |
@@ -337,7 +347,20 @@ A row without a file of its own links to where it was first described. Where suc
 | [TC4](TC4-a-bad-sector-in-one-rule-silences-all.md) | A bad sector in one rule silences every alert | same as AL6 |
 | [TC5](TC5-a-typo-in-the-keys-gives-a-new-key-a-401.md) | A mistake elsewhere in the file of keys gives a new key a 401 | fixed |
 | [TC6](TC6-a-flipped-bit-in-the-catalogs-manifest.md) | One flipped bit in the catalog's manifest doubles retries | open |
+| [TC7](TC7-a-disk-outage-doubles-retries.md) | An outage of the disk counts as lost ids | fixed |
 | [TC8](TC8-backups-keep-a-repaired-rules-old-text.md) | Backups keep the old text of a rule that was removed and saved again | fixed |
+| [TD1](TD1-the-upgrade-drops-a-rule-for-the-trail.md) | The upgrade drops an operator's own rule for the audit trail | fixed; caused by a fix |
+| [TD2](TD2-the-upgrade-expires-records.md) | The upgrade alone expires records that the stored rules kept | fixed; caused by a fix |
+| [TD3](TD3-a-backup-no-longer-mends-the-manifests-copy.md) | A backup no longer mends a damaged copy of the manifest | open; caused by a fix |
+| [TE1](TE1-a-failing-userinfo-locks-everyone-out.md) | Nobody can sign in if the provider's userinfo fails | fixed; caused by a fix |
+| [TE2](TE2-the-trail-does-not-read-a-batch.md) | The trail does not read an MCP batch | fixed; caused by a fix |
+| [TE3](TE3-a-shorter-period-pages-for-the-past.md) | Shortening a rule's `every` pages for the past | fixed; caused by a fix |
+| [TE4](TE4-a-rule-with-fields-fires-for-ever.md) | After the upgrade, a rule whose `fields` hides a group fires for healthy services | fixed; caused by a fix |
+| [TE5](TE5-a-late-log-pages-for-removed-rows.md) | A late log pages for windows whose rows were since purged or expired | open; caused by a fix |
+| [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | partly fixed; caused by a fix |
+| [TF2](TF2-a-first-word-becomes-the-service.md) | The first word of a syslog message without a header becomes its service | fixed; caused by a fix |
+| [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | open; caused by a fix |
+| [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | open; caused by a fix |
 | [WE1](WE1-a-link-gains-later-records.md) | A link that is copied after a click gains records written after the search | fixed |
 | [WE2](WE2-enter-takes-a-completion.md) | In the SQL editor, Enter takes a completion | fixed |
 | [WE3](WE3-an-old-sort-wins.md) | A click on a header sorts later results too | fixed |
@@ -375,6 +398,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WS3](WS3-an-alerts-link-has-other-rows.md) | An alert's link leads to other rows than its own | fixed |
 | [WS4](WS4-6m-on-the-retention-page.md) | The Retention page takes `6m` for six minutes | same as KN82 |
 | [WS5](WS5-the-earlier-search-is-saved.md) | The earlier search is saved, and not the one in the box | fixed |
+| WS6 | An edit in the web UI resolves a dead service's alert | same as AL1 |
 | [WS7](WS7-500ms-is-saved-as-500ns.md) | A rule's limit of `500ms` is saved as 500 ns | fixed |
 | [WS8](WS8-a-panel-differs-from-its-search.md) | A search gives other figures on a dashboard, unsaid | fixed |
 | [WS9](WS9-usage-hides-the-dearest-service.md) | Usage does not put the dearest service first | fixed |
@@ -414,9 +438,15 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |
 | [N](N-a-followers-memory-for-each-container.md) | A follower keeps megabytes for each busy container | partly fixed |
 | [N](N-a-full-tenant-cannot-replace-a-document.md) | A tenant at its limit cannot replace a document | fixed |
+| [N](N-a-late-uid-beside-a-log-in-doubt.md) | A late record with a uid is doubled in a request that has no id | fixed |
+| [N](N-a-limited-caller-sees-a-relations-text.md) | A limited caller sees the text of an old rule with a relation | fixed; caused by a fix |
+| [N](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | Where ids are lost, a new log that equals a purged row is left out | open |
+| [N](N-a-regrouped-keyed-request-doubles-a-shared-record.md) | A regrouped request with a key doubles a record that two of its blocks share | open; caused by a fix |
 | [N](N-a-second-keep-all-drops-an-equal-record.md) | A second attempt of `recover --keep-all` drops one of two equal records | fixed |
 | [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
 | [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |
+| [N](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | open; caused by a fix |
+| [N](N-unchanged-saves-erase-the-history.md) | Ten unchanged saves push out a document's earlier versions | open; caused by a fix |
 | [N](N-utf-16-without-a-mark-is-stored-garbled.md) | Lines in UTF-16 without a byte order mark are stored garbled | fixed |
 
 ## Before 040acfe7
