@@ -38,4 +38,4 @@ A backlog of such logs no longer reads stored rows.
 `the_id_window_changes_neither_what_is_stored_nor_any_reply` runs two model stores side by side and demands equal replies, with no excuse. `every_new_log_is_stored_and_no_retry_is` knows which blocks are new. Both failed at their second case before the change.
 
 `a_purge_removes_its_rows_and_no_others_whatever_the_faults` demanded that some run read tombstones. After the change its 40 seeds passed, but none read any, since few of its logs have a uid.
-Its story and seeds are unchanged. That demand has moved to `no_retry_undoes_a_purge_after_its_ids_have_expired`, which has the same faults and oracle, and gives most logs a uid. This replacement has not yet had a second reader.
+Its story and seeds are unchanged. That demand has moved to `no_retry_undoes_a_purge_after_its_ids_have_expired`, which has the same faults and oracle, and gives most logs a uid. A second reader found it as strict: the first test keeps its story, seeds and oracle, and the new one has all three demands.

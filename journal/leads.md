@@ -22,3 +22,5 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 4. An SDK that sends straight to a node drops what it logs faster than acks return.
 5. [The ledger](ledger.md) has had no attack aimed at it by anyone but its author, and no run of 100,000 seeds. A rolling upgrade can still double logs that have a uid and no service's name.
 6. On a node that also ingests, [queries starve beside other programs](testing-promises.md), and that has failed runs of the checker.
+
+The testing since release 0.2 left [more leads](testing-since-0.2.md#leads).

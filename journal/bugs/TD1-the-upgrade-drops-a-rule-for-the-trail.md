@@ -17,4 +17,4 @@ The hidden rule has a query that nobody would write.
 After going back, release 0.2 shows the hidden rule as an ordinary one, and does not lengthen it with the default. The guide to upgrading says so.
 
 ## Checks
-The tester's script showed it before the fix. The test was written with the fix, and was not run without it.
+The tester's script showed it before the fix, and holds after it. The test was written with the fix, and was not run without it.

@@ -17,4 +17,4 @@ A rule that shadows a shorter one gets the default retention, and stays. The tes
 The later rules stay shadowed, as they were, until someone rewrites the rule.
 
 ## Checks
-The tester's script showed it before the fix. The test was written with the fix, and was not run without it.
+The tester's script showed it before the fix, and holds after it. The test was written with the fix, and was not run without it.

@@ -17,4 +17,4 @@ If the token has both the address and the groups, a failure of userinfo is logge
 While userinfo fails, an address that only it would call unverified is taken as the name.
 
 ## Checks
-The tester's script showed it before the fix. The test was written with the fix, and was not run without it.
+The tester's script showed it before the fix, and holds after it. The test was written with the fix, and was not run without it.

@@ -17,4 +17,4 @@ It reads each message of a batch. A batch that is longer than an event's text is
 A batch is one event, with the range of its first search that states one.
 
 ## Checks
-The tester's script showed it before the fix. The test was written with the fix, and was not run without it.
+The tester's script showed it before the fix, and holds after it. The test was written with the fix, and was not run without it.

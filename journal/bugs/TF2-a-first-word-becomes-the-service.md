@@ -17,4 +17,4 @@ With no time before it, only a name with a process id is one. A word that ends i
 None.
 
 ## Checks
-The tester's script showed it before the fix. The test was written with the fix, and was not run without it.
+The tester's script showed it before the fix, and holds after it. The test was written with the fix, and was not run without it.

@@ -1,0 +1,48 @@
+# Testing since release 0.2
+
+What was run against 040acfe7 and against its fixes, with every failure. Each bug has [its own file](bugs/README.md#since-040acfe7). The machine had 32 cores and a load of 20 to 220, so nothing here says anything of time limits.
+
+## Independent testing of 040acfe7
+
+| part | finds | what held |
+|---|---|---|
+| A record of clients under faults, mostly on a folder, with rules, syslog, gRPC, two tenants and the audit trail | TA1 to TA7 | 211 faults, 21,000 acknowledged requests and 1,321 full counts. The one violation was PG1 |
+| The newest changes to queries, and the clients that read | TB1 to TB4 | About 70,000 answers through 36 faults, seven tails, 764 nested relations and 1,745 searches of Jaeger's |
+| TLS, keys, restarts, upgrades, and backups on a failing disk | TC1 to TC8 | 144 disk faults, 200 backups, 96 restores and 24 rolling restarts |
+
+Each lasted 30 to 35 minutes, where an hour was meant.
+
+## Independent testing of the fixes
+
+Each lasted 25 to 35 minutes, mostly on b0345681. **Every find of the first three was caused by a fix.**
+
+| part | finds | what held |
+|---|---|---|
+| Rules, purges, backups and recovery, from stores of 040acfe7 | TD1 to TD3 | 11 random histories with 161 kills and 28 killed recoveries; 264 changes of rules; 20 overlapping purges |
+| Alerts, sign-on and the trail, through rolling upgrades | TE1 to TE5 | 383 alerts through 30 replacements of nodes; 1,443 audit events through nine restarts |
+| Searches, inputs and the follower, beside 040acfe7 | TF1 to TF4 | 1,388 searches and 1,236 statements differed only as meant; 216,500 lines in a mixed cluster; 130 histories of the follower |
+
+Four of those twelve lie in what the last release had stored or reads: TD1, TD2, TE4 and TF4. The tests of those migrations had one example each. TD2's now asserts the invariant, over all orders of the retentions.
+
+The web UI's fixes, the object stores' errors, and the fix for stalled senders of syslog have had no independent test.
+
+## The outside scripts
+
+Each was run beside its fix, on the build of that moment, and the bug's file says so. They have not been run together on one commit, and of the earlier lists only about 65 were run.
+[Three were wrong or need a flag](changed-tests-since-0.2.md).
+
+The loader's sweep lost nothing in 120 histories, and doubled lines in the same 44 as 040acfe7. The follower's lost lines in 1 of 104 and doubled in 12, against 3 and 22.
+That loss is unexplained. In 456 more histories four lacked lines, and in each the follower had died of a SIGKILL that the sweep had not sent. It should be run again on a quiet machine.
+
+## Leads
+
+Each was seen once, or only read.
+
+- With a limited key, one foreign document gets a whole bulk or Loki batch a 403, on which shippers drop it. The follower passes over a forbidden service's lines for good, even if the key is widened later.
+- rsyslog loses the lines that a proxy answers with its own 502. Octet-counted syslog without a priority is no longer framed. A limit of 1,024 open files admits only 64 senders of syslog.
+- `has_dropped_rows` still ignores retention rules. `recover --keep-all` may take in leftover rows that match a purge made after a restore.
+- One unreadable object under `alerts/` stops a sixteenth of a tenant's rules. A receiver that is down until the quota fills blocks new alerts to the others. A firing rule that is edited to `every: 1d` is not judged at once.
+- A successful look at usage shows a service's patterns, and leaves no audit event. A hanging mount of the file of keys may stop revocations in silence. `key new --expires 6m` means minutes.
+- `stratum search -n 3` ignores the limit with `stats`. `fields attributes` is empty. `/difference` offers terms that find nothing for an empty JSON key.
+- `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.
+- After an interrupted restore, `verify` says "no catalog" until a node has started.
