@@ -1,6 +1,6 @@
 # What the bug fixes cost
 
-Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each.
+Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each. [The fixes since 040acfe7](#the-fixes-since-040acfe7) are timed at the end.
 
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
@@ -466,3 +466,63 @@ Each bug's file has the rest. The first two rows are from the runs above. Most o
 | `d / 1000.0` of a decimal takes about 12 times as long as on 08b98cd, `d * 0.001` six times, and `d::float8` two to three times | [N](bugs/N-a-decimal-is-slow-to-become-a-float.md#cost) |
 | The manifest's copy has a new field if the store has written it again, which takes a reading of the bucket's clock | [N](bugs/N-a-crashed-store-is-taken-for-a-backup.md) |
 | A damaged file that no checkpoint listed stays in `data/` after a recovery | [N](bugs/N-a-sound-copy-of-a-recent-file-is-deleted.md#cost) |
+
+## The fixes since 040acfe7
+
+040acfe7 was timed against 7104419b. That commit was rebased afterwards: it is f26d17c1 with the changes of b6a534fd and 0fef8b89, and a small one to the description of Elasticsearch's root.
+**A live record takes 6% more CPU, and the p99 of three of the four everyday classes of query is 19 to 32% longer.** Those ranges do not overlap. The cause was not looked for.
+The medians of everyday queries are within 6 ms, and those of acks within 8 ms. Stored bytes, which leave out the ids of records, and `stratum ingest` are about the same.
+No query failed, and no checked answer was wrong or stale. About a quarter of `dense`'s 1,880 answers a run were checked.
+
+The commits took turns, the older first, three runs each, on a virtual machine of 32 cores that ran nothing else. Both were built with
+`cargo build --release --locked --workspace --bin stratum --bin stratum-lab`, and the newer `stratum-lab` drove both, with `--binary`. A run is these at once:
+
+    taskset -c 0-9 stratum-lab bench --preset ingest --records 3M --span 1h --rate 250k --cores 6 \
+        --duration 50s --settle-max 12s
+    taskset -c 10-19 stratum-lab bench --benchmark dense --records 5M --span 7m --rate 25k --cores 6 \
+        --duration 50s --timeout 15s --alone 0 --check-each 2 --settle-max 12s
+    taskset -c 20-23 stratum-lab acks --warm-up 15s --duration 60s
+    taskset -c 28-31 stratum ingest app.log
+
+The last loads a million JSON lines into `stratum serve --memory 8GiB`, on an empty folder and the same four cores. The file is a new one, so its seconds cannot be compared with those above.
+A cell has the median and the range. A change is given only where the new median lies outside the old range, and is bold where the ranges do not overlap either.
+
+| | 040acfe7 | 7104419b | change |
+|---|--:|--:|--:|
+| **Ingest, 250,000 records/s** | | | |
+| µs of CPU a live record, with compaction | 16.18 (15.79–16.25) | 17.15 (16.54–18.43) | **+6%** |
+| ack p50, ms | 539 (531–553) | 546 (531–559) |  |
+| ack p99, ms | 962 (959–1,005) | 998 (954–1,006) |  |
+| PUTs | 2,572 (2,524–2,587) | 2,545 (2,493–2,561) |  |
+| largest node, MB | 1,769 (1,500–1,920) | 1,649 (1,618–1,826) |  |
+| history: bytes a record | 58.75 (58.64–58.75) | 58.87 (58.67–58.91) | +0.2% |
+| history: µs of CPU a record | 14.9 (14.3–18.2) | 13.7 (12.5–14.4) | −8% |
+| **`dense`, 200 people, 25,000 records/s** | | | |
+| one term: p50, ms | 132 (131–133) | 136 (134–140) | **+3%** |
+| one term: p99, ms | 352 (332–369) | 463 (408–493) | **+32%** |
+| one service: p50, ms | 123 (119–129) | 125 (124–127) |  |
+| one service: p99, ms | 302 (271–333) | 330 (291–401) |  |
+| rows: p50, ms | 198 (197–207) | 202 (201–217) |  |
+| rows: p99, ms | 450 (443–479) | 534 (502–584) | **+19%** |
+| needles: p50, ms | 135 (134–144) | 141 (136–142) |  |
+| needles: p99, ms | 297 (282–307) | 372 (328–412) | **+25%** |
+| scans: p50, ms | 247 (245–277) | 264 (241–269) |  |
+| scans: p99, ms | 810 (432–816) | 714 (466–809) |  |
+| ack p50, ms | 258 (253–260) | 266 (264–272) | **+3%** |
+| ack p99, ms | 592 (571–608) | 628 (572–648) | +6% |
+| PUTs | 2,260 (2,248–2,274) | 2,200 (2,159–2,260) | −3% |
+| nodes' cores in use | 3.10 (3.03–3.24) | 3.23 (3.14–3.49) |  |
+| largest node, MB | 875 (868–1,061) | 1,073 (990–1,095) | +23% |
+| history: bytes a record | 52.59 (52.34–52.74) | 52.43 (52.36–52.48) |  |
+| history: µs of CPU a record | 13.7 (12.3–15.3) | 13.1 (12.0–13.2) |  |
+| **`acks`, 10 requests/s** | | | |
+| ack p50, ms | 196 (188–197) | 191 (181–195) |  |
+| ack p99, ms | 496 (469–497) | 469 (418–498) |  |
+| dollars a month for requests | 445 (441–452) | 451 (441–453) |  |
+| **`stratum ingest`, a million JSON lines** | | | |
+| seconds | 5.3 (4.7–5.5) | 5.2 (4.7–5.3) |  |
+| the command's own CPU, s | 7.8 (6.8–7.9) | 7.6 (7.0–7.8) |  |
+| the node's CPU, s | 5.2 (4.1–5.3) | 5.0 (4.0–5.0) |  |
+
+Each everyday class was asked 300 to 620 times a run, so its p99 is its fourth to seventh longest wait.
+Not timed: alerts with late rows, the longer-lived ids past 12 hours, `/values` on its own, and the other commits after f26d17c1.
