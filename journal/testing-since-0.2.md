@@ -26,6 +26,19 @@ Four of those twelve lie in what the last release had stored or reads: TD1, TD2,
 
 The web UI's fixes, the object stores' errors, and the fix for stalled senders of syslog have had no independent test.
 
+## A judged record under faults
+
+One run, of seed 9101 on b0345681: 23.4 million acknowledged records and 61 faults. No record was lost or doubled beyond what G1 and G3 allow. No even seed was run.
+
+| violations | verdict |
+|---|---|
+| 164 of J136 and J151 | TG1 and TG2, both caused by fixes |
+| 14 of R5, K48, K141, V119 and V67 | TG3, which 040acfe7 has too |
+| 2 of D12 and D13 | KN77: retries after both copies of their ids were lost are counted as rejected, as K37 and K43 allow. Replayed, 040acfe7 and the fixes reject the same 78 and 42, and hold each record once |
+| 5 of J130 | The judge does not know `StratumRuleFailed` for `saved/alerts`, raised when a node could not list the rules for 26 s. An equally strict one allows it only after a node has lacked the bucket for 20 s, and demands its end |
+
+The judge crashed on `@jaeger@warnings`, the new mark of a stale trace in Jaeger's version 3, so a copy that skips that key was used. That is weaker than the original, and was made up for by hand: all 16 stale traces carry it once, and none of the 88 fresh ones.
+
 ## The outside scripts
 
 Each was run beside its fix, on the build of that moment, and the bug's file says so. They have not been run together on one commit, and of the earlier lists only about 65 were run.
@@ -45,4 +58,5 @@ Each was seen once, or only read.
 - A successful look at usage shows a service's patterns, and leaves no audit event. A hanging mount of the file of keys may stop revocations in silence. `key new --expires 6m` means minutes.
 - `stratum search -n 3` ignores the limit with `stats`. `fields attributes` is empty. `/difference` offers terms that find nothing for an empty JSON key.
 - `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.
+- After rival owners merge, the same `resolved` arrives up to eight times, and finished alerts are announced again. What that does to Alertmanager is untested. The label `tenant: default` of the failure of `saved/alerts` is undocumented.
 - After an interrupted restore, `verify` says "no catalog" until a node has started.

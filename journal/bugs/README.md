@@ -9,7 +9,7 @@ The table names one test for each, and its file has the rest. A test named `know
 
 ## Since 040acfe7
 
-Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TF come from later independent testing.
+Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TH come from later independent testing.
 A row without a file of its own links to where it was first described. Where such a row says "proved impossible", that is the earlier argument, and was not examined again.
 
 | | bug | state |
@@ -361,6 +361,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [TF2](TF2-a-first-word-becomes-the-service.md) | The first word of a syslog message without a header becomes its service | fixed; caused by a fix |
 | [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | open; caused by a fix |
 | [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | open; caused by a fix |
+| [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | open; caused by a fix |
+| [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | open; caused by a fix |
+| [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | open |
 | [WE1](WE1-a-link-gains-later-records.md) | A link that is copied after a click gains records written after the search | fixed |
 | [WE2](WE2-enter-takes-a-completion.md) | In the SQL editor, Enter takes a completion | fixed |
 | [WE3](WE3-an-old-sort-wins.md) | A click on a header sorts later results too | fixed |
