@@ -14,15 +14,16 @@ Each lasted 30 to 35 minutes, where an hour was meant.
 
 ## Independent testing of the fixes
 
-Each lasted 25 to 35 minutes, mostly on b0345681. **Every find of the first three was caused by a fix.**
+Each lasted 25 to 35 minutes, mostly on b0345681. **Every find was caused by a fix,** but for TH3, which is a fix that another one undid.
 
 | part | finds | what held |
 |---|---|---|
 | Rules, purges, backups and recovery, from stores of 040acfe7 | TD1 to TD3 | 11 random histories with 161 kills and 28 killed recoveries; 264 changes of rules; 20 overlapping purges |
 | Alerts, sign-on and the trail, through rolling upgrades | TE1 to TE5 | 383 alerts through 30 replacements of nodes; 1,443 audit events through nine restarts |
 | Searches, inputs and the follower, beside 040acfe7 | TF1 to TF4 | 1,388 searches and 1,236 statements differed only as meant; 216,500 lines in a mixed cluster; 130 histories of the follower |
+| Late retries and folder stores, on the last build | TH1 to TH4 | 1,200 histories of retries gave the same rows and replies with and without expiry of ids; 1,800 concurrent ones with 17 kills and a recovery; 58 faults in a mixed cluster and on a folder |
 
-Four of those twelve lie in what the last release had stored or reads: TD1, TD2, TE4 and TF4. The tests of those migrations had one example each. TD2's now asserts the invariant, over all orders of the retentions.
+Five of those lie in what the last release had stored or reads: TD1, TD2, TE4, TF4 and TH1. The tests of those migrations had one example each. TD2's now asserts the invariant, over all orders of the retentions.
 
 The web UI's fixes, the object stores' errors, and the fix for stalled senders of syslog have had no independent test.
 
@@ -59,4 +60,5 @@ Each was seen once, or only read.
 - `stratum search -n 3` ignores the limit with `stats`. `fields attributes` is empty. `/difference` offers terms that find nothing for an empty JSON key.
 - `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.
 - After rival owners merge, the same `resolved` arrives up to eight times, and finished alerts are announced again. What that does to Alertmanager is untested. The label `tenant: default` of the failure of `saved/alerts` is undocumented.
+- Purged records return from very small pieces of a retry, on 040acfe7 too. A damaged file of another service may block a follower. The replacement of a slow registrar has had no independent test.
 - After an interrupted restore, `verify` says "no catalog" until a node has started.
