@@ -42,11 +42,25 @@ The judge crashed on `@jaeger@warnings`, the new mark of a stale trace in Jaeger
 
 ## The outside scripts
 
-Each was run beside its fix, on the build of that moment, and the bug's file says so. They have not been run together on one commit, and of the earlier lists only about 65 were run.
-[Three were wrong or need a flag](changed-tests-since-0.2.md).
+On the merged code, all 41 scripts of the worst bugs hold. Of the 194 of every area but crashes and memory, 183 hold:
+
+| the others | why |
+|---|---|
+| KN41, KN44 and MS1 are broken | The first two are partly fixed, and MS1 is open |
+| AX9 and KN64 are broken | [One check is wrong, and the other needs a flag](changed-tests-since-0.2.md) |
+| IN2 shows nothing | Its set-up expects Loki's former status. A copy that expects 204 holds |
+| OP7, OP10, OP15, KN22 and LG1 show nothing | They need the program of release 0.1, which this run was not given |
+
+Of the scripts of crashes and memory only SX1, SX3 and SX4 were run on the merged code, and of the earlier lists about 65 were run beside fixes. The scripts of TA to TF were not all run again after the merge, which is how TH3 went unseen.
 
 The loader's sweep lost nothing in 120 histories, and doubled lines in the same 44 as 040acfe7. The follower's lost lines in 1 of 104 and doubled in 12, against 3 and 22.
 That loss is unexplained. In 456 more histories four lacked lines, and in each the follower had died of a SIGKILL that the sweep had not sent. It should be run again on a quiet machine.
+
+## CI
+
+- The first run on the merge did not compile: a mend had been landed without a build.
+- The second passed all of Rust's tests but `evidence::a_storm_of_equal_lines_in_one_second_is_not_left_to_chance`, whose query was starved to a 504 at a load of 215. That is KN60, which is open.
+- The third, with the fixes of late retries, passed in 38 minutes. Only the journal, the list of known issues and one sentence of the changelog changed after it.
 
 ## Leads
 
