@@ -368,6 +368,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | open; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
 | [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | open; caused by a fix |
+| [TK3](TK3-a-link-names-no-tenant.md) | A link names no tenant, and shows another's rows | fixed |
+| [TK4](TK4-an-open-page-lacks-a-new-rule.md) | The Alerts page, left open, never shows a rule that was saved since | fixed |
+| [TK5](TK5-late-rows-are-missing-from-a-live-csv.md) | In Live, listed rows are missing from the CSV and the link | fixed |
+| [TK6](TK6-a-panels-parsed-rows-lead-nowhere.md) | A panel's rows with `parse` lead to no record, and a parsed `time` breaks the dashboard | fixed |
+| [TK7](TK7-a-panel-shows-one-of-several-figures.md) | A panel whose `fields` hides its group shows one figure as the whole answer | fixed |
 | [WE1](WE1-a-link-gains-later-records.md) | A link that is copied after a click gains records written after the search | fixed |
 | [WE2](WE2-enter-takes-a-completion.md) | In the SQL editor, Enter takes a completion | fixed |
 | [WE3](WE3-an-old-sort-wins.md) | A click on a header sorts later results too | fixed |

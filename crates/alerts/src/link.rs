@@ -1,13 +1,22 @@
 //! The address in the web UI of the rows behind an alert.
 
 use serde_json::json;
-use stratum_model::{Nanos, Signal};
+use stratum_model::{Nanos, Signal, Tenant};
 use stratum_search::{format_time, services_filter};
 
 use crate::{
     reading::{Labels, value_of_label},
     rule::Rule,
 };
+
+/// A stored link as it is given out. Its reader may have several tenants. One that was left out stays so.
+pub fn in_tenant(link: &str, tenant: &Tenant) -> String {
+    if link.is_empty() {
+        return String::new();
+    }
+    let separator = if link.contains('?') { '&' } else { '?' };
+    format!("{link}{separator}tenant={tenant}")
+}
 
 impl Rule {
     /// The path and query of its search over the window that ends at `end`, for one `group` or for all.
@@ -35,8 +44,6 @@ impl Rule {
 
 #[cfg(test)]
 mod tests {
-    use stratum_model::Tenant;
-
     use super::*;
     use crate::reading::label_value;
 

@@ -7,6 +7,7 @@ use stratum_search::format_time;
 
 use crate::{
     alert::{Alert, Cause},
+    link::in_tenant,
     reading::Labels,
 };
 
@@ -38,7 +39,7 @@ impl Wording<'_> {
             "annotations": Labels::from_iter(annotations),
             "startsAt": format_time(alert.began),
             "endsAt": ends.map(format_time),
-            "generatorURL": format!("{}{}", self.site, alert.link),
+            "generatorURL": format!("{}{}", self.site, in_tenant(&alert.link, self.tenant)),
         })
     }
 
@@ -91,7 +92,7 @@ impl Wording<'_> {
             status_of(alert).to_uppercase(),
             inert(&what),
             self.site,
-            alert.link
+            in_tenant(&alert.link, self.tenant)
         )
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     reading::Readings,
     rule::{Rule, question},
     state::RuleState,
-    status::ShownAlert,
+    status::{ShownAlert, name_tenant},
 };
 
 const SAMPLES_MAX: i64 = 120;
@@ -88,9 +88,12 @@ pub async fn preview(
         }
     }
     let all = state.alerts().sorted_by_key(|it| it.began);
+    let more = has_gaps || all.len() > ALERTS_MAX;
+    let mut alerts = all.take(ALERTS_MAX).map(ShownAlert::from).collect_vec();
+    name_tenant(&mut alerts, &rule.tenant);
     Ok(Preview {
-        more: has_gaps || all.len() > ALERTS_MAX,
-        alerts: all.take(ALERTS_MAX).map(ShownAlert::from).collect(),
+        more,
+        alerts,
         step_ms: step / 1_000_000,
     })
 }

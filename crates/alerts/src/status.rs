@@ -13,6 +13,7 @@ use stratum_search::format_time;
 use crate::{
     alert::{Alert, Cause},
     level_1::decode,
+    link::in_tenant,
     node::Node,
     reading::Labels,
     rule::Rule,
@@ -91,6 +92,12 @@ impl From<&Alert> for ShownAlert {
     }
 }
 
+pub(crate) fn name_tenant(alerts: &mut [ShownAlert], tenant: &Tenant) {
+    for alert in alerts {
+        alert.link = in_tenant(&alert.link, tenant);
+    }
+}
+
 /// Of each of a tenant's rules, by name. `is_shown` is given `None` for one that cannot be read. An error says
 /// how the bucket failed.
 pub async fn statuses(
@@ -129,6 +136,10 @@ pub async fn statuses(
             .iter()
             .map(|it| status(&it.name, &RuleState::default(), false)),
     );
+    for rule in &mut all {
+        name_tenant(&mut rule.firing, tenant);
+        name_tenant(&mut rule.history, tenant);
+    }
     all.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(all)
 }

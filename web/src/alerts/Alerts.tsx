@@ -5,8 +5,8 @@ import "./alerts.css";
 import { useQuery } from "@tanstack/react-query";
 import * as api from "../api/saved";
 import { filtersOf } from "../records/filters";
-import { useEditing } from "../saved/drafts";
-import { useSaved } from "../saved/queries";
+import { POLL_MS, useEditing, useFollowed } from "../saved/drafts";
+import { Outdated } from "../saved/Outdated";
 import { exactDuration } from "../time/format";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { figure, whole } from "../ui/numbers";
@@ -15,13 +15,13 @@ import { AlertList } from "./AlertList";
 import { judgesDuration } from "./limits";
 import { RuleEditor } from "./RuleEditor";
 
-const POLL_MS = 10_000;
 const SHOWN_MAX = 300;
 const WORST_FIRST = ["failing", "firing", "pending", "new", "ok"];
 
 export function Alerts() {
   const { params } = useRoute();
-  const rules = useSaved("alerts");
+  const id = JSON.stringify(params.name ?? [params.q, params.signal, params.filters]);
+  const rules = useFollowed("alerts", id);
   const statuses = useQuery({
     queryKey: ["saved", "statuses"],
     queryFn: async ({ signal }) => new Map((await api.ruleStatuses(signal)).map((it) => [it.name, it])),
@@ -29,15 +29,16 @@ export function Alerts() {
   });
   if (!rules.data) return rules.error ? <Failure error={rules.error} /> : <Loading>Loading rules</Loading>;
   const statusOf = (name: string) => (statuses.error ? undefined : statuses.data?.get(name));
-  const unknown = statuses.error && (
+  const unknown = statuses.error ? (
     <p className="bad" role="alert">
       The states are unknown: {statuses.error.message}
     </p>
+  ) : (
+    rules.error && <Outdated error={rules.error} />
   );
 
   if (params.name || params.q) {
     const stored = rules.data.find((it) => it.name === params.name);
-    const id = JSON.stringify(params.name ?? [params.q, params.signal, params.filters]);
     return (
       <div className="scrolls saved-page">
         {unknown}

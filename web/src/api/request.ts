@@ -1,14 +1,13 @@
 // The one place that talks to the server.
 
 import { createSavedStore, createStore } from "../store";
+import { lastChosenTenant, tabTenant } from "../url/tenant";
 
 export const apiKey = createSavedStore<string>("key", "");
 /** Why the server wants a key, or another one; null while it does not. */
 export const keyRefusal = createStore<string | null>(null);
 /** Where people sign in, once a refusal has told of it. */
 export const signInPath = createStore<string | null>(null);
-/** For someone who has several. Empty means their first. */
-export const chosenTenant = createSavedStore<string>("tenant", "");
 
 /** A place in a search, in code points, with the end excluded. */
 export interface Place {
@@ -72,7 +71,8 @@ export async function request(
   const method = change?.method ?? (body ? "POST" : "GET");
   const headers = new Headers({ ...change?.headers, ...(body && { "content-type": "application/json" }) });
   if (apiKey.get()) headers.set("authorization", `Bearer ${apiKey.get()}`);
-  if (chosenTenant.get()) headers.set("stratum-tenant", chosenTenant.get());
+  const tenant = tabTenant.get() || lastChosenTenant.get();
+  if (tenant) headers.set("stratum-tenant", encodeURIComponent(tenant));
   if (onPreview) headers.set("accept", LINES);
   const silence = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;

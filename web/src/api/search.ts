@@ -13,8 +13,6 @@ export interface Scope {
   query: string;
   /** What clicks have added. The server reads each apart from the query. */
   filters?: string[];
-  /** Rows then have a parsed field `x` as `parsed.x`. */
-  qualify_parsed?: boolean;
   from?: string;
   to?: string;
   /** Lets the server widen the range to round times, which it can count far more cheaply. */
@@ -177,7 +175,9 @@ const route =
   <Extra, Reply extends SearchAnswer>(path: string) =>
   async (asked: Scope & Extra, signal: AbortSignal, onPreview?: OnPreview<Reply>): Promise<Reply> => {
     const { until, ...body }: Scope = asked;
-    const ask = (body: Scope) => requestJson<Reply>(`/api/v1/search${path}`, signal, body, onPreview);
+    // A row then has a parsed field `x` as `parsed.x`, so its own columns are always as they were stored.
+    const ask = (body: Scope) =>
+      requestJson<Reply>(`/api/v1/search${path}`, signal, { ...body, qualify_parsed: true }, onPreview);
     const answer = await orNewest(body, ask, reachesAhead(asked) ? { to: until, round: undefined } : {});
     return { ...answer, until: (answer.snapshot === body.snapshot && until) || endOfRows(answer) };
   };

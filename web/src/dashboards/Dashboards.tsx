@@ -1,7 +1,8 @@
 import "../saved/saved.css";
 import type { Item } from "../api/saved";
-import { useEditing } from "../saved/drafts";
-import { dashboardRoute, useSaved } from "../saved/queries";
+import { useEditing, useFollowed } from "../saved/drafts";
+import { Outdated } from "../saved/Outdated";
+import { dashboardRoute } from "../saved/queries";
 import { Failure, Loading, Notice } from "../ui/Notice";
 import { plural } from "../ui/numbers";
 import { Link, useRoute } from "../url/navigation";
@@ -9,9 +10,17 @@ import { Board } from "./Board";
 
 export function Dashboards() {
   const { name } = useRoute().params;
-  const { data: all, error } = useSaved("dashboards");
+  const { data: all, error } = useFollowed("dashboards", name);
   if (!all) return error ? <Failure error={error} /> : <Loading>Loading dashboards</Loading>;
-  if (name) return <Named key={name} name={name} stored={all.find((it) => it.name === name)} />;
+  return (
+    <>
+      <Outdated error={error} />
+      {name ? <Named key={name} name={name} stored={all.find((it) => it.name === name)} /> : <List all={all} />}
+    </>
+  );
+}
+
+function List({ all }: { all: Item<"dashboards">[] }) {
   if (all.length === 0)
     return (
       <Notice title="There is no dashboard yet">

@@ -7,6 +7,7 @@ import * as api from "../api/search";
 import { Lines } from "../records/Lines";
 import { rowsQuery } from "../records/steps";
 import { exploreRoute } from "../saved/queries";
+import { hasGroups } from "../table/chart";
 import { ResultChart, showMeasure } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
 import { Skipped } from "../table/Skipped";
@@ -93,7 +94,7 @@ function Omissions({ answer }: { answer: api.Page | api.StatsTable }) {
 }
 
 function Result({ table, onZoom }: { table: api.StatsTable } & Pick<Props, "onZoom">) {
-  if (table.roles?.every((role) => role === "count" || role === "measure"))
+  if (table.roles && !hasGroups(table) && table.rows.length === 1)
     return (
       <dl className="panel-figures">
         {table.columns.map((name, at) => (
@@ -106,7 +107,7 @@ function Result({ table, onZoom }: { table: api.StatsTable } & Pick<Props, "onZo
     );
   return (
     <div className="pane panel-body">
-      {table.roles ? (
+      {hasGroups(table) ? (
         <ResultChart table={table} elapsed={api.elapsed(table)} onSelect={onZoom} selectionHint="Drag to zoom." />
       ) : (
         <ResultTable table={table} order="" onSort={() => {}} />

@@ -57,12 +57,10 @@ export function Explore({ signal }: { signal: Signal }) {
   const isLive = Boolean(params.live) && !isOrdered(query);
   const filters = filtersOf(params);
   // All but the table is about the rows that go into it.
-  const scope = {
-    ...{ signal, query: rowsQuery(query), filters, ...range },
-    ...{ qualify_parsed: true, allow_partial: Boolean(params.partial) },
-  };
+  const scope = { signal, query: rowsQuery(query), filters, ...range, allow_partial: Boolean(params.partial) };
   const results = useResults({ ...scope, ...heldBy(params) }, query, isLive);
-  const { pages, searching, first, pinned, rows, counts, histogram, answers } = results;
+  const { pages, searching, first, pinned, rows, older, counts, histogram, answers } = results;
+  const late = older.filter(({ time }) => time < (pinned?.from ?? "")).length;
   const tableScope = pinned && scope.query !== query ? { ...pinned, query } : undefined;
   const table = useTable(tableScope);
   const isStoreEmpty = useStatus()?.rows === 0;
@@ -152,7 +150,7 @@ export function Explore({ signal }: { signal: Signal }) {
           onSubmit={submit}
         />
         <SavedButton search={{ signal, query, filters }} range={readRange(params.range) ?? range} />
-        <RangeTools shown={results.shown}>
+        <RangeTools shown={results.shown && { ...results.shown, from: older.at(-1)?.time ?? results.shown.from }}>
           <button aria-label="Live" aria-pressed={isLive} title="Live tail (l)" onClick={toggleLive}>
             {isLive ? <i className="pulse" /> : <Icon name="play" />}
             <span className="wide-only">Live</span>
@@ -224,6 +222,12 @@ export function Explore({ signal }: { signal: Signal }) {
             </div>
             {isLive && shown !== "rows" && (
               <p className="aside">This tab is not live: it is as of when the search began. Press r to count again.</p>
+            )}
+            {late > 0 && shown === "rows" && (
+              <p className="aside" role="note">
+                The list has {plural(late, "late row")} from before this range. A link reaches back that far, so it also
+                has any other rows of that time.
+              </p>
             )}
             <div className="pane" aria-busy={isReplacing}>
               {rows.length === 0 && !isLive && !searching && !(shown === "chart" && params.week) ? (

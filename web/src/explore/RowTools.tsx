@@ -17,8 +17,9 @@ const ORDERS: [string, string][] = [
 export const sortRows = (order: string) => editSearch((text) => writeSort(text, order), { live: undefined });
 
 /** The order of the rows, whether they wrap, and their export. */
-export function RowTools({ signal, query, results: { shown } }: { signal: Signal; query: string; results: Results }) {
+export function RowTools({ signal, query, results }: { signal: Signal; query: string; results: Results }) {
   const { params } = useRoute();
+  const { shown, older } = results;
   return (
     <>
       <Choice
@@ -35,7 +36,7 @@ export function RowTools({ signal, query, results: { shown } }: { signal: Signal
         Wrap
       </button>
       <ExportButton
-        table={shown && ((stop) => allRows(shown, stop))}
+        table={shown && ((stop) => allRows(shown, stop, older))}
         title={`Every row of this search, up to ${whole(EXPORT_ROWS_MAX)}`}
       />
     </>

@@ -6,6 +6,7 @@ import type * as api from "../api/search";
 import { nameInSteps } from "../records/filters";
 import { spellName } from "../records/query";
 import { readSort, readStats, rowsQuery, withAllGroups, writeStats, type SimpleStats } from "../records/steps";
+import { hasGroups } from "../table/chart";
 import { ExportButton } from "../table/ExportButton";
 import { ResultChart } from "../table/ResultChart";
 import { ResultTable } from "../table/ResultTable";
@@ -56,7 +57,7 @@ export function StatsView({ scope, now, elapsed, query, fields, onCompare }: Pro
   // Only the server can sort rows of which the table has just the first, and only it can give the rest.
   const isCut = Boolean(shown?.more);
   const { table = shown, ...inBrowser } = useSorted(isCut ? undefined : (joined ?? shown));
-  const isChart = !params.grid && Boolean(shown?.roles?.some((role) => role === "time" || role === "group"));
+  const isChart = !params.grid && Boolean(shown && hasGroups(shown));
   const remark =
     params.week && scope && !scope.to
       ? "Stop Live to see last week."

@@ -7,7 +7,8 @@ const PAGE_ROWS = 10_000;
 /** As far as the server pages through a sorted search. */
 export const EXPORT_ROWS_MAX = 100_000;
 
-export async function* allRows(scope: api.Scope, stop: AbortSignal): AsyncGenerator<Piece> {
+/** The rows of `scope`, and then the `older` ones. */
+export async function* allRows(scope: api.Scope, stop: AbortSignal, older: api.Row[] = []): AsyncGenerator<Piece> {
   const request = { ...scope, round: undefined, limit: PAGE_ROWS };
   const first = await api.search(request, stop);
   const { keys: columns, isRenewed } = first;
@@ -16,7 +17,7 @@ export async function* allRows(scope: api.Scope, stop: AbortSignal): AsyncGenera
   );
   for (let page = first, left = EXPORT_ROWS_MAX; ;) {
     left -= page.rows.length;
-    const rows = page.rows.map((row) => columns.map((name) => row[name]));
+    const rows = page.rows.concat(page.next === null ? older : []).map((row) => columns.map((name) => row[name]));
     yield { columns, types, rows, partial: page.partial, stale: page.stale, isRenewed, isCut: page.next !== null };
     if (page.next === null || left <= 0) return;
     const next = { snapshot: undefined, ...api.after(first, page.next), limit: Math.min(PAGE_ROWS, left) };

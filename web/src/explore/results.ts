@@ -6,7 +6,7 @@ import { useMemo } from "react";
 import { usePreview } from "../api/preview";
 import * as api from "../api/search";
 import { advance } from "../overview/counts";
-import { justAfter } from "../time/format";
+import { justAfter, longTime } from "../time/format";
 import { refreshes } from "../url/route";
 import { useTail } from "./tail";
 
@@ -85,14 +85,20 @@ export function useResults(asked: api.Scope, typed: string, isLive: boolean) {
   const answers = first
     ? [...pages.data!.pages, counted, fields.isPlaceholderData ? undefined : fields.data, tail.last]
     : [];
-  /** What the rows and the histogram are of at this moment. In Live, that moves on from `pinned`. */
+  /** What the histogram is of at this moment. In Live, that moves on from `pinned`. */
   const shown = useMemo(() => {
     if (!isLive || !pinned) return pinned;
     const { snapshot, stats } = tail.last ?? first!;
     const newest = rows.reduce((latest, { time }) => (time > latest ? time : latest), stats.now);
     const to = justAfter(newest);
-    return { ...pinned, from: (counted && counts?.from) ?? pinned.from, to, snapshot, until: to };
+    const from = (counted && counts?.from) ?? pinned.from;
+    return { ...pinned, from: from && longTime(from), to, snapshot, until: to };
   }, [pinned, counts, rows]);
+  /** The listed rows from before `shown`, newest first. In Live they arrive late, or the range moves past them. */
+  const older = useMemo(() => {
+    const from = isLive && shown?.from;
+    return from ? rows.filter(({ time }) => time < from).sort((a, b) => +(a.time < b.time) - +(a.time > b.time)) : [];
+  }, [shown]);
   return {
     pages,
     searching,
@@ -100,6 +106,7 @@ export function useResults(asked: api.Scope, typed: string, isLive: boolean) {
     pinned,
     shown,
     rows,
+    older,
     showsHistory,
     histogram,
     counts,

@@ -38,7 +38,7 @@ export function useTail(scope: Scope | undefined, stepMs: number | undefined): T
 }
 
 async function follow(
-  { signal, query, filters, qualify_parsed, from, snapshot }: Scope,
+  { signal, query, filters, from, snapshot }: Scope,
   stepMs: number,
   stop: AbortSignal,
   show: (tail: Tail) => void,
@@ -50,7 +50,7 @@ async function follow(
     try {
       const { rows, next, ...last } = await tail(
         // Only a row since `from` can show that a text which is no valid query is a pasted line.
-        { signal, query, filters, qualify_parsed, from, ...position, limit: BATCH_ROWS },
+        { signal, query, filters, from, ...position, limit: BATCH_ROWS },
         stop,
       );
       position = { cursor: next };

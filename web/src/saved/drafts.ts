@@ -3,8 +3,9 @@
 
 import * as api from "../api/saved";
 import { createStore } from "../store";
-import { useChange } from "./queries";
+import { useChange, useSaved } from "./queries";
 
+export const POLL_MS = 10_000;
 const NOUNS = { searches: "search", dashboards: "dashboard", alerts: "rule" };
 
 const drafts = createStore<Record<string, api.Item<api.Kind> | undefined>>({});
@@ -12,6 +13,10 @@ const drafts = createStore<Record<string, api.Item<api.Kind> | undefined>>({});
 addEventListener("beforeunload", (event) => {
   if (Object.values(drafts.get()).some(Boolean)) event.preventDefault();
 });
+
+/** For a view that may be left open. It follows others' changes, except while it shows the draft `id`. */
+export const useFollowed = <K extends api.Kind>(kind: K, id?: string) =>
+  useSaved(kind, drafts.use()[`${kind}/${id ?? ""}`] ? undefined : POLL_MS);
 
 export type Editing<K extends api.Kind> = ReturnType<typeof useEditing<K>>;
 

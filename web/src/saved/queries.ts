@@ -5,11 +5,12 @@ import * as api from "../api/saved";
 import { writeFilters } from "../records/filters";
 import { refreshes, type Params, type Route } from "../url/route";
 
-export function useSaved<K extends api.Kind>(kind: K) {
+export function useSaved<K extends api.Kind>(kind: K, pollMs?: number) {
   return useQuery({
     queryKey: ["saved", kind, refreshes.use()],
     queryFn: ({ signal }) => api.list(kind, signal),
     placeholderData: (last) => last,
+    refetchInterval: pollMs,
   });
 }
 

@@ -3,9 +3,12 @@
 import { useMutation } from "@tanstack/react-query";
 import { useState } from "react";
 import { AUDIT_TENANT, chooseTenant, searchForRequests, signOut, useMe } from "../api/me";
+import { keyRefusal } from "../api/request";
 import { Choice } from "../ui/Choice";
 import { Dialog } from "../ui/Dialog";
 import { Icon } from "../ui/Icon";
+import { Notice } from "../ui/Notice";
+import { tabTenant } from "../url/tenant";
 
 const titleOf = (tenant: string) => (tenant === AUDIT_TENANT ? "Audit trail" : tenant);
 
@@ -54,6 +57,19 @@ export function Account() {
         </Dialog>
       )}
     </>
+  );
+}
+
+/** Stands in for a view of a tenant that the server refuses. */
+export function RefusedTenant({ why }: { why: string }) {
+  return (
+    <Notice title={`You cannot read the tenant ${tabTenant.use()}`}>
+      <pre>{why}</pre>
+      <div className="actions">
+        <button onClick={() => keyRefusal.set(why)}>Enter a key</button>
+        <button onClick={() => chooseTenant("")}>Open your own tenant</button>
+      </div>
+    </Notice>
   );
 }
 

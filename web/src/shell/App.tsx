@@ -1,6 +1,7 @@
 import "./shell.css";
 import { Component, lazy, Suspense, useEffect, type ReactNode } from "react";
 import { Alerts } from "../alerts/Alerts";
+import { useTenantRefusal } from "../api/me";
 import { Dashboards } from "../dashboards/Dashboards";
 import { Explore } from "../explore/Explore";
 import { Services } from "../services/Services";
@@ -8,6 +9,7 @@ import { Storage } from "../storage/Storage";
 import { TraceView } from "../trace/TraceView";
 import { Loading, Notice } from "../ui/Notice";
 import { useRoute } from "../url/navigation";
+import { RefusedTenant } from "./Account";
 import { KeyDialog } from "./KeyDialog";
 import { TopBar, VIEW_NAMES } from "./TopBar";
 
@@ -16,6 +18,7 @@ const SqlView = lazy(() => import("../sql/SqlView"));
 
 export function App() {
   const { view, traceId, params } = useRoute();
+  const refusal = useTenantRefusal();
   const subject = traceId ?? params.name ?? params.q;
   useEffect(() => {
     document.title = [subject, VIEW_NAMES[view], "Stratum"].filter(Boolean).join(" · ");
@@ -24,15 +27,19 @@ export function App() {
     <>
       <TopBar />
       <main className="pane">
-        <CrashGuard key={`${view}/${traceId}`}>
-          {(view === "logs" || view === "spans") && <Explore signal={view} />}
-          {view === "services" && <Services />}
-          {view === "dashboards" && <Dashboards />}
-          {view === "alerts" && <Alerts />}
-          {view === "storage" && <Storage />}
-          {view === "trace" && <TraceView traceId={traceId} />}
-          <Suspense fallback={<Loading>Loading the editor</Loading>}>{view === "sql" && <SqlView />}</Suspense>
-        </CrashGuard>
+        {refusal ? (
+          <RefusedTenant why={refusal} />
+        ) : (
+          <CrashGuard key={`${view}/${traceId}`}>
+            {(view === "logs" || view === "spans") && <Explore signal={view} />}
+            {view === "services" && <Services />}
+            {view === "dashboards" && <Dashboards />}
+            {view === "alerts" && <Alerts />}
+            {view === "storage" && <Storage />}
+            {view === "trace" && <TraceView traceId={traceId} />}
+            <Suspense fallback={<Loading>Loading the editor</Loading>}>{view === "sql" && <SqlView />}</Suspense>
+          </CrashGuard>
+        )}
       </main>
       <KeyDialog />
     </>

@@ -12,6 +12,7 @@ import { Choice } from "../ui/Choice";
 import { Dialog } from "../ui/Dialog";
 import { bytes, plural, whole } from "../ui/numbers";
 import { refresh, refreshes } from "../url/route";
+import { tabTenant } from "../url/tenant";
 import { Refused } from "./Refused";
 
 const POLL_MS = 3_000;
@@ -132,7 +133,7 @@ interface Props {
 }
 
 function Confirmation({ trials, onClose, onBegun }: Props) {
-  const zone = timeZone.use();
+  const [zone, tenant] = [timeZone.use(), tabTenant.use()];
   const begun = useRef(new Set<Trial>());
   const begin = async () => {
     for (const trial of trials.filter((it) => !begun.current.has(it))) {
@@ -163,7 +164,8 @@ function Confirmation({ trials, onClose, onBegun }: Props) {
       <div className="confirming">
         <p>
           <span className="mono">{query}</span> from {fullTime(Date.parse(from), zone)}{" "}
-          {to ? `to ${fullTime(Date.parse(to), zone)}` : "on"}. Records that arrive after this dry run are left.
+          {to ? `to ${fullTime(Date.parse(to), zone)}` : "on"}
+          {tenant && `, in the tenant ${tenant}`}. Records that arrive after this dry run are left.
         </p>
         <ul className="saved-list" aria-label="Sample">
           {trials

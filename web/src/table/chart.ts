@@ -100,6 +100,9 @@ function statedLayout(table: Drawable): Layout {
   };
 }
 
+/** Whether a search's table has columns to name its rows by. A `fields` step can take those away. */
+export const hasGroups = ({ roles }: Drawable) => Boolean(roles?.some((role) => role === "time" || role === "group"));
+
 /** The measures that have no height, such as `min(time)`. */
 export function undrawnMeasures(table: Drawable): string[] {
   if (!table.roles) return [];

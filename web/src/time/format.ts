@@ -45,6 +45,9 @@ export const isoTime = (ms: number) => new Date(ms).toISOString().replace(".000Z
 /** The same time without the decimals that are zero. */
 export const shortTime = (time: string) => time.replace(/(\.\d*[1-9])0*Z$|\.0*Z$/, "$1Z");
 
+/** A time with decimals in the server's form, in which times compare as texts do. */
+export const longTime = (time: string) => `${time.slice(0, -1).padEnd(29, "0")}Z`;
+
 /** From the server's form, which has nine decimals. */
 export const toNanos = (time: string) =>
   BigInt(Date.parse(`${time.slice(0, 19)}Z`)) * 1_000_000n + BigInt(time.slice(20, 29));

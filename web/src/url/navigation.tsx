@@ -4,18 +4,21 @@ import type { AnchorHTMLAttributes, MouseEvent } from "react";
 import { createStore } from "../store";
 import { unpinned } from "./pin";
 import { href, parseRoute, refresh, type Params, type Route } from "./route";
+import { tabTenant } from "./tenant";
 import { arriveAt, sending, setUnsent } from "./unsent";
 
 /** Browsers refuse more than about 100 history updates in 30 s, which holding a key down would reach. */
 const AMEND_GAP_MS = 350;
 
 const current = createStore(parseRoute(location.href));
+tabTenant.set(new URLSearchParams(location.search).get("tenant") ?? "");
 let amendTimer: number | undefined;
 
 addEventListener("popstate", () => {
   const route = parseRoute(location.href);
   if (route.view === current.get().view) setUnsent(route.view, undefined);
   current.set(route);
+  writeAddress();
 });
 
 export const useRoute = current.use;
@@ -69,6 +72,12 @@ export function changed(changes: Params): Route {
   return { ...route, params: isSameText ? params : { ...params, sort: undefined } };
 }
 
+/** Puts in the address the tenant that the server has taken this tab for. */
+export function nameTenant(tenant: string) {
+  tabTenant.set(tenant);
+  writeAddress();
+}
+
 function writeAddress() {
   const address = href(current.get());
   if (address !== location.pathname + location.search) history.replaceState(null, "", address);
@@ -81,5 +90,5 @@ export function Link({ to, ...rest }: { to: Route } & AnchorHTMLAttributes<HTMLA
     event.preventDefault();
     navigate(to);
   };
-  return <a {...rest} href={href(to)} onClick={follow} />;
+  return <a {...rest} href={href(to, tabTenant.use())} onClick={follow} />;
 }

@@ -1,6 +1,7 @@
 // The address is the web UI's state: the path names the view, and the query string holds the rest.
 
 import { createStore } from "../store";
+import { tabTenant } from "./tenant";
 
 /** `crates/ui` serves the web UI at each of these paths. */
 export const VIEWS = ["logs", "spans", "services", "trace", "sql", "dashboards", "alerts", "storage"] as const;
@@ -18,6 +19,7 @@ export interface Route {
 export function parseRoute(address: string): Route {
   const url = new URL(address, "http://stratum");
   const [, view, traceId] = url.pathname.split("/");
+  url.searchParams.delete("tenant");
   return {
     view: VIEWS.find((known) => known === view) ?? "logs",
     traceId,
@@ -25,8 +27,8 @@ export function parseRoute(address: string): Route {
   };
 }
 
-export function href({ view, traceId, params }: Route): string {
-  const pairs = Object.entries(params).filter((pair): pair is [string, string] => Boolean(pair[1]));
+export function href({ view, traceId, params }: Route, tenant = tabTenant.get()): string {
+  const pairs = Object.entries({ ...params, tenant }).filter((pair): pair is [string, string] => Boolean(pair[1]));
   // Colons are legal here, and searches and times are full of them.
   const query = new URLSearchParams(pairs).toString().replaceAll("%3A", ":");
   return `/${view}${traceId ? `/${traceId}` : ""}${query && `?${query}`}`;
