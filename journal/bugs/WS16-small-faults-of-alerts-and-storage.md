@@ -14,3 +14,8 @@ Found by independent testing.
 | A failing webhook is not shown | **Open**, as `web/e2e/receivers.test.ts` shows. Only the node that evaluates a rule knows of it, and `/api/v1/alerts` has no field for it. An alert's stored receipts could give one |
 
 The assertions of the fixed ones pass, but were not seen to fail before the fix.
+
+## Judging every window of a preview
+It was measured, by asking for a day in 24 previews of an hour, with a window of 5 minutes every 30 s. On a folder with only 60,000 logs that took 0.5 to 0.9 s, against 0.05 to 0.07 s for the samples of a whole week. A week has 20,160 such windows, which is 168 times the searches, and reads each row ten times. It was not built, since on a busy store a preview that now answers would probably time out. Nor can the web UI join short previews: each would forget the groups that are silent or wait for `for`.
+
+Left to try: one search by `time(every)`, whose partial aggregates are merged into each window.
