@@ -382,6 +382,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | open |
 | [WE8](WE8-errors-blame-the-wrong-thing.md) | Errors name the wrong cause | fixed |
 | [WE9](WE9-small-faults-of-explore.md) | Small faults of charts, exports and the range picker | fixed |
+| [N](N-a-browser-test-refuses-whole-seconds.md) | A test of the heat map fails when a span takes whole seconds | fixed |
 | [WP1](../id-window.md) | New logs are dropped that release 0.1 kept | same as KN3 |
 | [WP2](../retry-floods.md) | A retry is acknowledged against a damaged file | same as KN4 |
 | [WP3](../ledger.md) | Cut retries double repeated logs | same as KN25 |

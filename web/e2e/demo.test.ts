@@ -106,7 +106,7 @@ test("a slow region of the heat map names its cause, and lists its spans", async
   await page.mouse.up();
   await expect.poll(() => firstSuspect(page).innerText()).toMatch(/^1\s+ledger-db\s+Slow operation/);
   await page.getByRole("button", { name: "List them" }).click();
-  await expect.poll(() => results(page).first().innerText()).toMatch(/checkout.*\b\d\.\d+ s$/s);
+  await expect.poll(() => results(page).first().innerText()).toMatch(/checkout.*\s[1-9](\.\d+)? s$/s);
 });
 
 test.each(["logs", "spans"])("each figure of the %s leads to as many rows as it counts", async (signal) => {
