@@ -1,7 +1,7 @@
 # CV8: The follower loses files that only it held, or that were moved out of its patterns
 
 - **State:** partly fixed
-- **Test:** `cli::follow::restarts::a_file_that_is_deleted_in_an_outage_outlives_the_follower`
+- **Test:** `cli::follow::restarts::a_file_that_is_deleted_in_an_outage_outlives_the_follower`, `known_issue_a_generation_outside_the_patterns_that_it_never_opened_is_missed`
 
 Found by reading the manual's caveats. A file that was deleted during an outage lived only in the follower's descriptor, and went with the process. A file that was renamed to `app.1.log` or into an `olddir` while the follower was down was not read to its end.
 
@@ -18,3 +18,5 @@ At its start it also looks for each unfinished file's inode in that file's folde
 - Refused lines are passed over, and the follower has no metrics to count them.
 
 Both tests fail with the command of 040acfe7, and pass now.
+
+**No fix exists for the first two.** A deleted file leaves nothing. An `app.1.log` that no follower opened has the same name, inode and times whether rotation made it or a program that the patterns leave out.

@@ -1,7 +1,7 @@
 # TF4: The follower of 0.2 skips rotated files if a new one made its state
 
-- **State:** open
-- **Test:** none
+- **State:** fixed
+- **Test:** `ingest::file_identity::state::tests::every_destination_gets_a_marker_of_the_first_start`
 - **Caused by a fix:** FW2
 
 ## How it showed
@@ -10,5 +10,8 @@ Independent testing found it. A new follower created `--state-dir` and stopped. 
 ## Cause
 The marker of the first start no longer names its destination, so 0.2 finds none and takes its start for the first.
 
-## What is left to try
-Write the old marker too. That is code for an old program alone, so it was not added.
+## Fix
+Each start makes both markers, and gives them the earlier time. That replaces the special case for 0.2's marker, which had a fault of its own: it never made the shared one, so a new key after an upgrade still forgot the first start.
+
+## Checks
+The test was written with the fix, and was not run without it.

@@ -29,6 +29,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const OLD_LINES_ADVICE: &str =
     ". Old logs need a new store: stratum serve --store ./archive --retention 10y";
 
+#[derive(Clone)]
 pub struct Export {
     compressed: Bytes,
     /// `None` for a file. Under different keys, lines with one uid would all be kept.

@@ -175,12 +175,12 @@ impl Candidate {
     fn was_beside(&self, known: &KnownFile) -> bool {
         self.has_new_inode
             && names::has_inner_counter(&self.seen.name)
-            && (self.seen.born.zip(known.timed_at)).is_some_and(|(born, timed_at)| born < timed_at)
+            && known.timed_at.is_some_and(|it| self.seen.born_by() < it)
     }
 
     /// `copytruncate`'s copy lacks what was written before the truncation, so it may be the shorter.
     fn was_seen_to_succeed(&self, known: &KnownFile) -> bool {
-        let made = self.seen.born.unwrap_or(self.seen.changed);
+        let made = self.seen.born_by();
         let old_name = known.seen.name.trim_end_matches(".tmp");
         known.left_at.is_some_and(|it| made <= it + PACKING)
             && (known.is_emptied || self.source.is_packed() || self.seen.name.starts_with(old_name))

@@ -90,6 +90,11 @@ impl FileObservation {
         }
     }
 
+    /// Its birth, or a later time if the file system keeps none.
+    pub fn born_by(&self) -> Nanos {
+        self.born.unwrap_or(self.changed)
+    }
+
     pub fn move_to(&mut self, path: &Path) {
         (self.folder, self.name) = (folder_of(path), name_of(path));
     }

@@ -21,7 +21,7 @@ use stratum_model::{DAY, Nanos};
 use super::{
     import,
     known_file::{FileId, KnownFile},
-    observation::{now, written_at},
+    observation::{nanos, now},
     owner::Owner,
     uid::hash_of,
 };
@@ -171,18 +171,22 @@ impl Transaction<'_> {
     }
 
     /// When a follower first ran with these `patterns`, wherever it sent.
+    ///
+    /// That is the time of an empty file, which is of the same clock as the logs' are. There is one
+    /// for any destination and one for each, and a missing one gets the time of the other.
     pub fn first_start(&self, destination: &str, patterns: &str) -> io::Result<Nanos> {
-        let [path, of_destination] = ["", destination].map(|destination| {
+        let markers = ["", destination].map(|destination| {
             let name = hash_of([destination, patterns]).to_hex();
             self.state.folder.join(format!("started-{}", &name[..32]))
         });
-        // Release 0.2 had a marker for each destination.
-        if !path.try_exists()? && of_destination.try_exists()? {
-            return Ok(written_at(&of_destination.metadata()?));
+        let open = |path| File::options().create(true).append(true).open(path);
+        let (shared, own) = (open(&markers[0])?, open(&markers[1])?);
+        let first = (shared.metadata()?.modified()?).min(own.metadata()?.modified()?);
+        for marker in [shared, own] {
+            // Only its owner may, and this start has the time anyway.
+            marker.set_modified(first).ok();
         }
-        // An empty file, whose time is of the same clock as the logs' are.
-        let marker = File::options().create(true).append(true).open(path)?;
-        Ok(written_at(&marker.metadata()?))
+        Ok(nanos(first))
     }
 
     /// Appends the changes. Unless they are to be `durable`, a power cut may undo them.
@@ -210,5 +214,33 @@ impl Drop for Transaction<'_> {
         if !self.changed.is_empty() {
             self.state.journal = None;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use super::*;
+
+    /// Release 0.2 reads and writes only the marker of its destination.
+    #[test]
+    fn every_destination_gets_a_marker_of_the_first_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let (service, host) = (None, None);
+        let mut state = LoadState::new(folder.path(), &Owner { service, host });
+        let [old, new] = ["old", "new"].map(|it| {
+            let name = hash_of([it, "*.log"]).to_hex();
+            state.folder().join(format!("started-{}", &name[..32]))
+        });
+        let (state, first) = (state.begin().unwrap(), UNIX_EPOCH + Duration::from_secs(7));
+        File::create(old).unwrap().set_modified(first).unwrap();
+        for destination in ["old", "new"] {
+            assert_eq!(
+                state.first_start(destination, "*.log").unwrap(),
+                nanos(first)
+            );
+        }
+        assert_eq!(new.metadata().unwrap().modified().unwrap(), first);
     }
 }

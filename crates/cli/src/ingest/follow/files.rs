@@ -240,6 +240,10 @@ impl Files {
         while let Some(at) = self.tails.iter().position(Tail::is_done) {
             let mut tail = self.tails.remove(at).expect("it was just found");
             self.spool.discard(&tail.known);
+            if tail.has_forbidden_lines() && !tail.is_succeeded {
+                let path = tail.source.path.display();
+                say!("{path} has gone, with lines of a service that the key may not write");
+            }
             if tail.has_lost_lines() {
                 if !self
                     .tails

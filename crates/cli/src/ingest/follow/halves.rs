@@ -1,5 +1,7 @@
 //! Divides a request that cannot pass as it is. Each line has its uid, so any division stores the same.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 use opentelemetry_proto::tonic::{
     collector::logs::v1::ExportLogsServiceRequest as Request,
@@ -19,7 +21,12 @@ pub fn by_service(request: Request) -> Option<[Request; 2]> {
 
 /// The earlier lines and the later. `None` if there is only one.
 pub fn by_line(request: Request) -> Option<[Request; 2]> {
-    let mut wanted = Some(lines_in(&request) / 2).filter(|it| *it > 0)?;
+    let middle = Some(lines_in(&request) / 2).filter(|it| *it > 0)?;
+    Some(split_at(request, middle))
+}
+
+/// The first `wanted` lines, and the rest.
+pub fn split_at(request: Request, mut wanted: usize) -> [Request; 2] {
     let mut halves = [Request::default(), Request::default()];
     for group in request.resource_logs {
         for mut earlier in group.scope_logs.into_iter().map(|it| it.log_records) {
@@ -38,7 +45,7 @@ pub fn by_line(request: Request) -> Option<[Request; 2]> {
             }
         }
     }
-    Some(halves)
+    halves
 }
 
 pub fn lines_in(request: &Request) -> usize {
@@ -46,7 +53,18 @@ pub fn lines_in(request: &Request) -> usize {
     scopes.map(|it| it.log_records.len()).sum()
 }
 
-fn service_of(group: &ResourceLogs) -> &str {
+/// The numbers of the lines whose service `is_wanted`.
+pub fn lines_of(request: &Request, is_wanted: impl Fn(&str) -> bool) -> Vec<Range<u64>> {
+    let mut end = 0;
+    let runs = request.resource_logs.iter().filter_map(|group| {
+        let (start, scopes) = (end, group.scope_logs.iter());
+        end += scopes.map(|it| it.log_records.len() as u64).sum::<u64>();
+        is_wanted(service_of(group)).then_some(start..end)
+    });
+    runs.collect()
+}
+
+pub fn service_of(group: &ResourceLogs) -> &str {
     let mut attributes = group.resource.iter().flat_map(|it| &it.attributes);
     let service = attributes.find(|it| it.key == "service.name");
     match service.and_then(|it| it.value.as_ref()?.value.as_ref()) {

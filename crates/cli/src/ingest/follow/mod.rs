@@ -17,6 +17,7 @@
 //! uids that they had. journal/following.md has the reasons.
 
 mod files;
+mod forbidden;
 mod halves;
 mod listing;
 mod log_name;
@@ -43,7 +44,7 @@ use tokio::{
 use self::{
     files::Files,
     listing::Patterns,
-    outbox::{Outage, Outbox, Positions},
+    outbox::{Outage, Outbox, Share},
     reader::Batch,
     tail::Tail,
 };
@@ -144,6 +145,10 @@ impl Follower {
             let next_poll = Instant::now() + POLL_INTERVAL;
             self.outbox.collect();
             self.files.poll();
+            let tails = &mut self.files.tails;
+            if (self.outbox).may_resend_forbidden(tails.iter().any(Tail::has_forbidden_lines)) {
+                tails.iter_mut().for_each(Tail::rewind);
+            }
             if self.shared.age_max.get().is_none() || self.outbox.is_stalled() {
                 self.files.spool_some();
             }
@@ -205,7 +210,7 @@ impl Follower {
             encoder.file_name.clone_from(&tail.known.log_name);
             encoder
         };
-        let (mut batch, mut positions) = (Batch::default(), Positions::new());
+        let (mut batch, mut shares) = (Batch::default(), Vec::new());
         for _ in 0..tails.len() {
             if batch.is_full() {
                 break;
@@ -214,13 +219,18 @@ impl Follower {
             tails.rotate_left(1);
             let tail = tails.back_mut().expect("there are some");
             if tail.is_due(is_stopping) {
+                let first = batch.records;
                 if let Err(error) = tail.read(&mut batch, is_stopping, encoder) {
                     complaints.tell(&tail.source.path, &error);
                 }
-                positions.push((tail.acknowledged.clone(), tail.position));
+                shares.push(Share {
+                    answered: tail.answered.clone(),
+                    position: tail.position,
+                    records: first..batch.records,
+                });
             }
         }
-        self.outbox.send(batch, positions);
+        self.outbox.send(batch, shares);
         true
     }
 }

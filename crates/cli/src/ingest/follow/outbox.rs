@@ -1,20 +1,26 @@
 //! The requests on their way. Each is tried until the node takes it, and they count in their order.
 //!
 //! All files wait behind a request that fails, so one that fails for its size or for a service is divided.
-//! Only lines of a service that the node forbids are given up.
+//! Only lines of a service that the node forbids are passed over, and those are not forgotten (`forbidden`).
 
 use std::{
     cell::Cell,
     collections::VecDeque,
+    ops::Range,
     rc::Rc,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
+use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest as Request;
 use prost::Message;
-use tokio::{runtime::Handle, time::Instant};
+use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 
-use super::{halves, reader::Batch};
+use super::{
+    forbidden::{Forbidden, Sample},
+    halves,
+    reader::Batch,
+};
 use crate::{
     client::{Client, RETRY_PAUSE},
     failure::{Failure, Result},
@@ -29,8 +35,36 @@ const WINDOW_BYTES_MIN: usize = 1 << 20;
 /// Only these words tell the 403 for a service from that for a key.
 const FORBIDDEN_SERVICE: &str = "may not write for the service";
 
-/// For each file with lines in a request: its acknowledged position, and what that becomes.
-pub type Positions = Vec<(Rc<Cell<u64>>, u64)>;
+/// What the node has said of one file's lines.
+#[derive(Clone, Copy)]
+pub struct Answered {
+    pub lines: u64,
+    /// Some lines after this position were forbidden.
+    pub forbidden_from: Option<u64>,
+}
+
+impl Answered {
+    pub fn up_to(lines: u64) -> Self {
+        Self {
+            lines,
+            forbidden_from: None,
+        }
+    }
+
+    /// No line before this position need be sent again.
+    pub fn acknowledged(self) -> u64 {
+        self.forbidden_from.unwrap_or(self.lines)
+    }
+}
+
+/// One file's part of a request.
+pub struct Share {
+    pub answered: Rc<Cell<Answered>>,
+    /// The file's position after it.
+    pub position: u64,
+    /// Their numbers in the request.
+    pub records: Range<u64>,
+}
 
 pub struct Outbox {
     client: Client,
@@ -39,12 +73,21 @@ pub struct Outbox {
     in_flight: VecDeque<InFlight>,
     /// When the latest requests were answered, and their bytes.
     answered: VecDeque<(Instant, usize)>,
+    forbidden: Forbidden,
     pub stored: u64,
 }
 
+#[derive(Default)]
+struct Answer {
+    totals: Totals,
+    samples: Vec<Sample>,
+    /// The numbers of the records that have those services.
+    forbidden: Vec<Range<u64>>,
+}
+
 struct InFlight {
-    answer: Arc<OnceLock<Totals>>,
-    positions: Positions,
+    answer: oneshot::Receiver<Answer>,
+    shares: Vec<Share>,
     bytes: usize,
     sent_at: Instant,
 }
@@ -94,13 +137,15 @@ impl Outbox {
             outage,
             in_flight: VecDeque::new(),
             answered: VecDeque::new(),
+            forbidden: Forbidden::new(),
             stored: 0,
         }
     }
 
     pub fn has_room(&self) -> bool {
         let window = WINDOW_BYTES_MIN.max(self.answered.iter().map(|it| it.1).sum());
-        self.in_flight.len() < REQUESTS_IN_FLIGHT_MAX
+        !self.forbidden.is_any_allowed()
+            && self.in_flight.len() < REQUESTS_IN_FLIGHT_MAX
             && self.in_flight.iter().map(|it| it.bytes).sum::<usize>() < window
     }
 
@@ -113,41 +158,58 @@ impl Outbox {
         self.in_flight.is_empty()
     }
 
-    pub fn send(&mut self, batch: Batch, positions: Positions) {
-        let answer = Arc::new(OnceLock::new());
+    /// Whether forbidden lines are to be read again now. No request is on its way then.
+    /// `is_any_waiting` says whether an open file has such lines.
+    pub fn may_resend_forbidden(&mut self, is_any_waiting: bool) -> bool {
+        let may = self.forbidden.is_any_allowed() && self.is_empty();
+        if may || !is_any_waiting {
+            self.forbidden = Forbidden::new();
+        }
+        self.forbidden.probe(&self.client, &self.runtime);
+        may
+    }
+
+    pub fn send(&mut self, batch: Batch, shares: Vec<Share>) {
+        let (sender, answer) = oneshot::channel();
         self.in_flight.push_back(InFlight {
-            answer: answer.clone(),
-            positions,
+            answer,
+            shares,
             bytes: batch.request.len(),
             sent_at: Instant::now(),
         });
         if batch.records == 0 {
-            answer.get_or_init(Totals::default);
+            sender.send(Answer::default()).ok();
             return;
         }
         let export = Export::new(&batch.request, batch.records, false);
         let (client, outage) = (self.client.clone(), self.outage.clone());
         self.runtime.spawn(async move {
-            answer.set(deliver(export, &client, &outage).await).ok();
+            sender.send(deliver(export, &client, &outage).await).ok();
         });
     }
 
     /// Moves the positions of the oldest requests, as far as those are answered.
     pub fn collect(&mut self) {
-        while let Some(InFlight {
-            answer,
-            positions,
-            bytes,
-            ..
-        }) = self.in_flight.front()
-            && let Some(totals) = answer.get()
+        while let Some(request) = self.in_flight.front_mut()
+            && let Ok(answer) = request.answer.try_recv()
         {
-            (positions.iter()).for_each(|(acknowledged, lines)| acknowledged.set(*lines));
-            self.stored += totals.stored;
-            if let Some(refusal) = totals.refusal() {
+            for share in &request.shares {
+                let before = share.answered.get();
+                let has_forbidden =
+                    (answer.forbidden.iter()).any(|it| share.records.contains(&it.start));
+                share.answered.set(Answered {
+                    lines: share.position,
+                    forbidden_from: before
+                        .forbidden_from
+                        .or(has_forbidden.then_some(before.lines)),
+                });
+            }
+            self.stored += answer.totals.stored;
+            if let Some(refusal) = answer.totals.refusal() {
                 say!("{refusal}");
             }
-            self.answered.push_back((Instant::now(), *bytes));
+            (answer.samples.into_iter()).for_each(|it| self.forbidden.add(it));
+            self.answered.push_back((Instant::now(), request.bytes));
             self.in_flight.pop_front();
         }
         self.answered
@@ -155,21 +217,36 @@ impl Outbox {
     }
 }
 
+fn export_of(request: &Request) -> Export {
+    Export::new(
+        &request.encode_to_vec(),
+        halves::lines_in(request) as u64,
+        false,
+    )
+}
+
 /// It never fails: to give up would drop the files that only this process still has open.
-async fn deliver(export: Export, client: &Client, outage: &Outage) -> Totals {
-    let (mut totals, mut parts) = (Totals::default(), vec![export]);
+async fn deliver(export: Export, client: &Client, outage: &Outage) -> Answer {
+    let (mut answer, mut parts) = (Answer::default(), vec![export.clone()]);
     while let Some(part) = parts.pop() {
         let began = Instant::now();
         let halves = match part.send(client).await {
-            Ok(answer) => {
+            Ok(totals) => {
                 outage.report(None);
-                totals.add(answer);
+                answer.totals.add(totals);
                 continue;
             }
             Err(Failure::Denied(why)) if why.contains(FORBIDDEN_SERVICE) => {
                 let halves = halves::by_service(part.request());
                 if halves.is_none() {
-                    totals.add(part.refused(why));
+                    answer.totals.add(part.refused(why));
+                    let [first, _] = halves::split_at(part.request(), 1);
+                    answer
+                        .samples
+                        .extend(first.resource_logs.first().map(|it| Sample {
+                            service: halves::service_of(it).to_owned(),
+                            line: export_of(&first),
+                        }));
                     continue;
                 }
                 halves
@@ -188,16 +265,15 @@ async fn deliver(export: Export, client: &Client, outage: &Outage) -> Totals {
             }
         };
         match halves {
-            Some(halves) => parts.extend(
-                halves
-                    .iter()
-                    .rev()
-                    .map(|it| Export::new(&it.encode_to_vec(), halves::lines_in(it) as u64, false)),
-            ),
+            Some(halves) => parts.extend(halves.iter().rev().map(export_of)),
             None => parts.push(part),
         }
     }
-    totals
+    if !answer.samples.is_empty() {
+        let is_forbidden = |service: &str| answer.samples.iter().any(|it| it.service == service);
+        answer.forbidden = halves::lines_of(&export.request(), is_forbidden);
+    }
+    answer
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ use std::{
 
 use super::{
     listing::Listed,
+    outbox::Answered,
     progress::Progress,
     reader::{Batch, Reader},
 };
@@ -45,9 +46,9 @@ pub struct Tail {
     pub container: Option<Container>,
     reader: Option<Reader>,
     replayed_lines: u64,
-    /// So many lines are in requests, and so many are acknowledged.
+    /// So many lines are in requests.
     pub position: u64,
-    pub acknowledged: Rc<Cell<u64>>,
+    pub answered: Rc<Cell<Answered>>,
     /// `None` if anything else has changed since it was saved.
     saved_position: Option<u64>,
     /// All of `source` that can be read is in requests.
@@ -74,7 +75,7 @@ impl Tail {
             reader: None,
             replayed_lines: REPLAYED_LINES_MIN,
             position: acknowledged,
-            acknowledged: Rc::new(Cell::new(acknowledged)),
+            answered: Rc::new(Cell::new(Answered::up_to(acknowledged))),
             saved_position: None,
             active_at: Instant::now(),
             new_time_since: None,
@@ -93,9 +94,25 @@ impl Tail {
         }
     }
 
+    fn acknowledged(&self) -> u64 {
+        self.answered.get().acknowledged()
+    }
+
+    pub fn has_forbidden_lines(&self) -> bool {
+        self.answered.get().forbidden_from.is_some()
+    }
+
+    /// Goes back to before its forbidden lines. None of its lines may be on their way.
+    pub fn rewind(&mut self) {
+        if self.has_forbidden_lines() && !self.known.is_emptied {
+            (self.position, self.reader, self.is_finished) = (self.acknowledged(), None, false);
+            self.answered.set(Answered::up_to(self.position));
+        }
+    }
+
     /// Whether it has lines that only this process can still send.
     pub fn is_last_copy(&self) -> bool {
-        let is_behind = self.known.unsent_lines(self.acknowledged.get()) > 0;
+        let is_behind = self.known.unsent_lines(self.acknowledged()) > 0;
         self.is_deleted && !self.is_succeeded && !self.known.is_emptied && is_behind
     }
 
@@ -263,7 +280,7 @@ impl Tail {
         outcome
     }
 
-    /// Whether it has gone, and all of it is acknowledged. It need not be saved, which may take the
+    /// Whether it has gone, and all of it is answered. It need not be saved, which may take the
     /// room that only closing it frees.
     pub fn is_done(&self) -> bool {
         let has_gone = self.given.is_none() || self.known.is_emptied;
@@ -271,7 +288,7 @@ impl Tail {
         has_gone
             && is_read
             && self.active_at.elapsed() >= LINGER
-            && self.acknowledged.get() == self.position
+            && self.answered.get().lines == self.position
     }
 
     /// Whether it was emptied with lines that it had not read, and no copy of it was found.
@@ -280,25 +297,25 @@ impl Tail {
     }
 
     pub fn needs_saving(&self) -> bool {
-        !self.is_succeeded && self.saved_position != Some(self.acknowledged.get())
+        !self.is_succeeded && self.saved_position != Some(self.acknowledged())
     }
 
     /// What is to be saved of it. [`Self::note_saved`] must follow the commit.
     pub fn progress(&self) -> Progress {
         Progress {
             known: self.known.clone(),
-            acknowledged: self.acknowledged.get(),
+            acknowledged: self.acknowledged(),
         }
     }
 
     #[cfg(test)]
     pub fn pretend_sent_and_idle(&mut self) {
         (self.position, self.is_finished) = (self.known.text.whole.lines, true);
-        self.acknowledged.set(self.position);
+        self.answered.set(Answered::up_to(self.position));
         self.active_at -= LINGER;
     }
 
     pub fn note_saved(&mut self) {
-        self.saved_position = Some(self.acknowledged.get());
+        self.saved_position = Some(self.acknowledged());
     }
 }

@@ -1,9 +1,14 @@
 //! Random histories of programs that log, are rotated, and are loaded again and again. No generation
 //! is deleted before it was loaded. `STRATUM_TEST_HISTORIES` says how many there are.
 
+use std::sync::Mutex;
+
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::*;
+
+/// Of the first 120 histories, so many may double a line that is in doubt.
+const DOUBLING_MAX: usize = 56;
 
 const KINDS: [&str; 8] = [
     "unique",
@@ -176,7 +181,7 @@ impl History {
 }
 
 /// Says what is wrong with the stored lines, if anything is.
-fn judge(&seed: &u64) -> Option<String> {
+fn judge(&seed: &u64, doubling: &Mutex<Vec<u64>>) -> Option<String> {
     let mut dice = SmallRng::seed_from_u64(seed);
     let [kind, scheme, way] =
         [&KINDS[..], &SCHEMES, &WAYS].map(|it| *it.choose(&mut dice).unwrap());
@@ -225,6 +230,9 @@ fn judge(&seed: &u64) -> Option<String> {
         Some(1..) => false,
         _ => has_copies || !keeps_inodes,
     };
+    if doubled.clone().next().is_some() {
+        doubling.lock().unwrap().push(seed);
+    }
     let (lost, doubled) = (
         lost.count(),
         doubled.filter(|it| !is_in_doubt(it.0)).count(),
@@ -240,5 +248,13 @@ fn judge(&seed: &u64) -> Option<String> {
 #[test]
 fn no_history_loses_a_line_or_doubles_one_that_could_not_recur() {
     let count = std::env::var("STRATUM_TEST_HISTORIES").map_or(120, |it| it.parse().unwrap());
-    assert_all(&Vec::from_iter(0..count), judge);
+    let doubling = Mutex::default();
+    assert_all(&Vec::from_iter(0..count), |seed| judge(seed, &doubling));
+    let doubling = doubling.into_inner().unwrap().into_iter();
+    let doubling = doubling.filter(|it| *it < 120).sorted().collect_vec();
+    assert!(
+        doubling.len() <= DOUBLING_MAX,
+        "{} double: {doubling:?}",
+        doubling.len()
+    );
 }

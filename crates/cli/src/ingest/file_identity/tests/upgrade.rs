@@ -23,6 +23,19 @@ impl Disk {
         json!({ "file": file, "label": label, "until": null, "is_taken": false })
     }
 
+    fn records_of(&self, name: &str) -> u64 {
+        let Some(Verdict::Identified(file)) = self.identify(&[name], Duration::ZERO).pop() else {
+            panic!("the file is known");
+        };
+        let uids = Uids::new(&file.known.label, &self.owner());
+        let calendar = parsing::Options::default().calendar(None);
+        let mut encoder = Encoder::new("shop".into(), None, calendar, Duration::MAX, Some(uids));
+        for piece in file.source.pieces().unwrap() {
+            encoder.push_from(&piece.unwrap(), 0);
+        }
+        encoder.take_request(Sequel::End).records()
+    }
+
     fn write_shard(&self, notes: &[Value], claims: Value) {
         let folder = uid::hash_of(["", ""]).to_hex();
         let shard = json!({ "notes": notes, "claims": claims, "paths": {} });
@@ -86,17 +99,17 @@ fn only_the_cut_lines_that_come_after_the_upgrade_are_joined() {
     disk.append("0.log", cut);
     disk.write_shard(&[disk.note_of("0.log", cut, "mark")], json!({}));
     for expected in [2, 3] {
-        let Some(Verdict::Identified(file)) = disk.identify(&["0.log"], Duration::ZERO).pop()
-        else {
-            panic!("the file is known");
-        };
-        let uids = Uids::new(&file.known.label, &disk.owner());
-        let calendar = parsing::Options::default().calendar(None);
-        let mut encoder = Encoder::new("shop".into(), None, calendar, Duration::MAX, Some(uids));
-        for piece in file.source.pieces().unwrap() {
-            encoder.push_from(&piece.unwrap(), 0);
-        }
-        assert_eq!(encoder.take_request(Sequel::End).records(), expected);
+        assert_eq!(disk.records_of("0.log"), expected);
         disk.append("0.log", cut);
     }
+}
+
+/// Release 0.1 stored this line as one log.
+#[test]
+#[should_panic(expected = "its objects are stored again")]
+fn known_issue_an_array_that_was_stored_as_text_is_stored_again() {
+    let (disk, array) = (Disk::new(), "[{\"msg\":\"a\"},{\"msg\":\"b\"}]\n");
+    disk.append("0.log", array);
+    disk.write_shard(&[disk.note_of("0.log", array, "mark")], json!({}));
+    assert_eq!(disk.records_of("0.log"), 1, "its objects are stored again");
 }

@@ -1,5 +1,4 @@
 use axum::{Router, body::Bytes, http::StatusCode, routing::post};
-use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest as Request;
 use stratum_logparse::Sequel;
 
 use super::*;
@@ -17,7 +16,7 @@ fn fill(outbox: &mut Outbox) -> usize {
                 request,
                 records: 0,
             },
-            Positions::new(),
+            Vec::new(),
         );
     }
     let requests = outbox.in_flight.len();
@@ -65,7 +64,9 @@ async fn a_request_that_a_proxy_finds_too_large_arrives_in_parts_and_in_order() 
     (0..5).for_each(|it| encoder.push_from(format!("{it}\n").as_bytes(), 0));
     let export = Export::new(&encoder.take_request(Sequel::End).encode(), 5, false);
     let sent = logs_of(export.request());
-    let totals = deliver(export, &connection.open().unwrap(), &Outage::default()).await;
+    let totals = deliver(export, &connection.open().unwrap(), &Outage::default())
+        .await
+        .totals;
     assert_eq!(
         (totals.stored, Vec::from_iter(taken.try_iter().flatten())),
         (5, sent)

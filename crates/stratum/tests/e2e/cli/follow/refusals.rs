@@ -29,3 +29,45 @@ async fn a_line_of_a_forbidden_service_is_reported_and_holds_up_no_other() {
         "{said}"
     );
 }
+
+#[tokio::test]
+async fn forbidden_lines_are_stored_once_the_key_is_widened_with_a_restart_or_without() {
+    let keys = KeyFile::new();
+    let writer = keys.add_with("shop", "write", &["--services", "cart,spare-1,spare-2"]);
+    let reader = keys.add("shop", "read");
+    let shell = Shell {
+        bed: crate::bed::Bed::start([keys.node("all")]).await,
+        folder: tempfile::TempDir::new().unwrap(),
+    };
+    let allow = |spare, service| {
+        let draft = keys.path().with_extension("new");
+        let text = fs::read_to_string(keys.path()).unwrap();
+        fs::write(&draft, text.replace(spare, service)).unwrap();
+        fs::rename(draft, keys.path()).unwrap();
+    };
+    let stored = async || {
+        shell
+            .run(&["search", "--key", &reader])
+            .await
+            .out
+            .lines()
+            .count()
+    };
+    let follow = || shell.follow(&["*.log", "--key", &writer], "said");
+    let [pay, bank] = ["pay", "bank"].map(|it| format!(r#"{{"msg":"up","service":"{it}"}}"#));
+
+    let follower = follow();
+    for lines in [2, 4] {
+        shell.append("cart.log", format!("a\n{pay}\n{bank}\nb\n"));
+        eventually("the others are stored", stored, |it| *it == lines).await;
+    }
+    allow("spare-1", "pay");
+    eventually("those of pay are stored", stored, |it| *it == 6).await;
+    terminate(follower).await;
+
+    allow("spare-2", "bank");
+    let follower = follow();
+    eventually("those of bank are stored", stored, |it| *it == 8).await;
+    terminate(follower).await;
+    assert_eq!(stored().await, 8);
+}

@@ -252,3 +252,26 @@ async fn a_file_that_was_moved_out_of_the_patterns_while_it_was_down_is_read_to_
     rig.start();
     rig.expect(&["1", "1", "2", "2"]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "a generation is missing")]
+async fn known_issue_a_generation_outside_the_patterns_that_it_never_opened_is_missed() {
+    let mut rig = Rig::of(&["app.log"]).await;
+    rig.append("app.log", "1\n");
+    rig.start();
+    rig.expect(&["1"]).await;
+    rig.terminate().await;
+    for (rotated, line) in [("app.2.log", "2\n"), ("app.1.log", "3\n")] {
+        rig.rename("app.log", rotated);
+        rig.append("app.log", line);
+    }
+    rig.start();
+    let last = async || rig.shell.bed.count("logs WHERE body = '3'").await;
+    eventually("the last is stored", last, |it| *it > 0).await;
+    rig.terminate().await;
+    assert_eq!(
+        rig.shell.bed.count("logs").await,
+        3,
+        "a generation is missing"
+    );
+}
