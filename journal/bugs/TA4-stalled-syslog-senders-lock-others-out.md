@@ -12,3 +12,5 @@ Found by independent testing. On a node of 256 MiB, 256 connections each sent pa
 **Turned down.** To store every remainder after some silence would divide the messages of any slow link. To close the connection would lose the rest.
 
 The test was written with the fix, and was not seen to fail. The script that first showed the bug holds now, also with senders that end in no NUL.
+
+That fix divided messages, and [was replaced](N-a-stalled-syslog-message-is-divided.md).

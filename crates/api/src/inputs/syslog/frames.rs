@@ -16,8 +16,6 @@ const START_BYTES: usize = 4 << 10;
 pub enum Sequel {
     More,
     Pause,
-    /// The rest of a message may yet come, but what has come cannot wait for it.
-    Stall,
     End,
 }
 
@@ -28,7 +26,7 @@ pub struct Frame {
     pub text: Bytes,
     /// For any piece but the first.
     pub start_of_message: Option<Arc<[u8]>>,
-    /// The stream ended before the length that was given, or stalled.
+    /// The stream ended before the length that was given.
     pub is_truncated: bool,
 }
 
@@ -40,6 +38,8 @@ pub struct Frames {
     bytes_left: usize,
     /// Of a message of which some pieces have been taken.
     start_of_message: Option<Arc<[u8]>>,
+    /// Whether the last message had its length before it. `None` before the first.
+    was_counted: Option<bool>,
 }
 
 impl Frames {
@@ -51,7 +51,7 @@ impl Frames {
     fn cut(&mut self, sequel: Sequel) -> Option<Frame> {
         if self.bytes_left == 0
             && self.start_of_message.is_none()
-            && let Some((count_bytes, length)) = count_of(&self.buffer)
+            && let Some((count_bytes, length)) = count_of(&self.buffer, self.was_counted)
         {
             self.buffer.advance(count_bytes);
             self.bytes_left = length;
@@ -61,8 +61,7 @@ impl Frames {
             0 => (1..=most.len()).find(|length| is_end_at(&self.buffer, *length, sequel)),
             length => (length <= most.len()).then_some(length),
         };
-        let is_full = most.len() == LINE_BYTES_MAX;
-        let goes_on = end.is_none() && (is_full || sequel == Sequel::Stall);
+        let goes_on = end.is_none() && most.len() == LINE_BYTES_MAX;
         let length = match end {
             Some(end) => end,
             None if goes_on => {
@@ -71,9 +70,7 @@ impl Frames {
             None if sequel == Sequel::End && !most.is_empty() => most.len(),
             None => return None,
         };
-        if length == 0 {
-            return None;
-        }
+        self.was_counted = Some(self.bytes_left > 0);
         self.bytes_left = self.bytes_left.saturating_sub(length);
         let mut text = self.buffer.split_to(length).freeze();
         let start_of_message = self.start_of_message.take();
@@ -91,7 +88,7 @@ impl Frames {
         Some(Frame {
             text,
             start_of_message,
-            is_truncated: !is_full && (goes_on || self.bytes_left > 0),
+            is_truncated: !goes_on && self.bytes_left > 0,
         })
     }
 }
@@ -106,12 +103,15 @@ fn is_end_at(bytes: &[u8], length: usize, sequel: Sequel) -> bool {
     }
 }
 
-/// How many bytes the count takes, and what it says. Only the priority after it tells it from a
-/// line's number.
-fn count_of(bytes: &[u8]) -> Option<(usize, usize)> {
+/// How many bytes the count takes, and what it says. A priority after it tells it from a line's
+/// number. Without one, the sender must seem to count, and the length must be reached within the line.
+fn count_of(bytes: &[u8], was_counted: Option<bool>) -> Option<(usize, usize)> {
     let (digits, rest) = split_digits(bytes, COUNT_DIGITS_MAX)?;
-    let length = str::from_utf8(digits).ok()?.parse().ok()?;
-    let is_count = length > 0 && begins_with_priority(rest.strip_prefix(b" ")?);
+    let length = (str::from_utf8(digits).ok()?.parse().ok()).filter(|it| *it > 0)?;
+    let message = rest.strip_prefix(b" ")?;
+    let is_in_line = || message.len() >= length && !message[..length - 1].contains(&b'\n');
+    let seems_to_count = was_counted.unwrap_or(message.starts_with(b"<"));
+    let is_count = begins_with_priority(message) || (seems_to_count && is_in_line());
     is_count.then_some((digits.len() + 1, length))
 }
 
@@ -173,16 +173,15 @@ mod tests {
     }
 
     #[test]
-    fn the_rest_of_a_stalled_message_is_a_later_piece() {
-        let mut frames = Frames::default();
-        frames.buffer.extend(b"8 <13>a\xe8");
-        let first = frames.next(Sequel::Stall).unwrap();
-        assert!(first.text == "<13>a" && first.is_truncated);
-        assert_eq!(frames.next(Sequel::Stall), None);
-        frames.buffer.extend(b"\xae\xa2");
-        let rest = frames.next(Sequel::More).unwrap();
-        assert!(rest.text == "订" && !rest.is_truncated);
-        assert_eq!(rest.start_of_message.as_deref(), Some(&b"<13>a"[..]));
+    fn a_counted_message_may_lack_its_priority() {
+        for sent in [["<13>a", "no priority", "<13>b"], ["<>a", "<info>b", "c"]] {
+            let stream = sent.map(|it| format!("{} {it}", it.len())).concat();
+            for read_bytes in 1..=stream.len() {
+                assert_eq!(messages(stream.as_bytes(), read_bytes), sent);
+            }
+        }
+        let lines = ["2 apples", "2 < 3", "1 <b>"];
+        assert_eq!(messages(lines.join("\n").as_bytes(), 1), lines);
     }
 
     /// Each would take more memory than it was sent in.
@@ -199,6 +198,10 @@ mod tests {
             mutate(&mut stream, random);
             let whole = messages(&stream, stream.len().max(1));
             assert_eq!(messages(&stream, random.random_range(1..20)), whole);
+            whole.iter().fold(&stream[..], |rest, frame| {
+                let at = rest.windows(frame.len()).position(|it| it == frame);
+                &rest[at.expect("each frame is an unbroken slice") + frame.len()..]
+            });
             let text = |bytes: &[u8]| {
                 Vec::from_iter(
                     bytes

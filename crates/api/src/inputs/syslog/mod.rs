@@ -4,9 +4,8 @@
 //! random idempotency key, and tries again until it is stored. Meanwhile it reads no more, so that TCP holds the
 //! true sender up.
 //!
-//! A connection has a *place*, which stands for the memory of one write, only while it has bytes that are not
-//! stored, beyond a short remainder. One that stalls within a long message must give its place up once that is
-//! needed. So idle senders hold up nobody.
+//! A connection has a *place*, which stands for the memory of one write, only while it reads and stores. While it
+//! waits for the rest of a message, it is charged just for that *remainder*. So idle senders hold up nobody.
 //!
 //! Invariant: a message that was read is lost only if the node ends before it can store it, or if
 //! the key may not write its service. No message holds up another.
@@ -14,22 +13,23 @@
 mod decode;
 mod frames;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{os::fd::AsRawFd, pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
+use futures::FutureExt;
 use http::{
     HeaderValue, Request, StatusCode,
     header::{AUTHORIZATION, InvalidHeaderValue},
 };
 use nix::sys::{
     resource::{Resource, getrlimit},
-    socket::{setsockopt, sockopt::KeepAlive},
+    socket::{Shutdown, setsockopt, shutdown, sockopt::KeepAlive},
 };
 use stratum_ingest::Intake;
 use stratum_logparse::LINE_BYTES_MAX;
 use stratum_model::{Rejection, Signal};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::AsyncReadExt,
     net::{TcpListener, TcpStream},
     select,
     sync::Semaphore,
@@ -44,19 +44,39 @@ use self::{
 use super::export::{self, Packing};
 use crate::{AppState, access::Scope, failure::Failure};
 
-/// Connections may have one in so many of the files that the process may open.
-const FILES_PER_CONNECTION: u64 = 16;
+/// Connections may have one in so many of the files that the process may open, as those of HTTP may.
+const FILES_PER_CONNECTION: u64 = 4;
 /// A busy connection's share of the node's memory: four times what it reads for one write.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 4 * LINE_BYTES_MAX as u64;
 /// A write begins once a connection has been silent for so long, or has sent for ten times as long.
 const PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// After a stop, a connection ends once it is silent for so long. A delayed ack can hold a sender up for 200 ms.
+const LAST_SILENCE: Duration = Duration::from_millis(500);
+/// Or else after so long, which leaves half of a stop's time to store what has arrived.
+const CUT_OFF_TIME: Duration = Duration::from_secs(6);
 /// Of one write, so that its list of them fits a place too. Only messages under 64 bytes reach it.
 const FRAMES_MAX: usize = LINE_BYTES_MAX / 64;
-/// So much of an unfinished message needs no place. An idle connection's task takes about as much.
-const REMAINDER_BYTES_MAX: usize = 4 << 10;
-/// How long a connection may keep a place that is needed, without finishing a message.
-const STALL_TIME_MAX: Duration = Duration::from_secs(5);
+/// So much of a remainder is not charged. An idle connection's task takes about as much.
+const FREE_REMAINDER_BYTES: usize = 4 << 10;
+/// Remainders may take one in so many bytes of the node's memory. Any further one keeps its place.
+const MEMORY_BYTES_PER_REMAINDER_BYTE: u64 = 8;
+
+/// The memory that connections share.
+struct Room {
+    places: Semaphore,
+    remainder_bytes: Semaphore,
+}
+
+impl Room {
+    fn within(memory_bytes: u64) -> Self {
+        let share = |bytes| Semaphore::new((memory_bytes / bytes) as usize);
+        Self {
+            places: share(MEMORY_BYTES_PER_CONNECTION),
+            remainder_bytes: share(MEMORY_BYTES_PER_REMAINDER_BYTE),
+        }
+    }
+}
 
 /// Takes syslog for a node.
 #[derive(Clone)]
@@ -85,8 +105,8 @@ impl Syslog {
                 "the limit on open files leaves room for only {open_max} senders of syslog: raise `ulimit -n` for more"
             );
         }
-        let [places, sockets] =
-            [busy_max, open_max].map(|it| Arc::new(Semaphore::new(it as usize)));
+        let room = Arc::new(Room::within(memory_bytes));
+        let sockets = Arc::new(Semaphore::new(open_max as usize));
         let connections = TaskTracker::new();
         let mut closing = pin!(async {
             stop.cancelled().await;
@@ -105,9 +125,9 @@ impl Syslog {
             };
             // Or a peer that has vanished would keep its socket for ever.
             setsockopt(&stream, KeepAlive, &true).ok();
-            let (this, places, stop) = (self.clone(), places.clone(), stop.clone());
+            let (this, room, stop) = (self.clone(), room.clone(), stop.clone());
             connections.spawn(async move {
-                this.receive(stream, &places, stop).await;
+                this.receive(stream, &room, stop).await;
                 drop(socket);
             });
         }
@@ -116,25 +136,38 @@ impl Syslog {
         connections.wait().await;
     }
 
-    async fn receive(self, mut stream: TcpStream, places: &Semaphore, stop: CancellationToken) {
+    async fn receive(self, mut stream: TcpStream, room: &Room, stop: CancellationToken) {
+        let socket = stream.as_raw_fd();
+        // Beside the reading, which may wait for a write or a place until the node ends.
+        let turning_away = async {
+            stop.cancelled().await;
+            // A sender that looks for this goes to another node, and does not write into the void.
+            shutdown(socket, Shutdown::Write).ok();
+            sleep(CUT_OFF_TIME).await;
+            // The kernel resets any other at its next write. What it has accepted can still be read.
+            shutdown(socket, Shutdown::Both).ok();
+            std::future::pending().await
+        };
+        select! {
+            biased;
+            () = turning_away => {}
+            () = self.read(&mut stream, room, &stop) => {}
+        }
+    }
+
+    async fn read(&self, stream: &mut TcpStream, room: &Room, stop: &CancellationToken) {
         let (mut frames, mut place) = (Frames::default(), None);
-        let (mut last_progress, mut has_paused) = (Instant::now(), true);
+        let (mut remainder, mut has_paused, mut stopped_at) = (None, true, None);
         loop {
-            if has_paused {
-                select! {
-                    _ = stream.readable() => {}
-                    () = stop.cancelled() => {}
-                    () = sleep(STALL_TIME_MAX), if place.is_some() => {}
-                }
-            }
+            let is_over = has_paused
+                && select! {
+                    _ = stream.readable() => false,
+                    () = stop.cancelled().then(|()| sleep(LAST_SILENCE)) => true,
+                    () = sleep(RETRY_PAUSE), if place.is_some() && !stop.is_cancelled() => false,
+                };
             if place.is_none() {
-                place = places.acquire().await.ok();
-                last_progress = Instant::now();
-            }
-            let is_stopping = stop.is_cancelled();
-            if is_stopping {
-                // A sender that looks for this goes to another node, and does not write into the void.
-                stream.shutdown().await.ok();
+                place = room.places.acquire().await.ok();
+                drop(remainder);
             }
             let (began, mut sequel) = (Instant::now(), Sequel::More);
             while sequel == Sequel::More
@@ -144,31 +177,31 @@ impl Syslog {
                 match timeout(PAUSE, stream.read_buf(&mut frames.buffer)).await {
                     Ok(Ok(1..)) => {}
                     Ok(Ok(0) | Err(_)) => sequel = Sequel::End,
-                    Err(_) if is_stopping => sequel = Sequel::End,
+                    Err(_) if is_over => sequel = Sequel::End,
                     Err(_) => sequel = Sequel::Pause,
                 }
             }
             if sequel == Sequel::End {
                 break;
             }
-            has_paused = sequel == Sequel::Pause;
-            let read_bytes = frames.buffer.len();
-            self.store(&mut frames, sequel).await;
-            if frames.buffer.len() < read_bytes {
-                last_progress = Instant::now();
-            } else if last_progress.elapsed() >= STALL_TIME_MAX
-                && read_bytes > REMAINDER_BYTES_MAX
-                && places.available_permits() == 0
+            stopped_at = stopped_at.or(stop.is_cancelled().then_some(began));
+            if stopped_at.is_some_and(|it| it.elapsed() >= CUT_OFF_TIME / 2)
+                && frames.buffer.len() < LINE_BYTES_MAX
             {
-                self.store(&mut frames, Sequel::Stall).await;
+                // The best moment to cut it off: while bytes are unread, a sender's kernel holds others back.
+                shutdown(stream.as_raw_fd(), Shutdown::Both).ok();
             }
-            if frames.buffer.len() <= REMAINDER_BYTES_MAX {
+            has_paused = sequel == Sequel::Pause;
+            self.store(&mut frames, sequel).await;
+            let bytes = frames.buffer.len().saturating_sub(FREE_REMAINDER_BYTES);
+            remainder = room.remainder_bytes.try_acquire_many(bytes as u32).ok();
+            if remainder.is_some() {
                 // A copy, which has no room to spare.
                 (frames.buffer, place) = (frames.buffer[..].into(), None);
             }
         }
         // Before the last write, during which the kernel would accept what nobody reads.
-        drop(stream);
+        shutdown(stream.as_raw_fd(), Shutdown::Both).ok();
         self.store(&mut frames, Sequel::End).await;
     }
 
@@ -260,6 +293,8 @@ async fn store_by_halves<T: Clone, F: Future<Output = Result<(), Failure>>>(
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncWriteExt;
+
     use super::*;
     use crate::tests::{ready_node, rows};
 
@@ -295,8 +330,9 @@ mod tests {
     }
 
     #[test]
-    fn connections_never_take_over_a_sixteenth_of_the_files() {
-        assert_eq!(open_max(8192, 4096), 256);
+    fn connections_never_take_over_a_quarter_of_the_files() {
+        assert_eq!(open_max(8192, 4096), 1024);
+        assert_eq!(open_max(256, 1024), 256);
         assert_eq!(open_max(256, 1 << 20), 2048);
     }
 
@@ -320,10 +356,10 @@ mod tests {
     #[tokio::test]
     async fn connections_that_stall_within_a_message_hold_up_no_other() {
         two_senders_share_one_place("<14>half").await;
-        two_senders_share_one_place(&"long".repeat(REMAINDER_BYTES_MAX)).await;
+        two_senders_share_one_place(&"long".repeat(FREE_REMAINDER_BYTES)).await;
     }
 
-    /// Each sends a message, and falls silent after the `remainder`.
+    /// Each sends a message, and falls silent after the `remainder` until both messages are stored.
     async fn two_senders_share_one_place(remainder: &str) {
         let node = ready_node().await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -341,11 +377,78 @@ mod tests {
             while rows(&node, "SELECT count(*) FROM logs WHERE body = '<14>up'").await[0][0] != 2 {
                 sleep(PAUSE).await;
             }
+            for sender in &mut senders {
+                sender.write_all(b"end\n").await.unwrap();
+            }
+            let ends = "SELECT count(*), min(length(body)) FROM logs WHERE body LIKE '%end'";
+            while rows(&node, ends).await[0][0] != 2 {
+                sleep(PAUSE).await;
+            }
+            assert_eq!(
+                rows(&node, ends).await[0][1],
+                remainder.len() + 3,
+                "each is whole"
+            );
         };
         select! {
             () = serving => panic!("it was not stopped"),
             outcome = timeout(Duration::from_secs(300), stored) => outcome.expect("both are stored"),
         }
+    }
+
+    /// A sender that has written a message, and the receiving of its connection.
+    async fn connect(
+        node: &AppState,
+        stop: CancellationToken,
+    ) -> (TcpStream, impl Future<Output = ()>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let sender = sender_to(&listener).await;
+        let (stream, _) = listener.accept().await.unwrap();
+        let (syslog, room) = (
+            Syslog::new(node.clone(), None).unwrap(),
+            Room::within(1 << 30),
+        );
+        (
+            sender,
+            async move { syslog.receive(stream, &room, stop).await },
+        )
+    }
+
+    #[tokio::test]
+    async fn a_stop_is_shown_to_the_sender_though_a_write_cannot_end() {
+        let (node, stop) = (ready_node().await, CancellationToken::new());
+        node.ingester().unwrap().drain().await;
+        let (mut sender, receiving) = connect(&node, stop.clone()).await;
+        let told = async {
+            sleep(50 * PAUSE).await;
+            stop.cancel();
+            assert_eq!(sender.read(&mut [0]).await.unwrap(), 0);
+        };
+        select! {
+            () = receiving => panic!("the node cannot store"),
+            outcome = timeout(Duration::from_secs(60), told) => outcome.expect("it is told"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_steady_sender_loses_only_its_last_write_to_a_stop() {
+        let node = ready_node().await;
+        let (mut sender, receiving) = connect(&node, stopped()).await;
+        sender.set_nodelay(true).unwrap();
+        let sending = async {
+            let mut written = 1;
+            while sender.write_all(b"<14>up\n").await.is_ok() {
+                written += 1;
+                sleep(PAUSE / 2).await;
+            }
+            written
+        };
+        let both = timeout(Duration::from_secs(300), async {
+            tokio::join!(receiving, sending)
+        });
+        let ((), written) = both.await.expect("it is cut off");
+        let stored = rows(&node, "SELECT count(*) FROM logs").await[0][0].as_u64();
+        assert!(stored >= Some(written - 1), "{stored:?} of {written}");
     }
 
     #[tokio::test]
@@ -358,10 +461,10 @@ mod tests {
         node.ingester().unwrap().drain().await;
         let mut sender = sender_to(&listener).await;
         let (stream, _) = listener.accept().await.unwrap();
-        let places = Semaphore::new(1);
+        let room = Room::within(MEMORY_BYTES_PER_CONNECTION);
         let receiving = Syslog::new(node, None)
             .unwrap()
-            .receive(stream, &places, stopped());
+            .receive(stream, &room, stopped());
         let sending = async {
             sleep(20 * PAUSE).await;
             while sender.write_all(b"<14>up\n").await.is_ok() {

@@ -161,3 +161,15 @@ async fn a_node_that_has_not_joined_its_cluster_takes_no_syslog() {
     eventually("it answers over HTTP", answers, |it| *it).await;
     assert!(send(&port, "<14>up\n").await.is_err());
 }
+
+#[tokio::test]
+#[should_panic(expected = "the message is lost")]
+async fn known_issue_a_node_that_stops_without_a_leader_loses_the_syslog_that_it_has_read() {
+    let port = Port::reserve().unwrap();
+    let mut bed = Bed::start([node("all"), node("ingest").flag("syslog", port.address())]).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    send(&port, "<14>up\n").await.unwrap();
+    bed.cluster.nodes[1].terminate().await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    assert_eq!(bed.count("logs").await, 1, "the message is lost");
+}
