@@ -58,9 +58,10 @@ groups:
               / sum(rate(stratum_request_seconds_count{route=~"/v1/.*|.*/(Export|lines|push|_bulk)"}[5m])) > 0.05
             or sum(rate(stratum_request_seconds_count{route="syslog", status!="200"}[5m]))
               / sum(rate(stratum_request_seconds_count{route="syslog"}[5m])) > 0.05
+            or sum(rate(stratum_exports_refused_total{cause="key"}[5m])) > 0
         for: 10m
         labels: { severity: page }
-        annotations: { summary: "Over 5% of writes are told to retry, so senders' queues are filling." }
+        annotations: { summary: "Over 5% of writes are told to retry, or a Collector's key is refused, so senders' queues are filling." }
 
       - alert: StratumDataDropped
         expr: |

@@ -22,8 +22,8 @@ processors:
           - delete_key(cache["values"], "log.record.uid")
 
           # Before the number may come any sign, an escape such as \n or %3D, or a colour. A point may not, if it makes
-          # a fraction of it. Twice, since two numbers may share the sign between them.
-          - &mask replace_all_patterns(cache["values"], "value", "(?:(^|[^0-9A-Za-z.]|\\\\(?:[bfnrt]|u[[:xdigit:]]{4})|%[[:xdigit:]]{2}|\\[[0-9;]*m|(?:^|\\D|(?:[._]|(?:^|[^\\\\])[A-Za-z])\\d+)\\.)(?:[2-6]\\d{15}|3[47]\\d{13})|(\\b|_|\\\\(?:[bfnrt]|u[[:xdigit:]]{4})|%[[:xdigit:]]{2}|\\[[0-9;]*m)(?:[2-6]\\d{3}(?:(?:[ ]\\d{4}){3}|(?:-\\d{4}){3})|3[47]\\d\\d(?:[ -]\\d{6}[ -]?|\\d{6}[ -])\\d{5}))(\\b|_)", "$$1$$2[card]$$3")
+          # of it a fraction of up to 17 digits, as a double has. Twice, since two numbers may share the sign between them.
+          - &mask replace_all_patterns(cache["values"], "value", "(?:(^|[^0-9A-Za-z.]|\\\\(?:[bfnrt]|u[[:xdigit:]]{4})|%[[:xdigit:]]{2}|\\[[0-9;]*m|(?:^|\\D|(?:[._]|(?:^|[^\\\\])[A-Za-z])\\d+|\\d{3})\\.)(?:[2-6]\\d{15}|3[47]\\d{13})|(\\d\\d\\.)[2-6]\\d{15}|(\\b|_|\\\\(?:[bfnrt]|u[[:xdigit:]]{4})|%[[:xdigit:]]{2}|\\[[0-9;]*m)(?:[2-6]\\d{3}(?:(?:[ ]\\d{4}){3}|(?:-\\d{4}){3})|3[47]\\d\\d(?:[ -]\\d{6}[ -]?|\\d{6}[ -])\\d{5}))(\\b|_)", "$$1$$2$$3[card]$$4")
           - *mask
           # A string may hold JSON, or be JSON, where what was a number needs quotes now. It is put between two marks. The
           # JSON's strings match too, so as to be passed over, and get marks with nothing between them.

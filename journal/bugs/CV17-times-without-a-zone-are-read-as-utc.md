@@ -1,7 +1,7 @@
 # CV17: Times without a zone are read as UTC on a node's routes, with no notice
 
 - **State:** partly fixed
-- **Test:** `shippers::a_time_without_a_zone_is_in_that_of_rsyslogs_machine`, `inputs::tests::envelopes::a_reply_says_if_the_zone_of_its_lines_was_assumed`
+- **Test:** `shippers::a_time_without_a_zone_is_in_that_of_rsyslogs_machine`, `inputs::tests::envelopes::a_reply_says_if_the_zone_of_its_lines_was_assumed`, `known_issue_a_local_time_without_a_zone_is_read_as_utc`
 
 Found by reading the manual. With the manual's configuration for rsyslog, the logs of a machine in New York were stored five hours early.
 
@@ -14,3 +14,5 @@ Found by reading the manual. With the manual's configuration for rsyslog, the lo
 **Cost.** A document with another zone than UTC is parsed twice.
 
 The tests were written with the fix, and were not seen to fail.
+
+**No fix exists for the rest.** A document that is written at 11:00 in New York and sent at once has the bytes and the arrival of one that is written at 11:00 UTC and waits five hours in a queue.

@@ -1,7 +1,7 @@
 # CV28: One expired line makes `winston-loki` store its batch again and again
 
 - **State:** fixed
-- **Test:** `inputs::tests::loki_is_told_of_an_entry_that_is_not_stored`
+- **Test:** `inputs::tests::a_client_that_resends_after_a_400_is_told_in_a_header`
 
 Found by independent testing. Ten lines beside one of 40 days ago were 30 rows after 130 s.
 
@@ -14,3 +14,5 @@ Found by independent testing. Ten lines beside one of 40 days ago were 30 rows a
 **Cost.** A shipper no longer logs such a rejection. The node does, and counts it.
 
 The outside script failed on 040acfe7, and holds now. The test was not run without the fix.
+
+Other clients [have their 400 again](N-lokis-rejections-get-a-204.md).

@@ -10,3 +10,5 @@ Found by bench/clients.py. It has one request of 512 records in flight and a que
 **Still open.** An SDK at its defaults drops as before. The queue is the client's, and a node may not acknowledge sooner than the bucket does.
 
 The test was written with the fix, and was not seen to fail.
+
+No test shows the rest without asserting a timing: whether an SDK's queue overflows is a race between its program and the bucket.

@@ -1,7 +1,7 @@
 # KN43: Among logs of one time, those without an observed time come first
 
 - **State:** partly fixed
-- **Test:** `rows::arrival::tests::a_log_without_an_observed_time_keeps_its_place`
+- **Test:** `rows::arrival::tests::a_log_without_an_observed_time_keeps_its_place`, `known_issue_lines_of_one_time_in_two_generations_interleave`
 
 An independent reading of the journal and the manual listed it. A request's logs of one time are ordered by their observed times, and a missing one was taken for the earliest.
 
@@ -10,3 +10,5 @@ An independent reading of the journal and the manual listed it. A request's logs
 **Left.** `stratum ingest` does not order equal times between a rotated file and the next, as the manual says.
 
 The test was not seen to fail.
+
+To go on counting from the rotated file, its last lines would have to be read before the next file's first. The follower reads both at once, and a program may write to the old one for a minute. That was not tried.

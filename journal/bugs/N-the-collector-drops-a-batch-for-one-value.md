@@ -2,7 +2,7 @@
 
 - **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
 - **Found by:** a tester of 08b98cd
-- **Test:** `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; the tester's script fails on 08b98cd. The limit: `a_deep_value_of_a_link_costs_its_batch`, `a_value_of_the_wrong_type_costs_its_batch`
+- **Test:** `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; the tester's script fails on 08b98cd. The limit: `known_issue_a_deep_value_of_a_link_costs_its_batch`, `known_issue_a_value_of_the_wrong_type_costs_its_batch`
 
 ## How it showed
 Node's SDK logged an object that was nested 34 deep. The Collector acknowledged the batch, and dropped all of it in silence. A batch with a NaN or `1e19` got a 400, so the SDK dropped it.
@@ -19,7 +19,7 @@ About 16 µs of the Collector's CPU for each log or span with eight attributes, 
 
 ## Still open
 A value of the wrong type fails in the receiver, before any stage that can be configured. With `@opentelemetry/exporter-logs-otlp-proto` the same batches were all stored.
-So deep a value still costs its batch among the attributes of a link, which no statement can reach, or of a resource or scope.
+So deep a value still costs its batch among the attributes of a link, which no statement can reach. Those of a resource or a scope now become JSON too (`a_deep_value_of_a_resource_or_a_scope_costs_no_record`, which fails with the former settings).
 
 ## Review
 A second engineer sent 13,221 records with random values through it and straight to a node, and both stored the same. But [long lists were slow](N-a-long-list-holds-the-collector-up.md).

@@ -72,7 +72,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV10](CV10-a-rule-without-a-value-says-ok.md) | A rule on a misspelt field says `ok` | partly fixed |
 | [CV11](CV11-a-dead-service-resolves-after-a-day.md) | A service that stays dead resolves after a day | partly fixed |
 | [CV12](CV12-overdue-windows-are-skipped.md) | Overdue windows are skipped, some in silence | fixed |
-| [CV13](../testing-web.md) | The Collector drops what it has acknowledged if its key is wrong, expired or revoked | open |
+| [CV13](CV13-the-collector-drops-what-a-refused-key-sent.md) | The Collector drops what it has acknowledged if its key is wrong, expired or revoked | fixed |
 | CV14 | The Collector drops a batch for one value | same as KN14 |
 | [CV15](CV15-shippers-give-up-at-their-defaults.md) | Other shippers give up at their defaults | partly fixed |
 | [CV16](CV16-a-rounded-range-ends-early.md) | A rounded range that ends before now is not marked | fixed |
@@ -357,10 +357,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [TE3](TE3-a-shorter-period-pages-for-the-past.md) | Shortening a rule's `every` pages for the past | fixed; caused by a fix |
 | [TE4](TE4-a-rule-with-fields-fires-for-ever.md) | After the upgrade, a rule whose `fields` hides a group fires for healthy services | fixed; caused by a fix |
 | [TE5](TE5-a-late-log-pages-for-removed-rows.md) | A late log pages for windows whose rows were since purged or expired | open; caused by a fix |
-| [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | partly fixed; caused by a fix |
+| [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | fixed; caused by a fix |
 | [TF2](TF2-a-first-word-becomes-the-service.md) | The first word of a syslog message without a header becomes its service | fixed; caused by a fix |
-| [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | open; caused by a fix |
-| [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | open; caused by a fix |
+| [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | fixed; caused by a fix |
+| [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | fixed; caused by a fix |
+| [TK1](TK1-a-stop-loses-a-steady-senders-syslog.md) | A clean stop loses many of a steady syslog sender's messages | fixed |
+| [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | partly fixed |
+| [TK2](TK2-a-loki-line-beats-its-labels.md) | A Loki line destroys the labels `service.name` and `host.name`, and beats its metadata's ids | fixed |
+| [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | open; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | open; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | open |
@@ -402,7 +406,7 @@ A row without a file of its own links to where it was first described. Where suc
 | WP17 | A lost data file goes unnoticed behind a local copy | same as KN19 |
 | WP18 | A partial restore loses logs without an identity | same as KN16 |
 | [WP19](../testing-loader.md) | The loader stores more files twice | same as KN23 |
-| WP20 | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | open |
+| [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | open |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
 | WP23 | Retries of format 3 are doubled | same as KN35 |
@@ -432,20 +436,20 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT8](../id-window.md) | The id window has few seeds | open |
 | [WT9](WT9-alerts-were-checked-at-a-low-rate.md) | Alerts were checked at an eighth of the rate, and without overload | fixed |
 | WT10 | Tests assert some undecidable losses and doubles as right | open |
-| [WT11](../testing-loader.md) | The loader's sweep excuses more doubles | open |
+| [WT11](WT11-the-loaders-sweep-excuses-doubles.md) | The loader's sweep excuses more doubles | fixed |
 | [WT12](../testing-recovery.md) | A test of a partial restore was replaced by an easier one | open |
 | [WT13](../id-window.md) | Two tests of lost ids were loosened | open |
 | [WT14](../admission.md) | The simulation of compaction changed its sampling | open |
 | [WT15](../ledger.md) | The simulation exempts needless reads of rows | open |
 | [WT16](../id-window.md) | The simulated ingester asks the oracle | open |
 | WT17 | The test of a slow bucket lost its deadline | open |
-| WT18 | Two tests got easier inputs | open |
+| [WT18](WT18-two-tests-got-easier-inputs.md) | Two tests got easier inputs | partly fixed |
 | [WT19](../id-window.md) | A test past the id window never passes it | open |
 | [WT20](../testing-upgrade.md) | Small files no longer reach the paths that some tests were for | open |
 | [WT21](../id-window.md) | A judge allows more rejections, and is tested at that bound | as strict |
 | [WT22](../testing-web.md) | A test of suspects lost a case | open |
 | WT23 | The limit on hedged reads was raised | open |
-| [WT24](../leads.md) | The loader's tests have not run without birth times | open |
+| [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | partly fixed |
 | [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
 | [WT26](N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
 | [N](N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |
@@ -456,6 +460,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | Where ids are lost, a new log that equals a purged row is left out | open |
 | [N](N-a-regrouped-keyed-request-doubles-a-shared-record.md) | A regrouped request with a key doubles a record that two of its blocks share | open; caused by a fix |
 | [N](N-a-second-keep-all-drops-an-equal-record.md) | A second attempt of `recover --keep-all` drops one of two equal records | fixed |
+| [N](N-the-follower-forgets-forbidden-lines.md) | The follower passes over a forbidden service's lines for good | fixed; caused by a fix |
+| [N](N-a-stalled-syslog-message-is-divided.md) | A message of syslog under 256 KiB is divided if its sender stalls | fixed; caused by a fix |
+| [N](N-counted-syslog-without-a-priority.md) | A counted message of syslog without a priority is joined to those after it | fixed; caused by a fix |
+| [N](N-few-open-files-admit-few-syslog-senders.md) | A limit of 1,024 open files admits only 64 senders of syslog | fixed; caused by a fix |
+| [N](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | partly fixed; caused by a fix |
+| [N](N-a-card-number-after-a-point.md) | Masking misses a card number after a number and a point | partly fixed; caused by a fix |
+| [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | open |
+| [N](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | tried and failed |
 | [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
 | [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |
 | [N](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | open; caused by a fix |

@@ -55,6 +55,7 @@ pub fn start_counters() {
         metrics::counter!("stratum_ingest_rejected_records_total", "reason" => reason).increment(0);
     }
     metrics::counter!("stratum_streams_refused_total").increment(0);
+    metrics::counter!("stratum_exports_refused_total", "cause" => "key").increment(0);
 }
 
 fn dropped(status: u16) -> metrics::Counter {
@@ -170,6 +171,12 @@ impl Record {
         let what = match self.status {
             200..300 => return,
             HUNG_UP => "an export's client hung up before its answer",
+            _ if (self.failure.iter())
+                .any(|it| it.retryable && matches!(it.status.as_u16(), 401 | 403)) =>
+            {
+                metrics::counter!("stratum_exports_refused_total", "cause" => "key").increment(1);
+                "refused a forwarder's key, so its queue is filling"
+            }
             429 | 503 => {
                 let is_overload = self.failure.as_ref().is_some_and(|it| it.is_overload);
                 let cause = if is_overload { "overload" } else { "outage" };

@@ -160,6 +160,11 @@ impl Intake {
         }
     }
 
+    /// How far a record of that time is ahead, if it would be rejected for that.
+    pub fn time_ahead_if_too_new(&self, time: Nanos) -> Option<Nanos> {
+        (judge(time, &self.clock) == Err(Rejection::TooNew)).then(|| time - self.clock.now)
+    }
+
     /// Memory that stays charged after the request has its answer.
     pub fn reserve_for_reply(&mut self, bytes: usize) -> Result<Reservation, WriteError> {
         let held_bytes = self.buffer_bytes + self.row_bytes_charged;

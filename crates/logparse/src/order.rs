@@ -47,4 +47,27 @@ mod tests {
         let tables = order.lines.iter().chain(&order.lines_of_exact_times);
         assert!(tables.map(HashMap::capacity).sum::<usize>() < 5000);
     }
+
+    #[test]
+    #[should_panic(expected = "it takes over a megabyte")]
+    fn known_issue_a_busy_files_milliseconds_take_megabytes() {
+        let mut order = Order::default();
+        for time in (0..70_000).map(|it| it * 1_000_000) {
+            order.next(time);
+        }
+        let times: usize = order.lines.iter().map(HashMap::capacity).sum();
+        assert!(
+            times * size_of::<[Nanos; 2]>() < 1 << 20,
+            "it takes over a megabyte"
+        );
+    }
+
+    /// Each file has its own.
+    #[test]
+    #[should_panic(expected = "the files interleave")]
+    fn known_issue_lines_of_one_time_in_two_generations_interleave() {
+        let file = |mut order: Order| [order.next(1000), order.next(1000)];
+        let times = [file(Order::default()), file(Order::default())].concat();
+        assert!(times.is_sorted(), "the files interleave");
+    }
 }

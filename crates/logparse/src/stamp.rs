@@ -28,15 +28,16 @@ pub const CLOCK: &str = "t";
 ///
 /// `Y` and `y` are a year of 4 and 2 digits, `m` and `b` a month's number and name, `d` a day of 2
 /// digits, `n` and `e` a month and a day of 1 or 2, and `z` a zone. A clock is `t` with colons, `u` if
-/// its fields may lack their zeros, `p` with points, and `c` with nothing. A space is any number of
-/// them, or a tab. `03/04/2027` is missing, since it could be March or April: see [`DateOrder`].
+/// its fields may lack their zeros, `p` with points, `c` with nothing, and `h` if it has no seconds.
+/// A space is any number of them, or a tab. `03/04/2027` is missing, since
+/// it could be March or April: see [`DateOrder`].
 #[rustfmt::skip]
-const FORMS: [&str; 36] = [
+const FORMS: [&str; 37] = [
     "Y-m-dTt", "Y-m-d t", "Y-m-d_t", "Y/m/dTt", "Y/m/d t", "Y/m/d - t", "Y/m/d-t", "Y.m.d t",
     "Y-m-d][t", "Y-b-d t", "YmdTc", "Ymd t", "ymd t", "d.m.Y t", ACCESS_LOG, "e/b/Y t",
     "e-b-Y t", "e b Y t", "e b tz Y", OLD_REDIS, "b e, Y t", "b e Y t", CTIME, "b e tz Y",
     SYSLOG, LOGCAT, "Y-n-e u", "Y/n/e u", "Y.n.e u", "Ymd-u", "Y-m-d-p", "Ymd c", "ymd c",
-    "Y-m-d-t", ZABBIX, CLOCK,
+    "Y-m-d-t", "Y-m-dTh", ZABBIX, CLOCK,
 ];
 /// These follow the letter of a level.
 const GLOG_FORMS: [&str; 2] = ["Ymd t", "md t"];
@@ -187,7 +188,7 @@ impl Calendar {
             if form.ends_with('Y') && !ends_a_word(parts.rest) {
                 return None;
             }
-            if form.ends_with(['t', 'u', 'p', 'c']) {
+            if form.ends_with(['t', 'u', 'p', 'c', 'h']) {
                 parts.read_zone(self.zone, parts.year.is_some());
             }
             let instants = self.instants(&parts, parts.zone.map_or(self.zone, TimeZone::Offset));
@@ -280,6 +281,14 @@ impl Parts<'_> {
                     self.clock[index] = self.number(other_digits, 2)?;
                 }
                 self.read_fraction();
+            }
+            b'h' => {
+                self.clock[0] = self.number(2, 2)?;
+                self.rest = self.rest.strip_prefix(':')?;
+                self.clock[1] = self.number(2, 2)?;
+                // Seconds that could not be read, or a fraction of the minute.
+                let more = self.rest.strip_prefix([':', '.']).map_or("", digits);
+                more.is_empty().then_some(())?;
             }
             b'z' => {
                 self.read_zone(default_zone, true);

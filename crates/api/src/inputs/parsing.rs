@@ -30,12 +30,15 @@ pub fn is_wanted(headers: &HeaderMap) -> bool {
 
 /// For a log whose `stated` time the store would refuse. That becomes an attribute.
 pub fn set_time_aside(stated: Nanos, log: &mut Log) {
+    keep_stated_time(stated, &mut log.attributes);
+    log.time = 0;
+}
+
+pub fn keep_stated_time(stated: Nanos, attributes: &mut Attributes) {
     // OTLP's times are unsigned.
     let time = DateTime::UNIX_EPOCH + Duration::from_nanos(stated as u64);
     let text = Value::Text(time.to_rfc3339_opts(SecondsFormat::Nanos, true).into());
-    log.attributes
-        .insert(0, ("stratum.stated_time".into(), text));
-    log.time = 0;
+    attributes.insert(0, ("stratum.stated_time".into(), text));
 }
 
 /// What a sender states around its lines, such as its resource, as texts by their keys.
@@ -146,9 +149,21 @@ impl<'i> Writer<'i> {
         let content = record.content;
         let names = [content.service, content.host];
         if self.names.as_ref() != Some(&names) {
-            self.origin.resource.truncate(self.source.resource.len());
+            let (resource, stated) = (&mut self.origin.resource, &self.source.resource);
+            resource.truncate(stated.len());
             for (key, name) in ["service.name", "host.name"].into_iter().zip(names.clone()) {
-                (self.origin.resource).extend(name.map(|it| (key.into(), Value::Text(it.into()))));
+                // The last pair with a key would hide the source's own.
+                if let Some(at) = stated.iter().rposition(|it| it.0 == key) {
+                    let differs = name
+                        .as_ref()
+                        .is_some_and(|it| *it != stated[at].1.to_text());
+                    resource[at].0 = if differs {
+                        format!("{key}_2").into()
+                    } else {
+                        key.into()
+                    };
+                }
+                resource.extend(name.map(|it| (key.into(), Value::Text(it.into()))));
             }
             self.names = Some(names);
             self.intake.change_resource_of_rows();

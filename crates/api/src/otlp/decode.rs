@@ -9,7 +9,7 @@ use opentelemetry_proto::tonic::collector::logs::v1::{
 };
 use prost::Message;
 use stratum_ingest::{Ack, Additions, Intake, WriteError};
-use stratum_model::{Log, Origin, Rejection, Signal};
+use stratum_model::{DAY, Log, Origin, Rejection, Signal, Span};
 
 use super::{
     json, json_salvage,
@@ -32,16 +32,15 @@ const PARSED_LOGS_MAX: u32 = 200_000;
 #[derive(Clone, Copy)]
 pub struct Options {
     pub parses: bool,
-    /// For a forwarder, which has acknowledged its logs and could only drop one that is rejected.
-    stamps_future_logs: bool,
+    /// Its sender is a forwarder, which has acknowledged the records and could only drop what is refused.
+    pub is_acknowledged: bool,
 }
 
 impl Options {
     pub fn of(headers: &HeaderMap) -> Self {
         Self {
             parses: parsing::is_wanted(headers),
-            stamps_future_logs: header(headers, "stratum-future-logs")
-                .eq_ignore_ascii_case("stamp"),
+            is_acknowledged: header(headers, "stratum-acknowledged").eq_ignore_ascii_case("true"),
         }
     }
 }
@@ -90,7 +89,7 @@ fn decode(
             Decoded::NewOrigin => intake.change_origin(),
             Decoded::Log(origin, log) => {
                 logs += 1;
-                if options.stamps_future_logs {
+                if options.is_acknowledged {
                     stamp_if_too_new(origin, log, intake);
                 }
                 let resource = || resource.get_or_init(|| parsing::Stated::of(&origin.resource));
@@ -100,7 +99,12 @@ fn decode(
                 };
                 intake.push_parsed_log(origin, log, &additions)?
             }
-            Decoded::Span(origin, span) => intake.push_span(origin, span)?,
+            Decoded::Span(origin, span) => {
+                if options.is_acknowledged {
+                    move_back_if_too_new(span, intake);
+                }
+                intake.push_span(origin, span)?
+            }
             Decoded::EndOfBlock => {
                 resource.take();
                 intake.end_block();
@@ -123,6 +127,19 @@ fn stamp_if_too_new(origin: &Origin, log: &mut Log, intake: &Intake) {
         parsing::set_time_aside(stated, log);
         log.observed_time =
             (log.observed_time).filter(|it| intake.foresee(origin, log, *it).is_ok());
+    }
+}
+
+/// By whole days, so that a retry gets the same time, and the spans of one clock stay in step.
+fn move_back_if_too_new(span: &mut Span, intake: &Intake) {
+    let Some(ahead) = intake.time_ahead_if_too_new(span.start) else {
+        return;
+    };
+    let days = (ahead + DAY / 2) / DAY * DAY;
+    parsing::keep_stated_time(span.start, &mut span.attributes);
+    span.start -= days;
+    for event in span.events.iter_mut().filter(|it| it.time > days) {
+        event.time -= days;
     }
 }
 

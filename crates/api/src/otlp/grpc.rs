@@ -39,7 +39,13 @@ use crate::{
 pub fn policy(kind: Kind) -> Policy {
     Policy {
         kind,
-        refuse: |failure, _| refuse(failure),
+        refuse: |mut failure, request| {
+            // A forwarder keeps its records only if it is told to retry, and its key can be mended.
+            if matches!(failure.status.as_u16(), 401 | 403) {
+                failure.retryable |= decode::Options::of(request).is_acknowledged;
+            }
+            refuse(failure)
+        },
     }
 }
 

@@ -87,8 +87,8 @@ fn about(it: &mut Operation, example: Value) {
             "`off` stores logs that state no level as they are.",
         )
         .header(
-            "Stratum-Future-Logs",
-            "`stamp` stores a log that is over a day ahead at its time of arrival.",
+            "Stratum-Acknowledged",
+            "`true` gives a record that is over a day ahead another time, in place of rejecting it.",
         )
         .takes::<Map<String, Value>>(example)
         .gives::<Exported>()

@@ -34,7 +34,7 @@ pub enum Decoded<'r, 'a> {
     NewOrigin,
     /// Its `time` is 0 if it states none, even if it has an observed time.
     Log(&'r Origin<'a>, &'r mut Log<'a>),
-    Span(&'r Origin<'a>, &'r Span<'a>),
+    Span(&'r Origin<'a>, &'r mut Span<'a>),
     Rejected(Rejection),
     /// Follows the last record of each `ResourceLogs` or `ResourceSpans`.
     EndOfBlock,
@@ -137,7 +137,7 @@ impl<'a, Sink: FnMut(Decoded<'_, 'a>) -> Result<(), WriteError>> Decoder<'a, Sin
                     ..Span::new(TraceId([0; 16]), SpanId([0; 8]))
                 };
                 (self.sink)(match unless_too_deep(read_span(record, &mut span))? {
-                    Some(true) => Decoded::Span(&self.origin, &span),
+                    Some(true) => Decoded::Span(&self.origin, &mut span),
                     Some(false) => Decoded::Rejected(Rejection::InvalidIds),
                     None => Decoded::Rejected(Rejection::Unreadable),
                 })?;

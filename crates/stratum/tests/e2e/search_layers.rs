@@ -512,10 +512,16 @@ async fn the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service() 
     }
     let later = (1..=7).map(|trace| child(trace, 3, 1, "send", start + 600 * SECOND, MS));
     bed.store(&spans_of("mail", later)).await;
-    assert_eq!(
-        calls(&bed, true).await,
-        json!([["web", "db", 550_000], ["web", "mail", 7]])
-    );
+    let expected = json!([["web", "db", 550_000], ["web", "mail", 7]]);
+    assert_eq!(calls(&bed, true).await, expected);
+    let exact = bed.client(0).get("/api/dependencies").send().await.unwrap();
+    // It has 30 s, which a busy machine may not give it.
+    if exact.status() != 504 {
+        assert_eq!(
+            exact.json::<Value>().await.unwrap()["data"][0]["callCount"],
+            550_000
+        );
+    }
 }
 
 #[tokio::test]

@@ -23,6 +23,15 @@ fn names(suspects: &[Value]) -> Vec<&str> {
 /// A sample of the whole day would have five traces of each incident.
 #[tokio::test]
 async fn two_short_incidents_are_found_in_a_day_of_many_services() {
+    find_two_short_incidents(true).await;
+}
+
+#[tokio::test]
+async fn so_are_they_if_the_logs_have_no_traces() {
+    find_two_short_incidents(false).await;
+}
+
+async fn find_two_short_incidents(logs_have_traces: bool) {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - DAY - HOUR);
     let (mut web, mut db, mut pay) = (Vec::new(), Vec::new(), Vec::new());
     for second in (0..DAY / SECOND).step_by(4) {
@@ -35,8 +44,9 @@ async fn two_short_incidents_are_found_in_a_day_of_many_services() {
             20_000..20_240 => line(time, "error", "no key", &[]),
             _ => line(time, "info", "charged", &[]),
         };
-        // Without a trace it would be sampled by its time, which differs with the hour of the test.
-        paid.trace_id = (trace << 32).to_be_bytes().into();
+        if logs_have_traces {
+            paid.trace_id = (trace << 32).to_be_bytes().into();
+        }
         pay.push(paid);
     }
     let others = (0..50).map(|number| {
@@ -56,8 +66,14 @@ async fn two_short_incidents_are_found_in_a_day_of_many_services() {
     let mut found = suspects(&bed, "", start, start + DAY).await;
     found.sort_by_key(|it| it["from"].to_string());
     assert_eq!(names(&found), ["pay", "db"], "{found:?}");
-    let starts = [20_000, 70_000].map(|second| rfc3339(start + second * SECOND));
-    assert_eq!(json!([found[0]["from"], found[1]["from"]]), json!(starts));
+    let at = |second| rfc3339(start + second * SECOND);
+    // A log without a trace is sampled by its time, so the first errors may be left out.
+    let first_sampled = 20_000..if logs_have_traces { 20_001 } else { 20_240 };
+    assert!(
+        first_sampled.map(at).any(|it| found[0]["from"] == it),
+        "{found:?}"
+    );
+    assert_eq!(found[1]["from"], at(70_000));
     let calm = suspects(&bed, "", start + 7 * HOUR, start + 18 * HOUR).await;
     assert_eq!(names(&calm), [""; 0]);
 }

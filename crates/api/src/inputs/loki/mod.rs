@@ -57,17 +57,22 @@ pub async fn handle(
         Ok((ack, _)) if ack.rejections().total() == 0 => {
             (StatusCode::NO_CONTENT, ACK).into_response()
         }
-        // Some clients send a request again after any failure, which would store its other entries again.
-        Ok((ack, true)) => {
+        Ok((ack, true)) if resends_after_a_400(&head.headers) => {
             let rejected = [(REJECTED, ack.rejections().to_string())];
             (StatusCode::NO_CONTENT, ACK, rejected).into_response()
         }
-        Ok((ack, false)) => {
+        Ok((ack, _)) => {
             let failure = Failure::invalid(ack.rejections().to_string());
             (failure.status, axum::Json(failure.body())).into_response()
         }
         Err(failure) => refuse(failure, &head.headers),
     }
+}
+
+/// `winston-loki` puts a batch that has failed before its next, without end, so a 400 would have the
+/// other entries stored again and again. It has none of the headers that other clients add.
+fn resends_after_a_400(request: &HeaderMap) -> bool {
+    !(["user-agent", "accept", "accept-encoding"].iter()).any(|it| request.contains_key(*it))
 }
 
 /// Protobuf is always in snappy, which some clients say and some do not.

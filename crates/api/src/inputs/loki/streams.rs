@@ -17,7 +17,7 @@ const SERVICE_LABELS: [&str; 10] = [
     "service", "app", "application", "name", "app_kubernetes_io_name", "container", "container_name",
     "component", "workload", "job",
 ];
-const HOST_LABELS: [&str; 3] = ["host", "hostname", "host_name"];
+const HOST_LABELS: [&str; 4] = ["host", "hostname", "host_name", "host.name"];
 const LEVEL_LABELS: [&str; 3] = ["level", "severity", "detected_level"];
 
 /// Of an entry's metadata, where Loki allows 128. An empty pair is two bytes as sent, and 200 in memory.
@@ -69,7 +69,7 @@ impl<'i> Streams<'i> {
         } else {
             read_labels()?
         };
-        self.service_name = first_of(&labels, &["service_name"]);
+        self.service_name = first_of(&labels, &["service_name", "service.name"]);
         self.likely_service = first_of(&labels, &SERVICE_LABELS);
         self.host = first_of(&labels, &HOST_LABELS);
         self.level = level_of(&labels);
@@ -114,20 +114,23 @@ impl<'i> Streams<'i> {
         let mut record =
             Message::read(&line, IN_UTC).into_record(&line, Some(time).filter(|it| *it != 0));
         let content = &mut record.content;
-        for (key, name, label) in [
-            ("service", &mut content.service, &self.service_name),
-            ("host", &mut content.host, &self.host),
+        let id = |keys: &[&str]| first_of(&metadata, keys);
+        let trace_id = id(&["trace_id", "traceID"]).and_then(|it| TraceId::from_hex(&it));
+        let span_id = id(&["span_id", "spanID"]).and_then(|it| SpanId::from_hex(&it));
+        for (key, own) in [
+            (
+                "service",
+                displace(&mut content.service, self.service_name.clone()),
+            ),
+            ("host", displace(&mut content.host, self.host.clone())),
+            ("trace_id", displace(&mut content.trace_id, trace_id)),
+            ("span_id", displace(&mut content.span_id, span_id)),
         ] {
-            if label.is_some()
-                && let Some(own) = std::mem::replace(name, label.clone())
-                && Some(&own) != label.as_ref()
-            {
-                let mut pair = [(key.into(), own.into())];
-                rename_taken_keys(&mut pair, |key, _| {
-                    content.attributes.iter().any(|it| it.0 == key)
-                });
-                content.attributes.extend(pair);
-            }
+            let mut pair = own.map(|it| (key.into(), it.into()));
+            rename_taken_keys(pair.as_mut_slice(), |key, _| {
+                content.attributes.iter().any(|it| it.0 == key)
+            });
+            content.attributes.extend(pair);
         }
         content.service = content
             .service
@@ -135,13 +138,6 @@ impl<'i> Streams<'i> {
             .or_else(|| self.likely_service.clone());
         content.level_text = (content.level_text.take().or_else(|| level_of(&metadata)))
             .or_else(|| self.level.clone());
-        let id = |keys: &[&str]| first_of(&metadata, keys);
-        content.trace_id = content
-            .trace_id
-            .or_else(|| TraceId::from_hex(&id(&["trace_id", "traceID"])?));
-        content.span_id = content
-            .span_id
-            .or_else(|| SpanId::from_hex(&id(&["span_id", "spanID"])?));
         let stated = Stated::of(&metadata);
         self.labels.outrank(&mut content.attributes);
         stated.outrank(&mut content.attributes);
@@ -161,6 +157,12 @@ impl<'i> Streams<'i> {
         // The ack counts the rejections.
         self.writer.push(Sent::Unnamed(sent), record).map(drop)
     }
+}
+
+/// Puts what is `stated` in the place of a line's `own` value. Returns that, if it was another.
+fn displace<T: PartialEq + ToString>(own: &mut Option<T>, stated: Option<T>) -> Option<String> {
+    let former = own.replace(stated?)?;
+    (own.as_ref() != Some(&former)).then(|| former.to_string())
 }
 
 fn first_of(labels: &Attributes, keys: &[&str]) -> Option<String> {

@@ -18,6 +18,7 @@ use crate::{
 };
 
 const LOKI: &str = "POST /loki/api/v1/push";
+const PROMTAIL: (&str, &str) = ("user-agent", "promtail/3.5");
 const KEY: (&str, &str) = ("idempotency-key", "a");
 
 fn now(node: &AppState) -> Nanos {
@@ -269,6 +270,45 @@ async fn a_bad_document_fails_alone() {
 }
 
 #[tokio::test]
+async fn a_time_of_iso_8601_may_lack_its_seconds() {
+    let node = ready_node().await;
+    let time = (now(&node) - DAY) / HOUR * HOUR;
+    for (offset, zone) in [(0, "Z"), (2 * HOUR, "+02:00"), (0, "")] {
+        let document =
+            json!({ "@timestamp": format!("{:.16}{zone}", stamp(time + offset)), "message": "up" });
+        send(
+            &node,
+            "POST /_bulk",
+            &[],
+            ndjson(&[json!({ "create": {} }), document]),
+        )
+        .await;
+    }
+    assert_eq!(logs(&node, "time").await, json!(vec![[stamp(time)]; 3]));
+}
+
+/// Its sender is five hours behind UTC.
+#[tokio::test]
+#[should_panic(expected = "it is stored five hours early")]
+async fn known_issue_a_local_time_without_a_zone_is_read_as_utc() {
+    let node = ready_node().await;
+    let time = now(&node);
+    let document = json!({ "@timestamp": stamp(time - 5 * HOUR)[..19], "message": "up" });
+    send(
+        &node,
+        "POST /_bulk",
+        &[],
+        ndjson(&[json!({ "create": {} }), document]),
+    )
+    .await;
+    assert_eq!(
+        logs(&node, "time").await,
+        json!([[stamp(time)]]),
+        "it is stored five hours early"
+    );
+}
+
+#[tokio::test]
 async fn a_document_is_left_out_only_if_it_is_certain_to_be_a_retry() {
     let node = ready_node().await;
     let time = now(&node);
@@ -393,10 +433,10 @@ async fn loki_is_told_of_an_entry_that_is_not_stored() {
     let node = ready_node().await;
     let values = json!([["soon", "a"], ["5", "b"], [now(&node), "c"]]);
     let push = json!({ "streams": [{ "stream": { "job": "cron" }, "values": values }] });
-    let reply = send(&node, LOKI, &[JSON], push.to_string()).await;
-    let said = reply.headers["stratum-rejected"].to_str().unwrap();
+    let reply = send(&node, LOKI, &[JSON, PROMTAIL], push.to_string()).await;
+    let said = String::from_utf8_lossy(&reply.body);
     assert!(
-        reply.status == 204 && said.contains("1 older") && said.contains("1 with a value"),
+        reply.status == 400 && said.contains("1 older") && said.contains("1 with a value"),
         "{said}"
     );
     assert_eq!(logs(&node, "service, body").await, json!([["cron", "c"]]));
@@ -412,6 +452,29 @@ async fn loki_is_told_of_an_entry_that_is_not_stored() {
     }
 }
 
+/// With the headers of `winston-loki`.
+async fn push_an_expired_entry_and_another() -> Reply {
+    let node = ready_node().await;
+    let push = json!({ "streams": [{ "values": [["5", "a"], [now(&node), "b"]] }] });
+    let reply = send(&node, LOKI, &[JSON], push.to_string()).await;
+    assert_eq!(logs(&node, "body").await, json!([["b"]]));
+    reply
+}
+
+#[tokio::test]
+async fn a_client_that_resends_after_a_400_is_told_in_a_header() {
+    let reply = push_an_expired_entry_and_another().await;
+    let said = reply.headers["stratum-rejected"].to_str().unwrap();
+    assert!(reply.status == 204 && said.contains("1 older"), "{said}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the status hides a rejection")]
+async fn known_issue_winston_gets_no_400_for_a_rejected_entry() {
+    let reply = push_an_expired_entry_and_another().await;
+    assert_eq!(reply.status, 400, "the status hides a rejection");
+}
+
 #[tokio::test]
 async fn an_entry_with_endless_metadata_fails_alone() {
     let node = ready_node().await;
@@ -420,9 +483,27 @@ async fn an_entry_with_endless_metadata_fails_alone() {
         json!([now(&node).to_string(), pairs.to_string(), metadata])
     });
     let push = json!({ "streams": [{ "values": entries }] }).to_string();
-    let reply = send(&node, LOKI, &[JSON], push).await;
-    assert_eq!(reply.status, 204);
+    let reply = send(&node, LOKI, &[JSON, PROMTAIL], push).await;
+    let said = String::from_utf8_lossy(&reply.body);
+    let counted = format!("2 {}", stratum_model::Rejection::TooLarge.reason());
+    assert!(reply.status == 400 && said.contains(&counted), "{said}");
     assert_eq!(logs(&node, "body").await, json!([["1024"]]));
+}
+
+#[tokio::test]
+async fn dotted_labels_and_the_ids_of_metadata_beat_the_line_and_nothing_is_lost() {
+    let node = ready_node().await;
+    let [stated, own] = ["ab", "cd"].map(|it| it.repeat(16));
+    let labels = json!({ "service.name": "shop", "job": "pods", "host": "a", "host.name": "b" });
+    let line = json!({ "msg": "paid", "service": "bank", "trace_id": own }).to_string();
+    let values = json!([[now(&node), line, { "trace_id": stated }]]);
+    let push = json!({ "streams": [{ "stream": labels, "values": values }] });
+    send(&node, LOKI, &[JSON], push.to_string()).await;
+    let columns = "service, attributes['service'], host, resource['host.name_2'], trace_id, attributes['trace_id_2']";
+    assert_eq!(
+        logs(&node, columns).await,
+        json!([["shop", "bank", "a", "b", stated, own]])
+    );
 }
 
 #[tokio::test]

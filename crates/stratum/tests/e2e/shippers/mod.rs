@@ -288,6 +288,81 @@ async fn rsyslog_loses_no_text_of_a_long_line() {
 }
 
 #[tokio::test]
+async fn rsyslog_loses_no_text_after_a_nul() {
+    let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
+    let (_rsyslog, mut input) = start_rsyslog(&folder, bed.client(0).url(), "any").await;
+    input.write_all(b"bob\0 paid\n\0\0up\n").await.unwrap();
+    input.flush().await.unwrap();
+    eventually(
+        "both are stored",
+        async || bed.count("logs").await,
+        |it| *it == 2,
+    )
+    .await;
+    let bodies = bed.rows("SELECT body FROM logs ORDER BY body").await;
+    assert_eq!(bodies, json!([["\0\0up"], ["bob\0 paid"]]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "a refused line is given up")]
+async fn known_issue_rsyslog_drops_what_a_proxy_refuses() {
+    use tonic::{
+        service::AxumRouter,
+        transport::{Server, server::TcpIncoming},
+    };
+    let (sender, mut writes) = tokio::sync::mpsc::unbounded_channel();
+    let refuse = async move |body: String| {
+        if !body.is_empty() {
+            sender.send(body).unwrap();
+        }
+        (
+            reqwest::StatusCode::BAD_GATEWAY,
+            r#"{"message":"no upstream"}"#,
+        )
+    };
+    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", incoming.local_addr().unwrap());
+    let proxy = (Server::builder().accept_http1(true))
+        .add_routes(AxumRouter::new().fallback(refuse).into());
+    tokio::spawn(proxy.serve_with_incoming(incoming));
+    let folder = TempDir::new().unwrap();
+    let (_rsyslog, mut input) = start_rsyslog(&folder, &url, "any").await;
+    for (line, why) in [
+        ("refused\n", "it is sent"),
+        ("next\n", "a refused line is given up"),
+    ] {
+        input.write_all(line.as_bytes()).await.unwrap();
+        input.flush().await.unwrap();
+        let write = tokio::time::timeout(std::time::Duration::from_secs(300), writes.recv());
+        assert!(write.await.unwrap().unwrap().contains("refused"), "{why}");
+    }
+}
+
+/// No shipper sends a batch again after a 403.
+#[tokio::test]
+#[should_panic(expected = "the allowed document is lost")]
+async fn known_issue_a_foreign_document_costs_a_limited_shipper_its_batch() {
+    let keys = KeyFile::new();
+    let key = keys.add_with("default", "read,write", &["--services", "shop"]);
+    let bed = Bed::start([keys.node("all")]).await;
+    let client = bed.client(0).clone().with_key(&key);
+    let batch =
+        ["shop", "cron"].map(|it| format!("{}\n{{}}\n", json!({ "create": { "_index": it } })));
+    client
+        .post("/_bulk")
+        .body(batch.concat())
+        .send()
+        .await
+        .unwrap();
+    let rows = client.sql("SELECT service FROM logs").await.unwrap().rows;
+    assert_eq!(
+        json!(rows),
+        json!([["shop"]]),
+        "the allowed document is lost"
+    );
+}
+
+#[tokio::test]
 async fn lines_under_a_key_are_stored_once_across_a_crash() {
     let mut rig = Rig::start().await;
     let url = format!("{}/api/v1/lines?service=shop", rig.bed.client(0).url());

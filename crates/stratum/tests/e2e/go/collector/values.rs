@@ -132,18 +132,20 @@ async fn a_long_list_holds_no_batch_up() {
 }
 
 #[tokio::test]
-async fn a_deep_value_of_a_link_costs_its_batch() {
+#[should_panic(expected = "the batch is lost")]
+async fn known_issue_a_deep_value_of_a_link_costs_its_batch() {
     let odd = json!({ "links": [with(&deep_values()[0])] });
     let stored = Rig::start().await.stored("spans", odd).await;
-    assert_eq!(stored, 0);
+    assert_ne!(stored, 0, "the batch is lost");
 }
 
 /// So Node's SDK writes a NaN.
 #[tokio::test]
-async fn a_value_of_the_wrong_type_costs_its_batch() {
+#[should_panic(expected = "the batch is lost")]
+async fn known_issue_a_value_of_the_wrong_type_costs_its_batch() {
     let odd = with(&json!({ "doubleValue": null }));
     let stored = Rig::start().await.stored("logs", odd).await;
-    assert_eq!(stored, 0);
+    assert_ne!(stored, 0, "the batch is lost");
 }
 
 /// Posts one log so many times in one body. A node answers either case with a 400.
@@ -215,12 +217,104 @@ async fn a_log_that_is_too_large_or_too_early_is_stored_and_marked() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an acknowledged span is missing")]
-async fn known_issue_a_span_from_the_future_is_dropped_after_its_ack() {
+async fn a_record_is_cut_only_if_it_is_too_large_as_protobuf() {
     let rig = Rig::start().await;
-    let spans = spans_of("shop", [span(1, 1, "pay", now() + 25 * HOUR)]);
-    rig.collector.receiver().send(&spans).await.unwrap();
+    let map = |it| json!({ "kvlistValue": { "values": [{ "key": "k", "value": it }] } });
+    for (length, cut) in [(1_020_000, 0), (1_080_000, 12)] {
+        let bytes = json!({ "bytesValue": "/+7d".repeat(length / 3) });
+        let controls = json!({ "stringValue": "\x1b[m<a>\"\\\n.".repeat(length / 10) });
+        for value in [bytes.clone(), controls.clone(), map(bytes), map(controls)] {
+            let mut with_body = with(&value);
+            with_body["body"] = json!({ "stringValue": "x".repeat(2000) });
+            for odd in [with(&value), with_body, json!({ "body": value })] {
+                assert_eq!(rig.stored("logs", odd).await, 2);
+            }
+        }
+        let marked = "logs WHERE attributes['stratum.truncated'] IS NOT NULL";
+        assert_eq!(rig.bed.count(marked).await, cut);
+    }
+}
+
+#[tokio::test]
+async fn a_deep_value_of_a_resource_or_a_scope_costs_no_record() {
+    let rig = Rig::start().await;
+    let url = format!("http://{}/v1/logs", rig.collector.http_address());
+    for deep in deep_values() {
+        for (resource, scope) in [(with(&deep), json!({})), (json!({}), with(&deep))] {
+            let scopes = json!([{ "scope": scope, "logRecords": [{}] }]);
+            let logs = json!({ "resourceLogs": [{ "resource": resource, "scopeLogs": scopes }] });
+            reqwest::Client::new()
+                .post(&url)
+                .json(&logs)
+                .send()
+                .await
+                .unwrap();
+        }
+    }
     rig.stored("spans", json!({})).await;
-    let stored = rig.bed.count("spans WHERE service = 'shop'").await;
-    assert_eq!(stored, 1, "an acknowledged span is missing");
+    rig.stored("logs", json!({})).await;
+    assert_eq!(rig.bed.count("logs WHERE trace_id IS NULL").await, 4);
+}
+
+#[tokio::test]
+async fn a_span_from_the_future_is_moved_back_by_whole_days_and_stored_once() {
+    let (rig, time) = (Rig::start().await, now() + HOUR);
+    let spans = spans_of("shop", [span(1, 1, "pay", time + 48 * HOUR)]);
+    for _ in 0..2 {
+        rig.collector.receiver().send(&spans).await.unwrap();
+        rig.stored("spans", json!({})).await;
+    }
+    let sql = "SELECT time, attributes['stratum.stated_time'] FROM spans WHERE service = 'shop'";
+    assert_eq!(
+        rig.bed.rows(sql).await,
+        json!([[rfc3339(time), rfc3339(time + 48 * HOUR)]])
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "an acknowledged span is missing")]
+async fn known_issue_a_span_whose_events_are_too_large_together_is_dropped_after_its_ack() {
+    let event = with(&json!({ "stringValue": "x".repeat(600_000) }));
+    let stored = Rig::start()
+        .await
+        .stored("spans", json!({ "events": [event, event] }))
+        .await;
+    assert_eq!(stored, 2, "an acknowledged span is missing");
+}
+
+#[tokio::test]
+async fn records_wait_in_the_queue_until_the_key_is_mended() {
+    let keys = crate::access::KeyFile::new();
+    let (reader, writer) = (keys.add("shop", "read"), keys.add("shop", "write"));
+    let admin = keys.add("shop", "admin");
+    let bed = Bed::start([keys.node("all")]).await;
+    let mut collector = Collector::through_script(1 << 20);
+    let url = format!("http://{}", bed.cluster.nodes[0].grpc());
+    let refusals = async || {
+        let admin = bed.client(0).clone().with_key(&admin);
+        let metrics = admin.metrics().await.unwrap();
+        let name = r#"stratum_exports_refused_total{cause="key"} "#;
+        (metrics.lines())
+            .find_map(|it| it.strip_prefix(name)?.parse::<u64>().ok())
+            .unwrap()
+    };
+    for key in ["wrong", &reader] {
+        let before = refusals().await;
+        collector.start(&url, &[("STRATUM_KEY", key)]);
+        let logs = logs_of("shop", [log(now(), "paid")]);
+        collector.receiver().send(&logs).await.unwrap();
+        eventually("it is refused", refusals, |it| *it > before + 2).await;
+        collector.kill();
+    }
+    collector.start(&url, &[("STRATUM_KEY", &writer)]);
+    let reader = bed.client(0).clone().with_key(&reader);
+    let stored = async || {
+        reader
+            .sql("SELECT body FROM logs")
+            .await
+            .unwrap()
+            .rows
+            .len()
+    };
+    eventually("both are stored", stored, |it| *it == 2).await;
 }

@@ -168,3 +168,33 @@ async fn no_card_number_stays_and_all_else_does() {
         }
     }
 }
+
+async fn masked(text: &str) -> Value {
+    let (bed, collector) = start().await;
+    let export = logs_of("shop", [log(now(), text)]);
+    collector.receiver().send(&export).await.unwrap();
+    eventually(
+        "it is stored",
+        async || bed.count("logs").await,
+        |it| *it > 0,
+    )
+    .await;
+    bed.rows("SELECT body FROM logs").await[0][0].take()
+}
+
+#[tokio::test]
+async fn decimals_that_no_double_has_are_masked() {
+    let text = "12.4111111111111111 123.378282246310005 10.0.0.1.4111111111111111 \
+        0.3333333333333333 12.378282246310005";
+    assert_eq!(
+        masked(text).await,
+        "12.[card] 123.[card] 10.0.0.1.[card] 0.3333333333333333 12.378282246310005"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a card number is stored")]
+async fn known_issue_a_card_number_that_could_be_a_doubles_decimals_is_not_masked() {
+    let stored = masked("item 1.4111111111111111").await;
+    assert_eq!(stored, "item 1.[card]", "a card number is stored");
+}
