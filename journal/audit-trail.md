@@ -28,4 +28,4 @@ Storing an event before its answer would add an ack to every query, and stop que
 
 That is 0.1 to 0.2 ms a query, or 1 to 2% of one core for the whole crowd, where a query may cost 100 ms. That run made no fingerprints.
 
-It is off without sign-on, since it makes an existing store's queries write.
+Without sign-on only changes are recorded, since the rest makes an existing store's queries write. A change is [recorded before it is made](bugs/KN52-a-killed-node-hides-a-change.md).

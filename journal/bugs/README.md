@@ -78,11 +78,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV16](CV16-a-rounded-range-ends-early.md) | A rounded range that ends before now is not marked | fixed |
 | [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | partly fixed |
 | [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | open |
-| CV19 | With `--keys` alone there is no audit trail, and a shorter retention of the store shortens the trail | open |
-| CV20 | Someone who is removed at the provider, and not listed as `revoked`, keeps their session for up to 12 hours | open |
+| [CV19](CV19-keys-alone-keep-no-trail.md) | With keys alone, a purge has no author | partly fixed |
+| [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | open |
 | CV21 | A backup holds the cluster's secret | same as KN51 |
 | [CV22](CV22-a-purged-value-stays-in-old-revisions.md) | A purged value stays in the revisions of a deleted saved search | partly fixed |
-| CV23 | The warning about a refused export may quote a value, and nothing masks what the follower ships | open |
+| [CV23](CV23-a-warning-quotes-a-refused-export.md) | The warning about a refused export quotes a value | partly fixed |
 | CV24 | Anyone who reaches `--syslog` can write, and a node without keys trusts a local proxy that adds no header | open |
 | [CV25](CV25-looking-into-a-backup-ends-it.md) | A node that is started on a backup to look ends it as a backup | partly fixed |
 | CV26 | A log whose uid or key recurs is taken for a retry | as promised |
@@ -145,7 +145,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN2](KN2-a-reused-key-after-the-window.md) | New logs under a reused key are dropped after the id window | fixed |
 | [KN3](KN3-late-logs-that-equal-scattered-rows.md) | Late new logs are dropped if each equals some stored row | partly fixed |
 | [KN4](KN4-a-flood-of-retries-is-acknowledged-unread.md) | A flood of retries is acknowledged against damaged files | fixed |
-| [KN5](KN5-a-lagging-node-makes-clients-drop-writes.md) | A node whose keys lag makes clients drop valid writes | partly fixed |
+| [KN5](KN5-a-lagging-node-makes-clients-drop-writes.md) | A node whose keys lag makes clients drop valid writes | fixed |
 | [KN6](KN6-two-leaders-tickets-can-meet.md) | Two flushes can draw one name at a takeover | partly fixed |
 | [KN7](N-a-cached-clock-passes-for-certain.md) | Two writers with one resource and a cached clock pass for a retry | proved impossible |
 | [KN8](N-one-stored-line-cancels-two.md) | A new piece that begins like a stored block passes for its retry | proved impossible |
@@ -191,8 +191,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN48](../testing-promises.md) | One run of the checker missed 17 alerts, for a cause that was not confirmed | open |
 | [KN49](N-a-frozen-leader-confirms-an-old-snapshot.md) | A node that is frozen with all its clocks can give a stale answer that is older than the limit | proved impossible |
 | [KN50](../testing-web.md) | "Find the cause" can blame an hourly job's usual errors in a young store | open |
-| [KN51](../node-keys.md) | Whoever reads the bucket or a backup, and reaches the peer port, can follow the catalog, and at level 0 act as a node | open |
-| [KN52](../audit-trail.md) | A killed node loses up to 5 s of audit events, and may have made a change unrecorded | open |
+| [KN51](KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | open |
+| [KN52](KN52-a-killed-node-hides-a-change.md) | A killed node may have made a change unrecorded | partly fixed |
 | [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
 | [KN54](KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
 | [KN55](../safe-defaults.md) | A folder that release 0.1 made stays open to every local user | open |
@@ -453,6 +453,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
 | [WT26](N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
 | [N](N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |
+| [N](N-a-hanging-file-of-keys-stops-revocations.md) | A hanging file of keys stops revocations in silence | fixed |
+| [N](N-a-key-for-6m-lasts-six-minutes.md) | A key that expires in `6m` lasts six minutes | fixed |
+| [N](N-usage-shows-patterns-unrecorded.md) | A look at usage shows a service's patterns, and leaves no audit event | fixed |
 | [N](N-a-followers-memory-for-each-container.md) | A follower keeps megabytes for each busy container | partly fixed |
 | [N](N-a-full-tenant-cannot-replace-a-document.md) | A tenant at its limit cannot replace a document | fixed |
 | [N](N-a-late-uid-beside-a-log-in-doubt.md) | A late record with a uid is doubled in a request that has no id | fixed |

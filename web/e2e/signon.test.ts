@@ -87,6 +87,13 @@ test("someone in no listed group is not let in, and someone who is revoked is pu
   await expect.poll(() => statusWith(value)).toBe(403);
 });
 
+test.fails("known issue: someone who is removed at the provider is put out", async () => {
+  const { value } = (await sessionOf(await signIn("developer")))!;
+  onTestFinished(() => void (provider.userinfo = {}));
+  provider.userinfo = { groups: [] };
+  expect(await statusWith(value)).toBe(403);
+});
+
 /** Signs in with more claims in the ID token, and gives a way to call the API with that session. */
 async function signInWith(name: string, claims: object, key = provider.publishedKey) {
   onTestFinished(() => void (provider.tamper = (token) => token));

@@ -38,7 +38,7 @@ pub use access::{
     sign_on::{SignOn, SignOnConfig},
 };
 pub use alerts::evaluate_alerts;
-pub use audit::{AuditWriter, audit_routes};
+pub use audit::{AuditWriter, Recorded, audit_routes};
 pub use forwarding::peer_routes;
 pub use inputs::syslog::Syslog;
 pub use otlp::protobuf::{Decoded, decode as decode_otlp};

@@ -23,7 +23,7 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use http::{Extensions, HeaderMap, Method, Uri, header::CONTENT_LENGTH};
+use http::{Extensions, HeaderMap, Method, StatusCode, Uri, header::CONTENT_LENGTH};
 use hyper::body::Frame;
 use parking_lot::Mutex;
 use stratum_model::{Rejection, Rejections};
@@ -74,6 +74,11 @@ impl Audited {
     pub fn set(&self, entry: audit::Entry) {
         *self.0.lock() = Some(entry);
     }
+
+    /// `None` if the request has no entry.
+    pub fn with<T>(&self, using: impl FnOnce(&mut audit::Entry) -> T) -> Option<T> {
+        self.0.lock().as_mut().map(using)
+    }
 }
 
 pub async fn record(mut request: Request, next: Next) -> Response {
@@ -110,7 +115,7 @@ pub async fn record(mut request: Request, next: Next) -> Response {
 }
 
 /// As far as its head tells, in whichever protocol.
-fn status_of(response: &Response) -> u16 {
+pub fn status_of(response: &Response) -> u16 {
     match response.extensions().get::<Failure>() {
         Some(failure) => failure.status.as_u16(),
         None => grpc_status(response.headers()).unwrap_or(response.status().as_u16()),
@@ -189,11 +194,22 @@ impl Record {
             }
         };
         if is_log_due(self.status) {
-            let reason = self.failure.as_ref().map_or("", |it| &it.message);
+            let reason = self.failure.as_ref().map_or("", reason_for_log);
             let (path, reason) = (format!("{path:.200}"), format!("{reason:.300}"));
             let client = self.client.map(|it| it.to_string());
             tracing::warn!(status = self.status, path, client, reason, "{what}");
         }
+    }
+}
+
+/// A 400 reads `what is wrong: with what: a parser's error`. The last repeats what the parser could not read,
+/// which may be a secret. So only the client is told that, or anything in quotes.
+fn reason_for_log(failure: &Failure) -> &str {
+    let message = &failure.message;
+    let details = message.match_indices(": ").nth(1).map(|it| it.0);
+    match details.into_iter().chain(message.find(['"', '`'])).min() {
+        Some(end) if failure.status == StatusCode::BAD_REQUEST => &message[..end],
+        _ => message,
     }
 }
 

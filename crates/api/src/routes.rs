@@ -76,6 +76,10 @@ pub(crate) fn declared(node: &AppState) -> Routes {
 
 fn http_layers(routes: Router<AppState>, node: AppState) -> Router {
     routes
+        .route_layer(middleware::from_fn_with_state(
+            node.clone(),
+            audit::record_change_first,
+        ))
         .route_layer(middleware::from_fn(progressive::answer_in_lines))
         .route_layer(middleware::from_fn_with_state(
             node.clone(),

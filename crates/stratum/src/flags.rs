@@ -211,9 +211,9 @@ pub struct Flags {
     /// How long a sign-in holds
     #[arg(long, env = "STRATUM_SESSION_LIFETIME", value_parser = parse_duration, default_value = "12h")]
     pub session_lifetime: Duration,
-    // Off without sign-on, since it makes queries write: a store of release 0.1 would gain a tenant, rows and
-    // PUTs that nobody asked for. Turn it on where keys have names. See journal/audit-trail.md.
-    /// Records who asks and changes what. It is always on with --oidc-issuer
+    // Off without sign-on, since it makes queries write a file every 5 s. Turn it on where keys have names. See
+    // journal/audit-trail.md.
+    /// Records who asks what, beside who changes what. It is always on with --oidc-issuer
     #[arg(long, env = "STRATUM_AUDIT", value_parser = BoolishValueParser::new(), requires = "keys")]
     pub audit: bool,
     /// Lets anyone who can reach this node read and write, from beyond this machine too

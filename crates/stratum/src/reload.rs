@@ -3,7 +3,7 @@
 //! The contents are polled, because Kubernetes swaps a link above a file and network file systems
 //! send no events.
 
-use std::{fs, path::PathBuf, thread, time::Duration};
+use std::{fs, path::PathBuf, sync::mpsc, thread, time::Duration};
 
 use anyhow::Context;
 
@@ -15,6 +15,8 @@ const STILL_POLLS: u32 = 4;
 const UNSETTLED_POLLS_MAX: u32 = 6;
 /// Even then they must be the same after this pause, and not be empty, as in the middle of a rewrite.
 const REWRITE_PAUSE: Duration = Duration::from_millis(10);
+/// A poll whose read takes longer has failed. Or a mount that hangs would stop revocations in silence.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Applies the files now, and again after each change. Only the first failure is returned: after a
 /// later one, what was applied last stays, and `on_failure` is called.
@@ -25,8 +27,8 @@ pub fn follow<const N: usize>(
     apply: impl Fn(&[Vec<u8>; N]) -> anyhow::Result<()> + Send + 'static,
 ) -> anyhow::Result<()> {
     let files = paths.map(Source::open);
-    let read = move || read(&files);
-    let mut tried = read();
+    let mut tried = read(&files);
+    let mut read = reader(files)?;
     let apply = move |contents: &Contents<N>| match contents {
         Ok(contents) => apply(contents),
         Err(problem) => Err(anyhow::anyhow!("{problem}")),
@@ -44,7 +46,7 @@ pub fn follow<const N: usize>(
                 0
             };
             unsettled = if seen == tried { 0 } else { unsettled + 1 };
-            let is_whole = || {
+            let mut is_whole = || {
                 thread::sleep(REWRITE_PAUSE);
                 seen.as_ref().is_ok_and(|it| !it.iter().any(Vec::is_empty)) && read() == seen
             };
@@ -66,11 +68,27 @@ pub fn follow<const N: usize>(
             last_seen = seen;
         }
     };
-    thread::Builder::new()
-        .name("reload".into())
-        .spawn(poll)
-        .map(drop)
-        .context("cannot start threads")
+    spawn(poll)
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
+    let thread = thread::Builder::new().name("reload".into());
+    thread.spawn(work).map(drop).context("cannot start threads")
+}
+
+/// Reads on a thread of its own. While one read hangs, each call waits for that one.
+fn reader<const N: usize>(files: [Source; N]) -> anyhow::Result<impl FnMut() -> Contents<N>> {
+    let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+    spawn(move || while asked.recv().is_ok() && answer.send(read(&files)).is_ok() {})?;
+    let mut is_reading = false;
+    Ok(move || {
+        if !is_reading {
+            ask.send(()).ok();
+        }
+        let answer = answers.recv_timeout(READ_TIMEOUT);
+        is_reading = answer.is_err();
+        answer.unwrap_or_else(|_| Err("reading it hangs".to_owned()))
+    })
 }
 
 type Contents<const N: usize> = Result<[Vec<u8>; N], String>;
@@ -109,7 +127,7 @@ fn read<const N: usize>(files: &[Source; N]) -> Contents<N> {
 
 #[cfg(test)]
 mod tests {
-    use std::{io::Write, os::fd::AsRawFd, sync::mpsc};
+    use std::{io::Write, os::fd::AsRawFd};
 
     use super::*;
 
@@ -146,6 +164,24 @@ mod tests {
         file.write_all(b"half of the keys\n").unwrap();
         applied.recv().unwrap();
         assert!(began.elapsed() >= Duration::from_secs(1));
+    }
+
+    #[test]
+    fn a_read_that_hangs_is_a_failure() {
+        let (folder, (hanging, _writer)) = (tempfile::tempdir().unwrap(), std::io::pipe().unwrap());
+        let [path, link] = ["keys", "link"].map(|it| folder.path().join(it));
+        fs::write(&path, "a key").unwrap();
+        let (fail, failures) = mpsc::channel();
+        follow(
+            "--keys",
+            [path.clone()],
+            move || _ = fail.send(()),
+            |_| Ok(()),
+        )
+        .unwrap();
+        std::os::unix::fs::symlink(format!("/dev/fd/{}", hanging.as_raw_fd()), &link).unwrap();
+        fs::rename(link, path).unwrap();
+        failures.recv_timeout(Duration::from_mins(1)).unwrap();
     }
 
     #[test]

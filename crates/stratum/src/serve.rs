@@ -131,8 +131,12 @@ impl Server {
             .advertise
             .clone()
             .unwrap_or(peer.local_addr()?.to_string());
-        let audit = (flags.audit || flags.oidc_issuer.is_some())
-            .then(|| stratum_api::AuditWriter::start(node.clone(), host));
+        let recorded = match flags.audit || flags.oidc_issuer.is_some() {
+            true => stratum_api::Recorded::Everything,
+            false => stratum_api::Recorded::Changes,
+        };
+        let audit = (flags.keys.is_some())
+            .then(|| stratum_api::AuditWriter::start(node.clone(), recorded, host));
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         if !stratum_ui::is_built() {
             tracing::info!("this binary was built without the web UI; `make build` includes it");
@@ -186,7 +190,7 @@ impl Server {
         closing.cancel();
         let last_answers =
             within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()).shared();
-        if let Some(audit) = &audit {
+        if let Some(audit) = audit.as_ref().filter(|it| it.needs_closing()) {
             last_answers.clone().await;
             let trail = async {
                 audit.close().await;

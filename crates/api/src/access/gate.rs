@@ -18,7 +18,7 @@ use super::{
     Principal, Scopes, Services, browser,
     keys::{Key, KeyHash, Keys, Scope, hash_of},
     limits::{Quota, Usage},
-    pending::PendingKeys,
+    pending::{PendingKeys, Writer},
     roles::{self, AccessRole},
     sign_on::{Person, Session, SignOn},
 };
@@ -102,16 +102,17 @@ impl Gate {
         }
     }
 
-    pub(super) async fn writers(&self) -> Vec<KeyHash> {
+    pub(super) async fn writers(&self) -> Vec<Writer> {
         let Mode::Keys(keyed, pending) = &self.mode else {
             return Vec::new();
         };
-        let mut writers = Arc::unwrap_or_clone(pending.in_file().await.unwrap_or_default());
+        let in_file = pending.in_file().await.unwrap_or_default();
+        let mut writers = HashSet::<_>::from_iter(in_file.iter().cloned());
         writers.extend(keyed.lock().keys.writers());
         Vec::from_iter(writers)
     }
 
-    /// Whether this request may have a key whose right to write has yet to reach this node.
+    /// Whether this request may have a key whose right to write, or to write for more services, has yet to reach this node.
     pub(super) async fn awaits_key(&self, headers: &HeaderMap, catalog: Option<&Catalog>) -> bool {
         let (Mode::Keys(keyed, pending), Ok(secret)) =
             (&self.mode, secret_for(headers, &[Scope::Write]))
@@ -119,14 +120,17 @@ impl Gate {
             return false;
         };
         let key = hash_of(&secret);
-        let is_settled = {
+        let (is_settled, present) = {
             let keyed = keyed.lock();
             match keyed.keys.find(&secret) {
-                Some(known) => (headers.get(TENANT)).is_some_and(|it| it != known.tenant.as_str()),
-                None => keyed.ever_listed.contains(&key),
+                Some(known) => (
+                    (headers.get(TENANT)).is_some_and(|it| it != known.tenant.as_str()),
+                    known.writable().cloned(),
+                ),
+                None => (keyed.ever_listed.contains(&key), None),
             }
         };
-        !is_settled && pending.may_have(&key, catalog).await
+        !is_settled && pending.may_gain(&key, present.as_ref(), catalog).await
     }
 
     /// Those of a person's groups that give them a role. It fails if there is none.

@@ -8,7 +8,7 @@ use axum::{
     response::Response,
 };
 use http::{
-    HeaderValue, StatusCode,
+    HeaderMap, HeaderValue, StatusCode,
     header::{AUTHORIZATION, COOKIE, WWW_AUTHENTICATE},
 };
 use http_body_util::BodyExt;
@@ -27,7 +27,7 @@ use crate::{
     body::{EXPORT_TIME_MAX, REQUEST_TIME_MAX},
     failure::Failure,
     forwarding::Forwarded,
-    outcome::Audited,
+    outcome::{Audited, status_of},
 };
 
 /// Marks a request that may only read and write, unless it has a key.
@@ -76,6 +76,8 @@ pub async fn check(
         node.audit().until_room_for(&principal.subject).await;
         entry = node.audit().begin(action, &principal, &request);
     }
+    let is_limited_write = policy.kind == Kind::Write && principal.services.is_limited();
+    let limited_write = is_limited_write.then(|| request.headers().clone());
     let admitted = admit(principal, policy.kind, &mut request);
     if let Some(entry) = entry {
         if admitted.is_ok() {
@@ -83,11 +85,27 @@ pub async fn check(
         }
         audited.set(entry);
     }
-    match admitted {
+    let response = match admitted {
         Ok(None) => next.run(request).await,
         Ok(Some(query)) => (next.run(request).await).map(|body| hold_while_streaming(body, query)),
-        Err(failure) => refuse(&node, policy, failure, request).await,
+        Err(failure) => return refuse(&node, policy, failure, request).await,
+    };
+    // Only the handler has seen the records' services.
+    if let Some(headers) = limited_write
+        && status_of(&response) == StatusCode::FORBIDDEN
+        && let Some(doubt) = doubt_of_key(&node, &headers).await
+    {
+        return (policy.refuse)(doubt, &headers);
     }
+    response
+}
+
+/// What a write gets in place of a 401 or a 403, if another node might take it.
+async fn doubt_of_key(node: &AppState, headers: &HeaderMap) -> Option<Failure> {
+    let message =
+        "this node's --keys does not let this key write this, but a change may be on its way";
+    (node.gate().awaits_key(headers, node.catalog().ok()).await)
+        .then(|| Failure::unavailable(message))
 }
 
 fn admit(
@@ -128,13 +146,9 @@ async fn refuse(
     let gate = node.gate();
     if policy.kind == Kind::Write
         && [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&failure.status)
-        && gate
-            .awaits_key(request.headers(), node.catalog().ok())
-            .await
+        && let Some(doubt) = doubt_of_key(node, request.headers()).await
     {
-        failure = Failure::unavailable(
-            "this node's --keys does not let this key write, but a change may be on its way",
-        );
+        failure = doubt;
     }
     let mut response = (policy.refuse)(failure, request.headers());
     if response.status() == StatusCode::UNAUTHORIZED {

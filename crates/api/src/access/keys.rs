@@ -104,6 +104,11 @@ impl Key {
         !self.revoked && self.expires.is_none_or(|it| Utc::now() < it)
     }
 
+    /// `None` if it may not write at all.
+    pub(super) fn writable(&self) -> Option<&Services> {
+        (self.is_valid() && self.scopes.contains(&Scope::Write)).then_some(&self.services)
+    }
+
     /// The secret for the client, and what the file holds of it.
     pub fn generate(tenant: Tenant, scopes: Vec<Scope>) -> (String, Self) {
         // The prefix lets scanners find a key that has leaked.
@@ -200,9 +205,8 @@ impl Keys {
     }
 
     /// Those that may write.
-    pub(super) fn writers(&self) -> impl Iterator<Item = KeyHash> {
-        let may_write = |key: &Key| key.is_valid() && key.scopes.contains(&Scope::Write);
-        (self.by_hash.iter()).filter_map(move |(hash, key)| may_write(key).then_some(*hash))
+    pub(super) fn writers(&self) -> impl Iterator<Item = (KeyHash, Services)> {
+        (self.by_hash.iter()).filter_map(|(hash, key)| Some((*hash, key.writable()?.clone())))
     }
 
     pub(super) fn limits(&self, tenant: &Tenant) -> Limits {

@@ -1,29 +1,31 @@
 //! Keys that are on their way to this node.
 //!
-//! A new key or scope reaches the nodes one by one, and OTLP's clients drop a batch on a 401 or a 403. So
-//! such an export gets a 503 if its key may write according to this node's own file, which has not been
+//! A new key, scope or service reaches the nodes one by one, and OTLP's clients drop a batch on a 401 or a 403. So
+//! such an export gets a 503 if its key may write more according to this node's own file, which has not been
 //! reloaded yet, or to a peer. So it does while its file is invalid, it cannot learn who its peers are, or one is silent.
 //!
 //! Anyone can send an unknown key, so all such requests share one poll a second. A peer tells of a key
 //! once it is in its file, which is a second before it lets that key in.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use axum::{Router, routing::post};
+use axum::{Json, Router, response::IntoResponse, routing::post};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, try_join_all},
 };
+use http::{
+    HeaderMap,
+    header::{ACCEPT, CONTENT_TYPE},
+};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use stratum_catalog::Catalog;
 use tokio::time::{Instant, timeout};
 
-use super::keys::{KeyHash, Keys};
+use super::{
+    Services,
+    keys::{KeyHash, Keys},
+};
 use crate::AppState;
 
 const PATH: &str = "/peer/keys/v1";
@@ -34,10 +36,12 @@ const FILE_TIMEOUT: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A new leader lists only the nodes that have found it so far. So a peer's word lasts through a takeover.
 const REPORT_LIFETIME: Duration = Duration::from_secs(30);
-/// Drawn at random, so that a large cluster's polls do not grow with its square.
-const PEERS_ASKED_MAX: usize = 32;
+const JSON: &str = "application/json";
 
-type Writers = Arc<HashSet<KeyHash>>;
+/// A key that may write, with the services for which it may.
+pub type Writer = (KeyHash, Services);
+/// Several nodes may say different things of one key.
+type Writers = Arc<[Writer]>;
 /// Gives `None` if the peers are not known, or one has not answered.
 type Poll = Shared<BoxFuture<'static, Option<Writers>>>;
 
@@ -47,8 +51,14 @@ pub struct PendingKeys {
     last_read: Arc<tokio::sync::Mutex<(String, Option<Writers>)>>,
     /// And when it began.
     last_poll: Mutex<Option<(Instant, Poll)>>,
-    /// When a peer last had each key, and the last poll that was noted.
-    reported: Mutex<(HashMap<KeyHash, Instant>, Writers)>,
+    reported: Mutex<Reports>,
+}
+
+#[derive(Default)]
+struct Reports {
+    /// When a peer last let each key write for these services.
+    by_key: HashMap<KeyHash, HashMap<Services, Instant>>,
+    last_noted: Writers,
 }
 
 impl PendingKeys {
@@ -61,9 +71,16 @@ impl PendingKeys {
         }
     }
 
+    /// Whether the key may soon write beyond its `present` services, which are `None` if it may not write at all.
     /// `catalog` is `None` until the node has joined its cluster.
-    pub async fn may_have(&self, key: &KeyHash, catalog: Option<&Catalog>) -> bool {
-        if self.in_file().await.is_none_or(|it| it.contains(key)) {
+    pub async fn may_gain(
+        &self,
+        key: &KeyHash,
+        present: Option<&Services>,
+        catalog: Option<&Catalog>,
+    ) -> bool {
+        let gains = |(other, services): &Writer| other == key && exceeds(services, present);
+        if self.in_file().await.is_none_or(|it| it.iter().any(gains)) {
             return true;
         }
         let Some(catalog) = catalog else {
@@ -75,15 +92,27 @@ impl PendingKeys {
             let begin = || (Instant::now(), of_peers(catalog.clone()).boxed().shared());
             last.get_or_insert_with(begin).1.clone()
         };
-        (poll.await).is_none_or(|writers| self.is_reported_lately(key, &writers))
+        (poll.await).is_none_or(|writers| self.is_reported_lately(key, present, &writers))
     }
 
-    fn is_reported_lately(&self, key: &KeyHash, writers: &Writers) -> bool {
-        let (reported, noted) = &mut *self.reported.lock();
-        if !Arc::ptr_eq(&std::mem::replace(noted, writers.clone()), writers) {
-            reported.extend(writers.iter().map(|key| (*key, Instant::now())));
+    fn is_reported_lately(
+        &self,
+        key: &KeyHash,
+        present: Option<&Services>,
+        writers: &Writers,
+    ) -> bool {
+        let Reports { by_key, last_noted } = &mut *self.reported.lock();
+        if !Arc::ptr_eq(&std::mem::replace(last_noted, writers.clone()), writers) {
+            for (key, services) in writers.iter() {
+                by_key
+                    .entry(*key)
+                    .or_default()
+                    .insert(services.clone(), Instant::now());
+            }
         }
-        (reported.get(key)).is_some_and(|when| when.elapsed() < REPORT_LIFETIME)
+        let mut reports = by_key.get(key).into_iter().flatten();
+        reports
+            .any(|(services, when)| when.elapsed() < REPORT_LIFETIME && exceeds(services, present))
     }
 
     /// The keys that may write according to the file as it is now. `None` if it cannot be read, or is invalid.
@@ -95,7 +124,7 @@ impl PendingKeys {
                 let text = read_file()?;
                 if text != last.0 {
                     let keys = text.parse::<Keys>().ok();
-                    *last = (text, keys.map(|it| Arc::new(it.writers().collect())));
+                    *last = (text, keys.map(|it| it.writers().collect()));
                 }
                 last.1.clone()
             };
@@ -105,24 +134,49 @@ impl PendingKeys {
     }
 }
 
+fn exceeds(services: &Services, present: Option<&Services>) -> bool {
+    present.is_none_or(|it| !it.covers(services))
+}
+
 async fn of_peers(catalog: Catalog) -> Option<Writers> {
-    let nodes = timeout(CALL_TIMEOUT, catalog.nodes()).await.ok()?.ok()?;
-    let asked = nodes.choose_multiple(&mut rand::rng(), PEERS_ASKED_MAX);
-    let replies = asked.map(async |node| {
+    let nodes = timeout(CALL_TIMEOUT, catalog.all_nodes())
+        .await
+        .ok()?
+        .ok()?;
+    let replies = nodes.iter().map(async |node| {
         let call = catalog
             .peers()
             .post(&node.address, PATH)
-            .timeout(CALL_TIMEOUT);
-        call.send().await?.error_for_status()?.bytes().await
+            .header(ACCEPT, JSON);
+        let reply = call
+            .timeout(CALL_TIMEOUT)
+            .send()
+            .await?
+            .error_for_status()?;
+        if reply
+            .headers()
+            .get(CONTENT_TYPE)
+            .is_some_and(|it| it == JSON)
+        {
+            return reply.json::<Vec<Writer>>().await;
+        }
+        let (hashes, untold) = (reply.bytes().await?, Services::from(Some(Vec::new())));
+        Ok(Vec::from_iter(
+            hashes.as_chunks().0.iter().map(|it| (*it, untold.clone())),
+        ))
     });
-    let replies = try_join_all(replies).await.ok()?;
-    let hashes = replies.iter().flat_map(|it| it.as_chunks().0);
-    Some(Arc::new(hashes.copied().collect()))
+    Some(try_join_all(replies).await.ok()?.concat().into())
 }
 
-/// Tells peers the hashes of the keys that may write here, or soon will.
+/// Tells peers the keys that may write here, or soon will. Release 0.2 asks for, and tells, only their hashes.
 pub fn key_routes(node: AppState) -> Router {
-    let writers = async move || node.gate().writers().await.concat();
+    let writers = async move |headers: HeaderMap| {
+        let writers = node.gate().writers().await;
+        match headers.get(ACCEPT).is_some_and(|it| it == JSON) {
+            true => Json(writers).into_response(),
+            false => Vec::from_iter(writers.iter().flat_map(|it| it.0)).into_response(),
+        }
+    };
     Router::new().route(PATH, post(writers))
 }
 
@@ -133,10 +187,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_peers_key_outlasts_a_poll_that_misses_the_peer() {
         let (pending, key, none) = (PendingKeys::new(|| None), [7; 32], Writers::default());
-        assert!(!pending.is_reported_lately(&key, &none));
-        assert!(pending.is_reported_lately(&key, &Arc::new([key].into())));
-        assert!(pending.is_reported_lately(&key, &none));
+        assert!(!pending.is_reported_lately(&key, None, &none));
+        assert!(pending.is_reported_lately(&key, None, &[(key, Services::default())].into()));
+        assert!(pending.is_reported_lately(&key, None, &none));
         tokio::time::advance(REPORT_LIFETIME).await;
-        assert!(!pending.is_reported_lately(&key, &none));
+        assert!(!pending.is_reported_lately(&key, None, &none));
     }
 }

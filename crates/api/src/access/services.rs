@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, Serializer};
 use stratum_plan::{Fixed, Pattern, Predicate};
 
 /// Names in which `*` stands for any text. The default is every service, and an empty list is none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
 #[serde(from = "Option<Vec<String>>")]
 pub struct Services(Option<Arc<[String]>>);
 
@@ -15,6 +15,12 @@ impl From<Option<Vec<String>>> for Services {
     fn from(patterns: Option<Vec<String>>) -> Self {
         let limit = patterns.filter(|patterns| !patterns.iter().any(|it| it == "*"));
         Self(limit.map(|patterns| patterns.into_iter().sorted().dedup().collect()))
+    }
+}
+
+impl Serialize for Services {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.patterns().serialize(serializer)
     }
 }
 

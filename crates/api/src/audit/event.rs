@@ -39,10 +39,11 @@ const TELLING: [&str; 9] = [
 ];
 
 /// Its texts are as the client sent them.
+#[derive(Clone)]
 pub struct Event {
     began: Instant,
     took: Duration,
-    action: &'static str,
+    pub action: &'static str,
     pub subject: Option<Arc<str>>,
     client: Option<IpAddr>,
     request: Option<(Tenant, Method, MatchedPath)>,

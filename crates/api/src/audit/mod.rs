@@ -4,21 +4,19 @@
 //!    It first waits until their earlier events leave room for it.
 //! 2. When that ends, however it does, `outcome` gives it its status, and its event joins the `queue`.
 //! 3. The `writer` stores the queue every few seconds, as logs of a tenant that only administrators read.
-//!    The answer to a change waits for that.
+//!    The answer to a change waits for that. A change is also recorded before it is made: see `write_ahead`.
 //!
 //! Invariant: no text that a client chose is stored unless it has passed through `redact`.
 
 mod event;
 mod queue;
 mod redact;
+mod write_ahead;
 mod writer;
 
 use std::{
     collections::HashMap,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -38,10 +36,12 @@ use tokio::{
     sync::{Notify, oneshot},
     time::{Instant, timeout},
 };
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use self::{event::Event, queue::Queue, redact::Redactor};
+use self::{event::Event, queue::Queue, redact::Redactor, write_ahead::WrittenAhead};
 pub use self::{
     event::TEXT_BYTES_MAX,
+    write_ahead::record_change_first,
     writer::{AuditWriter, audit_routes},
 };
 use crate::{
@@ -53,7 +53,7 @@ use crate::{
     body::read_json,
     failure::Failure,
     openapi::DescribedRouter,
-    outcome::HUNG_UP,
+    outcome::{Audited, HUNG_UP},
 };
 
 /// If the writer has not been heard from for this long, nothing can be stored. Requests then no longer wait
@@ -61,10 +61,20 @@ use crate::{
 const OUTAGE_AFTER: Duration = Duration::from_secs(10);
 /// After this a change is answered all the same: it has been made, and may be what ends an outage.
 const CHANGE_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The status of a request whose node stopped before it could answer.
+const CUT_OFF: u16 = 503;
 
 /// Whose logs the events are.
 pub fn tenant() -> Tenant {
     Tenant::of_audit_trail()
+}
+
+/// What a node records.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Recorded {
+    /// Only attempts to change something, so that no query writes.
+    Changes,
+    Everything,
 }
 
 /// A node's events that have yet to be stored.
@@ -72,7 +82,9 @@ pub fn tenant() -> Tenant {
 pub struct Trail {
     /// Until the last events of a node that is stopping have been stored.
     needs_ingester: AtomicBool,
-    is_on: AtomicBool,
+    /// With what the events call this node. It is set if there is a trail.
+    recorded: OnceLock<(Recorded, String)>,
+    written_ahead: TaskTracker,
     state: Mutex<Unstored>,
     is_urgent: Notify,
 }
@@ -89,10 +101,13 @@ struct Unstored {
     caught_up_at: Option<Instant>,
 }
 
+#[derive(Clone)]
 struct UnderWay {
     event: Event,
     body: Arc<Mutex<Vec<u8>>>,
     asked: Asked,
+    /// Cancelled once the event is in the queue.
+    ended: CancellationToken,
 }
 
 /// Among a request's extensions, for a handler whose protocol the trail cannot read. It takes what was asked.
@@ -103,6 +118,15 @@ pub struct Asked(pub Arc<OnceLock<String>>);
 pub struct Entry {
     trail: Arc<Trail>,
     number: u64,
+    written_ahead: Option<WrittenAhead>,
+}
+
+impl UnderWay {
+    fn end(mut self, status: u16) -> (Event, CancellationToken) {
+        self.event.status = status;
+        self.event.end(&self.body.lock(), self.asked.0.get());
+        (self.event, self.ended)
+    }
 }
 
 impl Unstored {
@@ -113,7 +137,12 @@ impl Unstored {
 
 impl Trail {
     pub fn is_on(&self) -> bool {
-        self.is_on.load(Relaxed)
+        self.recorded.get().is_some()
+    }
+
+    fn records(&self, action: &str) -> bool {
+        (self.recorded.get())
+            .is_some_and(|it| it.0 == Recorded::Everything || action == event::CHANGE)
     }
 
     /// `None` if such a request is not recorded, as for a write of records, which are their own trail.
@@ -124,13 +153,23 @@ impl Trail {
         method: &Method,
     ) -> Option<&'static str> {
         let action = match kind {
-            _ if !self.is_on() => return None,
             Kind::Public | Kind::Write => return None,
             Kind::Query(_) => event::QUERY,
             Kind::Control(_) if method.is_safe() => event::LOOK,
             Kind::Control(_) => event::CHANGE,
         };
-        (action != event::LOOK || principal.require(kind.scopes()).is_err()).then_some(action)
+        let matters = action != event::LOOK || principal.require(kind.scopes()).is_err();
+        (matters && self.records(action)).then_some(action)
+    }
+
+    /// For a look that turns out to show what is in records.
+    pub fn count_as_query(self: &Arc<Self>, principal: &Principal, request: &Request) {
+        if self.records(event::QUERY)
+            && let Some(audited) = request.extensions().get::<Audited>()
+            && let Some(entry) = self.begin(event::QUERY, principal, request)
+        {
+            audited.set(entry);
+        }
     }
 
     pub fn begin(
@@ -147,14 +186,24 @@ impl Trail {
             route,
             request.uri(),
         );
-        let (body, asked) = Default::default();
+        let (body, asked, ended) = Default::default();
         let mut state = self.state.lock();
         state.entries += 1;
         let (trail, number) = (self.clone(), state.entries);
-        state
-            .under_way
-            .insert(number, UnderWay { event, body, asked });
-        Some(Entry { trail, number })
+        state.under_way.insert(
+            number,
+            UnderWay {
+                event,
+                body,
+                asked,
+                ended,
+            },
+        );
+        Some(Entry {
+            trail,
+            number,
+            written_ahead: None,
+        })
     }
 
     /// Holds back whoever makes events faster than they are stored, so that none need be dropped.
@@ -195,15 +244,13 @@ impl Trail {
 
     /// Returns whether it was a change. Only the first call for an entry counts.
     fn end(&self, entry: u64, status: u16) -> bool {
-        let Some(mut request) = self.state.lock().under_way.remove(&entry) else {
+        let Some(request) = self.state.lock().under_way.remove(&entry) else {
             return false;
         };
-        request.event.status = status;
-        request
-            .event
-            .end(&request.body.lock(), request.asked.0.get());
-        let is_a_change = request.event.is_a_change();
-        self.push(request.event);
+        let (event, ended) = request.end(status);
+        let is_a_change = event.is_a_change();
+        self.push(event);
+        ended.cancel();
         is_a_change
     }
 
@@ -211,7 +258,7 @@ impl Trail {
     fn end_all(&self) {
         let entries = Vec::from_iter(self.state.lock().under_way.keys().copied());
         for entry in entries {
-            self.end(entry, StatusCode::SERVICE_UNAVAILABLE.as_u16());
+            self.end(entry, CUT_OFF);
         }
     }
 
@@ -245,12 +292,24 @@ impl Entry {
         *request.body_mut() = Body::new(copying);
     }
 
+    fn is_of_a_change(&self) -> bool {
+        let state = self.trail.state.lock();
+        (state.under_way.get(&self.number)).is_some_and(|it| it.event.action == event::CHANGE)
+    }
+
+    /// The event that it would leave if the node stopped now.
+    fn as_if_cut_off(&self) -> Option<(Event, CancellationToken)> {
+        let own = self.trail.state.lock().under_way.get(&self.number)?.clone();
+        Some(own.end(CUT_OFF))
+    }
+
     /// Records it at once. For a change, the future waits until that has been stored.
-    pub fn finish(self, status: u16) -> impl Future<Output = ()> {
+    pub fn finish(mut self, status: u16) -> impl Future<Output = ()> {
         let is_a_change = self.trail.end(self.number, status);
         async move {
-            if is_a_change {
-                timeout(CHANGE_WAIT_MAX, self.trail.flush()).await.ok();
+            if let Some(ahead) = self.written_ahead.take().filter(|_| is_a_change) {
+                let time_left = CHANGE_WAIT_MAX.saturating_sub(ahead.took);
+                timeout(time_left, ahead.replaced).await.ok();
             }
         }
     }

@@ -31,6 +31,10 @@ impl Queue {
         lane.events.push(event);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
     /// Whether it should be stored at once.
     pub fn is_due(&self) -> bool {
         self.bytes >= SHARE_BYTES / 2

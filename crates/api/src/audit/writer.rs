@@ -10,7 +10,7 @@ use axum::{
     routing::post,
 };
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use http::{StatusCode, header::CONTENT_TYPE};
 use opentelemetry_proto::tonic::{
     common::v1::any_value::Value::StringValue,
@@ -26,8 +26,10 @@ use tokio_util::task::AbortOnDropHandle;
 use tower::ServiceExt;
 
 use super::{
-    event::{Event, pair},
+    Recorded,
+    event::{Event, QUERY, pair},
     redact::Redactor,
+    write_ahead,
 };
 use crate::{AppState, access::Principal, otlp};
 
@@ -46,14 +48,26 @@ pub struct AuditWriter {
 
 impl AuditWriter {
     /// `host` is what its events call this node.
-    pub fn start(node: AppState, host: String) -> Self {
+    pub fn start(node: AppState, recorded: Recorded, host: String) -> Self {
         let trail = node.audit();
-        trail.is_on.store(true, Relaxed);
+        trail.recorded.get_or_init(|| (recorded, host));
         trail.needs_ingester.store(true, Relaxed);
         trail.state.lock().caught_up_at = Some(Instant::now());
         count("dropped", 0);
-        let _task = AbortOnDropHandle::new(tokio::spawn(write(node.clone(), host)));
+        let own = node.clone();
+        let _task = AbortOnDropHandle::new(tokio::spawn(async move {
+            join(write(&own), write_ahead::sweep(&own)).await;
+        }));
         Self { node, _task }
+    }
+
+    /// False if a node that records only changes has no event, and no change under way.
+    pub fn needs_closing(&self) -> bool {
+        let trail = self.node.audit();
+        let state = trail.state.lock();
+        let is_idle =
+            state.under_way.is_empty() && state.queue.is_empty() && trail.written_ahead.is_empty();
+        trail.records(QUERY) || !is_idle
     }
 
     /// For a node that has given its last answers. Waits until all their events are stored.
@@ -61,6 +75,8 @@ impl AuditWriter {
         let trail = self.node.audit();
         trail.end_all();
         trail.flush().await;
+        trail.written_ahead.close();
+        trail.written_ahead.wait().await;
         trail.needs_ingester.store(false, Relaxed);
     }
 
@@ -108,15 +124,23 @@ pub(super) fn count(outcome: &'static str, events: usize) {
     metrics::counter!("stratum_audit_events_total", "outcome" => outcome).increment(events as u64);
 }
 
-async fn write(node: AppState, host: String) {
+/// The cluster's time, and the moment at which it was read. This node's own clock may be so far off that the
+/// events would be refused.
+pub(super) fn now(node: &AppState) -> Option<(Nanos, Instant)> {
+    Some((node.catalog().ok()?.clock().ok()?.now, Instant::now()))
+}
+
+pub(super) fn new_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+async fn write(node: &AppState) {
     let trail = node.audit();
     loop {
         timeout(PERIOD, trail.is_urgent.notified()).await.ok();
-        // This node's own clock may be so far off that the events would be refused.
-        let Some(clock) = node.catalog().ok().and_then(|it| it.clock().ok()) else {
+        let Some(now) = now(node) else {
             continue;
         };
-        let now = (clock.now, Instant::now());
         let (events, _waiting) = {
             let mut state = trail.state.lock();
             state.caught_up_at = Some(Instant::now());
@@ -125,15 +149,14 @@ async fn write(node: AppState, host: String) {
         if events.is_empty() {
             continue;
         }
-        let (length, redactor, host) = (events.len(), Redactor::of(&node), host.clone());
-        let encoding = tokio::task::spawn_blocking(move || encode(&events, redactor, host, now));
-        let Ok(export) = encoding.await else {
+        let length = events.len();
+        let Some(export) = encode(node, events, now).await else {
             count("dropped", length);
             continue;
         };
-        let key = format!("{:032x}", rand::random::<u128>());
+        let key = new_key();
         for attempt in 0_u64.. {
-            let stored = timeout(ATTEMPT_TIMEOUT, store(&node, export.clone(), &key, attempt));
+            let stored = timeout(ATTEMPT_TIMEOUT, store(node, export.clone(), &key, attempt));
             if stored.await == Ok(Some(true)) {
                 break;
             }
@@ -143,7 +166,22 @@ async fn write(node: AppState, host: String) {
     }
 }
 
-fn encode(events: &[Event], mut redactor: Redactor, host: String, now: (Nanos, Instant)) -> Bytes {
+pub(super) async fn encode(
+    node: &AppState,
+    events: Vec<Event>,
+    now: (Nanos, Instant),
+) -> Option<Bytes> {
+    let (redactor, host) = (Redactor::of(node), node.audit().recorded.get()?.1.clone());
+    let encoding = tokio::task::spawn_blocking(move || export_of(&events, redactor, host, now));
+    encoding.await.ok()
+}
+
+fn export_of(
+    events: &[Event],
+    mut redactor: Redactor,
+    host: String,
+    now: (Nanos, Instant),
+) -> Bytes {
     let attributes = [("service.name", "audit".to_owned()), ("host.name", host)];
     let resource = Resource {
         attributes: attributes
@@ -167,7 +205,7 @@ fn encode(events: &[Event], mut redactor: Redactor, host: String, now: (Nanos, I
 }
 
 /// Every other attempt goes to any node that ingests, since this one may be stopping or sick.
-async fn store(node: &AppState, export: Bytes, key: &str, attempt: u64) -> Option<bool> {
+pub(super) async fn store(node: &AppState, export: Bytes, key: &str, attempt: u64) -> Option<bool> {
     let request = Request::post(PATH)
         .header(CONTENT_TYPE, "application/x-protobuf")
         .header("idempotency-key", key);

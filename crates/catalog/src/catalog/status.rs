@@ -8,7 +8,8 @@ use tokio::time::timeout;
 use super::handle::Catalog;
 use crate::{
     env::within,
-    error::Result,
+    error::{CatalogError, Result},
+    leader::NODE_SILENCE_MAX,
     node::Link,
     protocol::{NodeInfo, Reply, Request, least_merge_memory},
     state::Totals,
@@ -104,6 +105,18 @@ impl Catalog {
         {
             Reply::Status { nodes, .. } => Ok(nodes),
             _ => Err(Link::misunderstood()),
+        }
+    }
+
+    /// The same, but it fails just after a takeover, when some have yet to find the new leader.
+    pub async fn all_nodes(&self) -> Result<Vec<NodeInfo>> {
+        let asked = self.link.context.host.now();
+        let nodes = self.nodes().await?;
+        match self.link.contact.read(|it| it.takeover) {
+            Some(takeover) if asked < takeover + NODE_SILENCE_MAX => {
+                Err(CatalogError::unavailable("the leader is new"))
+            }
+            _ => Ok(nodes),
         }
     }
 

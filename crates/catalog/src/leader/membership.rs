@@ -15,7 +15,8 @@ use crate::{
     strain::{CompactionDebt, ServiceNote, StrainReport},
 };
 
-const SILENCE_MAX: Duration = Duration::from_secs(4);
+/// A node that is not heard from for this long counts as gone.
+pub const SILENCE_MAX: Duration = Duration::from_secs(4);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// Every node is told of this many that hold the list of files, and of a few of the others, which
 /// may be hundreds.

@@ -41,6 +41,7 @@ pub use context::Context;
 pub use ids::read_id_log;
 pub use leadership::{Confirmation, Leadership};
 pub use load::{Inspection, Known, OnlyLogged, empty_state, inspect, load};
+pub use membership::SILENCE_MAX as NODE_SILENCE_MAX;
 pub use rederive::Marks;
 pub use service::Leader;
 pub use term::{RECOVERY_TIMEOUT, lead};

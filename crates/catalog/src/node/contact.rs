@@ -23,6 +23,8 @@ pub struct Contact {
     pub failing_since: Option<Instant>,
     /// When another node was last in touch: the leader, or if this node led, a follower.
     pub company: Option<Instant>,
+    /// When this node first heard from a leader that has replaced another which it knew.
+    pub takeover: Option<Instant>,
     /// What this node last read from the metadata DB itself, for want of a leader.
     pub leaderless: Option<Heard>,
     /// The newest version that applied an operation of this node's, with the term of the heartbeat

@@ -421,7 +421,10 @@ impl Link {
                 .latest
                 .is_none_or(|latest| latest.heartbeat.version <= heartbeat.version)
             {
-                contact.latest = Some(heard);
+                let before = contact.latest.replace(heard);
+                if before.is_some_and(|it| it.heartbeat.holder != heartbeat.holder) {
+                    contact.takeover = Some(heard.answered);
+                }
             }
         });
         self.obstacle.update(Option::take);

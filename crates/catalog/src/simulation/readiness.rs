@@ -59,3 +59,22 @@ fn a_leader_that_is_about_to_stop_hands_over_and_goes_on_as_a_follower() {
         cluster.expect_service(LEADER, seconds(3)).await;
     });
 }
+
+#[test]
+fn a_list_of_all_nodes_is_whole_or_refused_throughout_a_takeover() {
+    check(20, |cluster| async move {
+        let catalog = cluster.member(STANDBY).worker.catalog;
+        let count = async || catalog.all_nodes().await.ok().map(|it| it.len());
+        sleep(seconds(5)).await;
+        let all = count().await.unwrap();
+        cluster.member(LEADER).worker.catalog.hand_over();
+        for _ in 0..1000 {
+            assert_eq!(count().await.unwrap_or(all), all);
+            sleep(seconds(1) / 100).await;
+        }
+        assert_eq!(
+            (cluster.leaders(), count().await),
+            (vec![STANDBY], Some(all))
+        );
+    });
+}

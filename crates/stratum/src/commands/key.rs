@@ -69,10 +69,17 @@ pub fn run(
     Ok(())
 }
 
-fn expiry(text: &str) -> Result<DateTime<Utc>, &'static str> {
-    let length = || TimeDelta::from_std(humantime::parse_duration(text).ok()?).ok();
-    let moment = Key::parse_expiry(text).or_else(|| Utc::now().checked_add_signed(length()?));
-    moment.ok_or("expected such as 90d, 2027-06-01 or 2027-06-01T12:00:00Z")
+fn expiry(text: &str) -> Result<DateTime<Utc>, String> {
+    if let Some(moment) = Key::parse_expiry(text) {
+        return Ok(moment);
+    }
+    let length = stratum_search::parse_retention(text).map_err(|why| {
+        format!("{why}. Expected such as 90d, 2027-06-01 or 2027-06-01T12:00:00Z")
+    })?;
+    let moment = TimeDelta::from_std(length)
+        .ok()
+        .and_then(|it| Utc::now().checked_add_signed(it));
+    moment.ok_or_else(|| "it is too far off".to_owned())
 }
 
 /// Appends in one write, which keeps the file's owner, links and mounts, as replacing it would not.
@@ -93,6 +100,12 @@ fn add(path: &Path, key: &Key) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lone_m_is_no_expiry() {
+        assert!(expiry("6m").unwrap_err().contains("minutes or months"));
+        assert!(expiry("6min").unwrap() < expiry("6months").unwrap());
+    }
 
     #[test]
     fn no_key_is_added_to_a_file_that_nodes_cannot_use() {

@@ -12,12 +12,13 @@ use futures::{
 use object_store::{ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use stratum_saved::Library;
+use stratum_store::StoreFolder;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::seal::{self, Seconds};
 use crate::failure::Failure;
 
-const FOLDER: &str = "cluster/sign-outs";
+const FOLDER: &str = StoreFolder::SignOuts.name();
 const REFRESH_PERIOD: Duration = Duration::from_secs(5);
 /// A request waits for a new list if the last attempt at one is older.
 const AGE_MAX: Duration = Duration::from_secs(10);

@@ -6,10 +6,10 @@ use std::{cmp::Reverse, collections::HashMap, fmt::Write, ops::AddAssign};
 
 use axum::{
     Json,
-    extract::{Query, State},
+    extract::{Query, Request, State},
     response::IntoResponse,
 };
-use http::{Method, Uri, header::CONTENT_TYPE};
+use http::{Method, header::CONTENT_TYPE};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use stratum_model::{DAY, MINUTE, Signal, Tenant, TimeRange, nanos};
@@ -138,14 +138,18 @@ fn total(services: &[OfService]) -> Amount {
 async fn usage(
     State(node): State<AppState>,
     principal: Principal,
-    uri: Uri,
+    request: Request,
 ) -> Result<Json<Usage>, Failure> {
-    let Query::<Parameters>(asked) = Query::try_from_uri(&uri).map_err(Failure::invalid)?;
+    let Query::<Parameters>(asked) =
+        Query::try_from_uri(request.uri()).map_err(Failure::invalid)?;
     let price = Some(asked.price.unwrap_or(PRICE_DEFAULT)).filter(|it| (0.0..1e9).contains(it));
     let price = price.ok_or_else(|| Failure::invalid("`price` is a number such as 0.023"))?;
     let (catalog, is_admin) = (node.catalog()?.clone(), principal.may(Admin));
     let readable = principal.scopes.reach(Read).zip(asked.service.as_ref());
     let may_read = readable.is_some_and(|(readable, service)| readable.contains(service));
+    if may_read {
+        node.audit().count_as_query(&principal, &request);
+    }
     node.query(&principal, async move |queries| {
         let own = queries.tenant.clone();
         let meter = Meter::new(&catalog, queries).await?;

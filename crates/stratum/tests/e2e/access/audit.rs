@@ -4,10 +4,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use futures::future::join_all;
 use serde_json::{Value, json};
-use stratum_lab::client::Client;
+use stratum_lab::{client::Client, s3::Family};
 
 use super::{KeyFile, client, status};
-use crate::bed::{Bed, eventually};
+use crate::bed::{Bed, TIMEOUT, eventually};
 
 const CARD: &str = "4111111111111111";
 
@@ -251,17 +251,98 @@ async fn known_issue_a_killed_node_loses_its_last_events() {
     check_anns_answer_is_recorded(&client(&bed, 0, &root)).await;
 }
 
+/// Of the events that are not about reading the trail.
+async fn statuses_and_bodies(root: &Client) -> Option<Value> {
+    let sql = "SELECT attributes['status_code'] || ' ' || body FROM logs WHERE attributes['tenant'] = 'shop' ORDER BY time";
+    let mut answer: Value = in_trail(root, sql).send().await.ok()?.json().await.ok()?;
+    Some(answer["rows"].take())
+}
+
+fn save(client: &Client, name: &str) -> reqwest::RequestBuilder {
+    let request = client.put(&format!("/api/v1/saved/searches/{name}"));
+    request.json(&json!({ "query": "error" }))
+}
+
 #[tokio::test]
-#[should_panic(expected = "it left no event")]
-async fn known_issue_keys_alone_keep_no_trail() {
+async fn with_keys_alone_each_change_has_its_author_and_no_query_writes() {
     let keys = KeyFile::new();
-    let (ann, root) = (
-        keys.add_with("shop", "read", &["--name", "ann"]),
-        keys.add("shop", "admin"),
-    );
+    let secrets = [("ann", "read,edit"), ("root", "admin")]
+        .map(|(name, scopes)| keys.add_with("shop", scopes, &["--name", name]));
     let bed = Bed::start([keys.node("all")]).await;
-    assert_eq!(search(&client(&bed, 0, &ann)).await, Some(true));
-    check_anns_answer_is_recorded(&client(&bed, 0, &root)).await;
+    let [ann, root] = secrets.each_ref().map(|key| client(&bed, 0, key));
+    assert_eq!(search(&ann).await, Some(true));
+    assert_eq!(status(save(&root, "refused")).await, 403);
+    assert_eq!(status(save(&ann, "errors")).await, 200);
+    let expected = Some(json!([
+        ["403 key:root PUT /api/v1/saved/searches/{name} ?"],
+        ["200 key:ann PUT /api/v1/saved/searches/{name} errors error"],
+    ]));
+    let events = async || statuses_and_bodies(&root).await;
+    eventually("both are stored", events, |it| *it == expected).await;
+}
+
+#[tokio::test]
+async fn a_change_is_recorded_though_its_node_is_killed_before_it_can_store_the_event() {
+    let (mut bed, [ann, _, root], _keys) = audited(&["query,catalog", "ingest"]).await;
+    let written_ahead = async |bed: &Bed| {
+        let objects = bed.objects(&[Family::Cluster]).await;
+        objects
+            .iter()
+            .filter(|it| it.path.contains("/changes/"))
+            .count()
+    };
+    assert_eq!(status(save(&client(&bed, 0, &ann), "first")).await, 200);
+    eventually(
+        "it is stored",
+        async || written_ahead(&bed).await,
+        |it| *it == 0,
+    )
+    .await;
+    bed.cluster.nodes[1].kill();
+    assert_eq!(status(save(&client(&bed, 0, &ann), "second")).await, 200);
+    bed.cluster.kill_all();
+    bed.cluster.start_stopped().await.unwrap();
+    eventually(
+        "it is stored",
+        async || written_ahead(&bed).await,
+        |it| *it == 0,
+    )
+    .await;
+    assert_eq!(
+        statuses_and_bodies(&client(&bed, 0, &root)).await.unwrap(),
+        json!([
+            ["200 key:ann PUT /api/v1/saved/searches/{name} first error"],
+            ["503 key:ann PUT /api/v1/saved/searches/{name} ? error"],
+        ])
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the trail was shortened")]
+async fn known_issue_a_shorter_retention_shortens_the_trail() {
+    let (bed, secrets, _keys) = audited(&["all"]).await;
+    let [ann, _, root] = secrets.each_ref().map(|key| client(&bed, 0, key));
+    assert_eq!(status(save(&ann, "errors")).await, 200);
+    await_events(&root, OF_ANNS_ANSWERS, 1).await;
+    let shorten = root
+        .put("/api/v1/retention")
+        .json(&json!({ "retention": "2s" }));
+    assert_eq!(status(shorten).await, 200);
+    for _ in 0..TIMEOUT.as_secs() {
+        let events = statuses_and_bodies(&root).await.unwrap();
+        assert_ne!(events, json!([]), "the trail was shortened");
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_look_at_a_services_patterns_counts_as_a_query() {
+    let (bed, secrets, _keys) = audited(&["all"]).await;
+    let [ann, _, root] = secrets.each_ref().map(|key| client(&bed, 0, key));
+    for path in ["/api/v1/usage", "/api/v1/usage?service=pay"] {
+        assert_eq!(status(ann.get(path)).await, 200);
+    }
+    check_anns_answer_is_recorded(&root).await;
 }
 
 #[tokio::test]

@@ -272,17 +272,40 @@ async fn a_key_is_known_by_its_sha256() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "its client drops it")]
-async fn known_issue_a_lagging_node_refuses_a_keys_new_service_for_good() {
+async fn an_export_is_told_to_retry_while_its_service_is_on_its_way() {
     let (ahead, behind) = (KeyFile::new(), KeyFile::new());
-    let key = behind.add_with("acme", "write", &["--services", "cart"]);
+    let [widened, unchanged] =
+        ["cart", "web"].map(|it| behind.add_with("acme", "write", &["--services", it]));
     let listed = std::fs::read_to_string(behind.path()).unwrap();
     std::fs::write(ahead.path(), listed.replace("cart", "*")).unwrap();
     let bed = Bed::start([behind.node("all"), ahead.node("ingest")]).await;
-    let write = bed.client(0).post("/api/v1/lines?service=pay").body("paid");
-    assert_ne!(
-        status(write.bearer_auth(key)).await,
-        403,
-        "its client drops it"
-    );
+    let write = async |key: &str| {
+        let write = bed.client(0).post("/api/v1/lines?service=pay").body("paid");
+        (
+            status(write.bearer_auth(key)).await,
+            export(&bed, 0, key).await,
+        )
+    };
+    let ask = async || write(&unchanged).await;
+    eventually("the peer has answered", ask, |it| *it == (403, 403)).await;
+    assert_eq!(write(&widened).await, (503, 503));
+}
+
+#[tokio::test]
+async fn the_warning_about_a_refused_export_quotes_nothing_of_it() {
+    const CARD: u64 = 4111111111111111;
+    for (path, body) in [
+        ("/v1/logs", json!({ "resourceLogs": CARD.to_string() })),
+        ("/loki/api/v1/push", json!({ "streams": CARD })),
+    ] {
+        let bed = Bed::single().await;
+        assert_eq!(status(bed.client(0).post(path).json(&body)).await, 400);
+        let log = eventually(
+            "it is logged",
+            async || bed.log(0),
+            |it| it.contains("malformed: not"),
+        )
+        .await;
+        assert!(!log.contains(&CARD.to_string()), "{log}");
+    }
 }

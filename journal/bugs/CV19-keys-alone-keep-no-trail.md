@@ -1,0 +1,16 @@
+# CV19: With keys alone, a purge has no author
+
+- **State:** partly fixed
+- **Test:** `access::audit::with_keys_alone_each_change_has_its_author_and_no_query_writes`; open: `known_issue_a_shorter_retention_shortens_the_trail`
+
+## How it showed
+Independent testing read it in the manual. The trail was off without sign-on, since it makes queries write a file every 5 s. So at the defaults nobody could tell who had purged records or shortened the retention.
+
+## Fix
+That reason holds only for queries. With `--keys`, changes are always recorded, and `--audit` adds the rest. A node that has no event in hand stops as quickly as before.
+
+## Cost
+A change waits for the ack of its event, and for 5 s where no node ingests.
+
+## What is left
+Shortening the retention of the *whole* store shortens the trail with it. That destroys every other record of that time too, so it cannot be done unseen. The cure is a retention of the trail's own, which a store without rules has no place for: the rule for `_audit` would have to exist in every store, and keep its longest past value. It was not tried.
