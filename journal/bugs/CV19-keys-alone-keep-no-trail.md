@@ -14,3 +14,5 @@ A change waits for the ack of its event, and for 5 s where no node ingests.
 
 ## What is left
 Shortening the retention of the *whole* store shortens the trail with it. That destroys every other record of that time too, so it cannot be done unseen. The cure is a retention of the trail's own, which a store without rules has no place for: the rule for `_audit` would have to exist in every store, and keep its longest past value. It was not tried.
+
+Without the fix the test was still waiting for its events when it was stopped, after 45 s.

@@ -14,3 +14,5 @@ For a 400, the log has Stratum's own two clauses, and not the parser's error tha
 
 ## What is left
 Only the supplied Collector masks values, so nothing masks what `stratum ingest --follow` ships. Masking in the node would be a new feature, so there is no behaviour for a test to expect.
+
+The test fails without the fix.

@@ -24,4 +24,4 @@ A key that only a node out of touch with the cluster has, looks like a wrong key
 While a listed peer is silent, a write with a wrong key waits 5 s and gets a 503. While wrong keys arrive, each node calls every other once a second.
 
 ## Checks
-The test failed before the fix and passes after it, and so does the outside script.
+The two end-to-end tests failed before the fix and pass after it, and so does the outside script. The simulation calls a function that is new with the fix.

@@ -20,3 +20,5 @@ One PUT and one DELETE for each change, and one listing a minute for each ingest
 
 ## What is left
 A killed node still loses up to 5 s of the events of *queries*. Writing those ahead would put a PUT before every answer, and stop queries whenever the bucket refuses writes, which the manual rules out. A change goes ahead after 5 s for the same reason.
+
+The test fails without the fix.

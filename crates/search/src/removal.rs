@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use regex_syntax::hir::Look;
 use stratum_model::Signal;
 use stratum_plan::EVERY_KEY;
 
@@ -82,15 +83,30 @@ fn check(query: &Query) -> std::result::Result<(), &'static str> {
 }
 
 fn says_nothing(term: &Term) -> bool {
-    let is_anywhere = term.field.as_deref().is_none_or(|it| it == EVERY_KEY);
+    let is_in_every_log =
+        (term.field.as_deref()).is_none_or(|it| [EVERY_KEY, "body"].contains(&it));
     match term.form {
-        Form::Word if is_anywhere => term.value.chars().all(|it| it == '*'),
-        Form::Word | Form::Quoted => term.value.trim().is_empty(),
-        // As `/card|/` does, it matches the empty text within any other.
-        Form::Regex => {
-            regex::Regex::new(&term.value).is_ok_and(|it| it.is_match("") && it.is_match("\0"))
-        }
+        // One star asks whether the field is there.
+        Form::Word if term.value == "*" => is_in_every_log,
+        Form::Word => term.value.trim().chars().all(|it| it == '*'),
+        Form::Quoted => term.value.trim().is_empty(),
+        Form::Regex => needs_no_text(&term.value) || takes_any_text(&term.value),
     }
+}
+
+/// As `/card|/` and `/\b\b/` do, it matches the empty text within another.
+fn needs_no_text(regex: &str) -> bool {
+    regex_syntax::parse(regex).is_ok_and(|it| {
+        let it = it.properties();
+        let is_whole =
+            it.look_set_prefix().contains(Look::Start) && it.look_set_suffix().contains(Look::End);
+        it.minimum_len() == Some(0) && !is_whole
+    })
+}
+
+/// As `/.+/` does, it matches texts that have no character in common.
+fn takes_any_text(regex: &str) -> bool {
+    regex::Regex::new(regex).is_ok_and(|it| ["a", "Z", "7"].iter().all(|text| it.is_match(text)))
 }
 
 /// Whether it has an `m` with no hours or seconds beside it. Months that are read as minutes would expire
@@ -153,6 +169,7 @@ mod tests {
             "()",
             "*:\"\"",
             "*:*",
+            "body:*",
             "user.id:",
             "user.id:\"\"",
             "service:a \"\"",
@@ -176,12 +193,29 @@ mod tests {
         let taken = [
             "service:*",
             "*:4111",
+            "card:*",
             "user.id:/^$/",
             "a -b",
             "service:a\nuser.id:1\n",
             "| parse json | where card:4111",
         ];
         assert_eq!(Vec::from_iter(taken.into_iter().filter(is_taken)), taken);
+    }
+
+    #[test]
+    fn a_search_for_a_variable_is_refused_just_if_that_is_unset() {
+        let values =
+            r#"$V "$V" *$V* /$V/ /\b$V\b/ /\b(x|$V)\b/ /^$V/ /$V$/ /^.*$V.*$/ /$V.+/ /(?i)$V\w*/"#;
+        for (field, value) in
+            itertools::iproduct!(["", "body:", "*:", "user.id:"], values.split(' '))
+        {
+            let [set, unset] = ["4111", ""].map(|it| format!("{field}{}", value.replace("$V", it)));
+            assert!(Search::for_removal(Signal::Logs, &set).is_ok(), "{set}");
+            assert!(
+                Search::for_removal(Signal::Logs, &unset).is_err(),
+                "{unset}"
+            );
+        }
     }
 
     #[test]

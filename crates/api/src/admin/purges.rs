@@ -173,9 +173,10 @@ async fn begin(
         }
         begun.sample.retain(|_| request.dry_run && may_read);
         if !request.dry_run {
+            // First, since a purge that resumes after a crash no longer knows what it sought.
+            library.erase(tenant, &search.sought_values()).await?;
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
             tracing::warn!(%tenant, id = begun.purge.id, rows = begun.purge.rows, "began a purge");
-            library.erase(tenant, &search.sought_values()).await?;
         }
         Ok(Json(begun))
     };

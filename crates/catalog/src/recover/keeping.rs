@@ -29,7 +29,24 @@ impl Recovery {
         }
     }
 
-    pub(super) fn keep(&mut self, file: Option<Arc<Entry>>, is_doubtful: bool) {
+    /// Keeps what is left of a file without its `repeats`.
+    pub(super) async fn keep_rest(
+        &mut self,
+        (file, repeats): (Arc<Entry>, &[bool]),
+        is_doubtful: bool,
+        surviving: &SurvivingObjects,
+        context: &Context,
+        files: &dyn DataFiles,
+    ) -> Result<()> {
+        let origin = file.object.clone();
+        let rest = cut(file, repeats, surviving, context, files).await?;
+        self.origins
+            .extend(rest.as_ref().map(|it| (it.object.clone(), origin)));
+        self.keep(rest, is_doubtful);
+        Ok(())
+    }
+
+    fn keep(&mut self, file: Option<Arc<Entry>>, is_doubtful: bool) {
         let doubtful = file.iter().filter(|_| is_doubtful);
         self.doubtful.extend(doubtful.map(|it| it.object.clone()));
         self.live.extend(file);
@@ -50,7 +67,8 @@ impl Recovery {
                 let found = files.repeats(&entry, &others, Equality::OnlyName);
                 self.add_repeats(&mut repeats, found.await?);
             }
-            self.keep(cut(entry, &repeats, surviving, context, files).await?, true);
+            self.keep_rest((entry, &repeats), true, surviving, context, files)
+                .await?;
         }
         Ok(())
     }
@@ -76,8 +94,14 @@ impl Recovery {
             retried_records(&uploads.iter().map(|it| it.0).collect_vec(), &merged, files).await?;
         for ((upload, mut repeats, is_doubtful), found) in uploads.into_iter().zip(found) {
             self.add_repeats(&mut repeats, found);
-            let kept = cut(upload.entry.clone(), &repeats, surviving, context, files).await?;
-            self.keep(kept, is_doubtful);
+            self.keep_rest(
+                (upload.entry.clone(), &repeats),
+                is_doubtful,
+                surviving,
+                context,
+                files,
+            )
+            .await?;
         }
         Ok(())
     }
@@ -123,7 +147,8 @@ impl Recovery {
                 };
                 self.add_repeats(&mut repeats, found);
             }
-            self.keep(cut(entry, &repeats, surviving, context, files).await?, true);
+            self.keep_rest((entry, &repeats), true, surviving, context, files)
+                .await?;
         }
         Ok(())
     }
@@ -186,7 +211,7 @@ async fn repeats_of_flush(
 }
 
 /// What is left of a file without its `repeats`.
-pub(super) async fn cut(
+async fn cut(
     file: Arc<Entry>,
     repeats: &[bool],
     surviving: &SurvivingObjects,

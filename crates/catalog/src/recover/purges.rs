@@ -6,7 +6,7 @@
 
 use std::{collections::HashSet, sync::Arc};
 
-use stratum_model::{Entry, Kind, PurgeState, Version};
+use stratum_model::{Entry, Kind, ObjectName, PurgeState, Version};
 
 use super::{
     DataFiles, Recovery,
@@ -20,6 +20,7 @@ use crate::{
         Context, Marks,
         rewrite::{self, Draft},
     },
+    rebuild::Upload,
     state::{Position, Record, Snapshot, State},
 };
 
@@ -69,9 +70,14 @@ impl SurvivingObjects {
 }
 
 impl Recovery {
-    /// Once it has all its files.
+    fn origin_of<'a>(&'a self, file: &'a Entry) -> &'a ObjectName {
+        self.origins.get(&file.object).unwrap_or(&file.object)
+    }
+
+    /// Once it has all its files. The flushes `in_question` may never have been committed.
     pub(super) async fn apply_purges(
         &mut self,
+        in_question: &[&Upload],
         surviving: &SurvivingObjects,
         context: &Context,
         files: &dyn DataFiles,
@@ -92,6 +98,7 @@ impl Recovery {
             .iter()
             .filter(|it| it.is_flushed());
         let flushes: HashSet<_> = flushes.map(|it| &it.entry.object).collect();
+        let in_question: HashSet<_> = in_question.iter().map(|it| &it.entry.object).collect();
 
         let mut draft = Entries::default();
         draft.add(std::mem::take(&mut self.live));
@@ -112,8 +119,9 @@ impl Recovery {
                 .unwrap_or(PurgeState::Running);
             // A record that equals a purged one may have been sent since, and is not to be lost.
             let is_clean = |file: &Entry| {
-                known != PurgeState::Running && saved.contains(&file.object)
-                    || flushes.contains(&file.object) && file.object.began >= tombstones.as_of()
+                let origin = self.origin_of(file);
+                known != PurgeState::Running && saved.contains(origin)
+                    || flushes.contains(origin) && origin.began >= tombstones.as_of()
             };
             let mut state = match known {
                 PurgeState::Erased(_) => known,
@@ -124,13 +132,20 @@ impl Recovery {
                 snapshot.entries(&object.tenant, purge.signal, Kind::Data, purge.times.hull());
             for input in Vec::from_iter(inputs.filter(|it| !is_clean(it))) {
                 let output = new_name(&object.tenant, surviving, context);
-                // An upload from before the purge may be another try of its records, with another delivery.
-                let by = match flushes.contains(&input.object) {
+                // Only an upload that lost its commit can be another try of purged records, with another delivery.
+                let origin = self.origin_of(&input).clone();
+                let by = match in_question.contains(&origin) {
                     true => Equality::Content,
                     false => Equality::Record,
                 };
                 if let Some(rewrite) = tombstones.apply(&input, by, output).await? {
                     rewrite::apply(&mut draft, &rewrite);
+                    self.origins.extend(
+                        rewrite
+                            .output
+                            .as_ref()
+                            .map(|it| (it.object.clone(), origin)),
+                    );
                     self.replaced_by_purges.push(input.object.clone());
                     self.purged += input.rows - rewrite.output.map_or(0, |it| it.rows);
                     state = PurgeState::Removed;

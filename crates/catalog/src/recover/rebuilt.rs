@@ -13,7 +13,6 @@ use stratum_model::{DAY, Entry, Kind, Nanos, TimeRange, Version, nanos};
 use super::{
     data_files::{DataFiles, Equality},
     decision::Decision,
-    keeping::cut,
     report::Recovery,
     stored_before::StoredBefore,
     surviving::SurvivingObjects,
@@ -121,8 +120,15 @@ impl<'a> Rebuilt<'a> {
                 unlisted.push((entry, repeats));
                 continue;
             }
-            let kept = cut(entry, &repeats, surviving, context, files).await?;
-            recovery.keep(kept, file.is_doubtful);
+            recovery
+                .keep_rest(
+                    (entry, &repeats),
+                    file.is_doubtful,
+                    surviving,
+                    context,
+                    files,
+                )
+                .await?;
         }
         recovery
             .add_unlisted(unlisted, surviving, context, files)
@@ -137,7 +143,9 @@ impl<'a> Rebuilt<'a> {
             .add_foreign_files(foreign, &valid_ids, surviving, context, files)
             .await?;
         recovery.add_misplaced(surviving, context, files).await?;
-        recovery.apply_purges(surviving, context, files).await?;
+        recovery
+            .apply_purges(&flushed.in_question, surviving, context, files)
+            .await?;
         if !recovery.warnings.is_empty() {
             flushed.keep_only_proven(inventory);
         }

@@ -48,6 +48,8 @@ pub struct Recovery {
     /// Otherwise `retention` is one that hides nothing.
     pub is_retention_known: bool,
     pub live: Vec<Arc<Entry>>,
+    /// The file that each was cut from, which may be itself.
+    pub(super) origins: std::collections::HashMap<ObjectName, ObjectName>,
     /// Rows that were uploaded twice, and are kept once.
     pub repeats: u64,
     /// Rows without an identity that are left out, because their clients were refused.

@@ -283,7 +283,7 @@ async fn an_export_is_told_to_retry_while_its_service_is_on_its_way() {
         let write = bed.client(0).post("/api/v1/lines?service=pay").body("paid");
         (
             status(write.bearer_auth(key)).await,
-            export(&bed, 0, key).await,
+            status_of(client(&bed, 0, key).send(&numbered(now(), 0..1)).await),
         )
     };
     let ask = async || write(&unchanged).await;

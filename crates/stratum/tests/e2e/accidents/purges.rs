@@ -1,6 +1,7 @@
 //! No recovery, backup or restore undoes a purge, or forgets the retention rules.
 
 use serde_json::json;
+use stratum_lab::{client::Export, s3::Faults};
 
 use super::{copy_of, lose_all, node_with_grace, put_all, stop};
 use crate::bed::{Bed, eventually, node};
@@ -226,20 +227,90 @@ async fn a_recovery_gives_back_the_ids_of_purged_records_without_a_time() {
     check_a_document_stays_purged(false, true).await;
 }
 
-#[tokio::test]
-async fn another_upload_of_purged_lines_does_not_take_their_place() {
+/// Stores one export and purges by each query in turn. Then it recovers beside the `upload` of another, which
+/// has lost its commit, and counts the logs.
+async fn logs_left_beside(upload: &Export, stored: &Export, queries: &[&str]) -> u64 {
     let start = || Bed::start([node("ingest,query,catalog")]);
     let (mut bed, other) = tokio::join!(start(), start());
-    let export = logs_of("pay", [log(0, SECRETS[0])]).with_key("one");
-    bed.store(&export).await;
+    bed.store(stored).await;
     // Its file is just what a later try that lost its commit would have left.
-    other.store(&export).await;
-    let purge = purge_the_secret(&bed).await;
+    other.store(upload).await;
+    let mut purges = Vec::new();
+    for query in queries {
+        let request = json!({ "query": query, "signal": "logs", "from": "now-7d" });
+        purges.push(
+            call(bed.client(0).post("/api/v1/purges").json(&request))
+                .await
+                .1,
+        );
+    }
     bed.cluster.add(node("compact")).unwrap();
     bed.cluster.start_stopped().await.unwrap();
-    until_purge_is(&bed, &purge, "removed").await;
+    for purge in &purges {
+        until_purge_is(&bed, purge, "removed").await;
+    }
     bed.cluster.kill_all();
     put_all(&bed, &copy_of(&other, "data/").await).await;
     recover(&mut bed, &["catalog/"], &[]).await;
-    assert_eq!(bed.count("logs").await, 0);
+    bed.count("logs").await
+}
+
+#[tokio::test]
+async fn another_upload_of_purged_lines_does_not_take_their_place() {
+    let export = logs_of("pay", [log(0, SECRETS[0])]).with_key("one");
+    assert_eq!(logs_left_beside(&export, &export, &[SECRETS[0]]).await, 0);
+}
+
+#[tokio::test]
+async fn each_of_several_purges_reaches_another_upload_of_its_logs() {
+    let (second, names) = (
+        (now() - HOUR) / 1_000_000_000 * 1_000_000_000,
+        ["alice", "bob"],
+    );
+    let export = logs_of("pay", names.map(|it| log(second, it)));
+    assert_eq!(logs_left_beside(&export, &export, &names).await, 0);
+}
+
+#[tokio::test]
+async fn a_recovery_spares_equal_logs_that_were_committed_just_after_a_purge() {
+    let mut bed = Bed::start([node("all"), node("ingest")]).await;
+    let time = now() - HOUR;
+    let logs = (0..3000).map(|it| {
+        log(
+            time + it,
+            &format!("{} {:?}", SECRETS[0], rand::random::<[u64; 32]>()),
+        )
+    });
+    let export = logs_of("pay", logs);
+    bed.store(&export.clone().with_key("first")).await;
+    let slow = Faults {
+        hangs: 1.0,
+        hang_ms: 3000,
+        path_contains: ".parquet".into(),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&slow).await.unwrap();
+    let meanwhile = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        bed.bucket.set_faults(&Faults::default()).await.unwrap();
+        bed.store(&spans_of("other", [span(1, 1, "tick", now())]))
+            .await;
+        purge_the_secret(&bed).await
+    };
+    let second = export.with_key("second");
+    let (ack, purge) = tokio::join!(bed.client(1).send(&second), meanwhile);
+    ack.unwrap();
+    until_purge_is(&bed, &purge, "removed").await;
+    stop(&mut bed).await;
+    recover(&mut bed, &[], &[]).await;
+    assert_eq!(purge["rows"], 6000 - bed.count("logs").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: 0")]
+async fn known_issue_a_recovery_purges_an_uncommitted_upload_under_another_key() {
+    let second = (now() - HOUR) / 1_000_000_000 * 1_000_000_000;
+    let [purged, other] =
+        ["one", "two"].map(|it| logs_of("pay", [log(second, "alice")]).with_key(it));
+    assert_eq!(logs_left_beside(&other, &purged, &["alice"]).await, 1);
 }

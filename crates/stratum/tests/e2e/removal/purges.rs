@@ -211,6 +211,31 @@ async fn it_empties_the_earlier_revisions_that_quote_its_value() {
 }
 
 #[tokio::test]
+async fn it_does_not_begin_until_the_revisions_are_emptied() {
+    let bed = Bed::single().await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    for query in [SECRETS[0], "mended"] {
+        let request = bed.client(0).put("/api/v1/saved/searches/leak");
+        assert_eq!(call(request.json(&json!({ "query": query }))).await.0, 200);
+    }
+    let faults = stratum_lab::s3::Faults {
+        outage: Some(stratum_lab::s3::Outage::Quota),
+        path_contains: "saved/".into(),
+        ..Default::default()
+    };
+    bed.bucket.set_faults(&faults).await.unwrap();
+    let purge = bed
+        .client(0)
+        .post("/api/v1/purges")
+        .json(&json!({ "query": SECRETS[0] }));
+    assert_eq!(purge.send().await.unwrap().status(), 503);
+    assert_eq!(
+        call(bed.client(0).get("/api/v1/purges")).await.1,
+        json!({ "purges": [] })
+    );
+}
+
+#[tokio::test]
 async fn it_removes_what_its_dry_run_found_and_no_equal_record_that_came_later() {
     let mut bed = Bed::start([node("ingest,query,catalog")]).await;
     let export = leaky("pay", now(), 100);
