@@ -383,6 +383,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WE4](WE4-an-open-page-outlives-its-snapshot.md) | A page that is left open exports and finds other rows than it shows | fixed |
 | [WE5](WE5-a-chart-drops-measures-of-time.md) | A chart leaves out measures that are no numbers, unsaid | fixed |
 | [WE6](WE6-a-negative-number-is-exported-as-text.md) | An attribute of -5 is exported as `'-5` | fixed |
+| [TI4](TI4-a-late-reading-sets-now-back.md) | A late reading of the bucket's clock sets `now` back | fixed |
 | [TJ1](TJ1-an-unset-variable-between-stars-purges-all.md) | An unset variable between stars, or in a regex, purges every log | fixed |
 | [TJ3](TJ3-a-recovery-purges-later-equal-logs.md) | A recovery purges acknowledged logs that equal purged ones | partly fixed |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |

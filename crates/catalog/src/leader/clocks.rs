@@ -34,6 +34,8 @@ pub const SUSPENSION_IGNORED: Duration = Duration::from_secs(1);
 pub struct Reading {
     pub time: Nanos,
     arrived: Instant,
+    /// How far behind it may have been by then, since the clock may have said so just as it was asked.
+    lag_max: Nanos,
     is_of_folder: bool,
 }
 
@@ -41,14 +43,24 @@ impl Reading {
     pub async fn take(context: &Context) -> Result<Self> {
         let (host, asked) = (&context.host, context.host.now());
         let (time, arrived) = (context.bucket.now().await?, host.now());
-        if host.age(asked) > READING_TIME_MAX {
+        let took = host.age(asked);
+        if took > READING_TIME_MAX {
             return Err(CatalogError::unavailable("the bucket's time came too late"));
         }
         Ok(Self {
             time,
             arrived,
+            lag_max: READING_LAG_MAX + nanos(took),
             is_of_folder: context.bucket.folder().is_some(),
         })
+    }
+
+    /// A term's first has no better one to give way to, so it is repeated if it was held up.
+    pub async fn take_first(context: &Context) -> Result<Self> {
+        match Self::take(context).await? {
+            late if late.lag_max > 2 * READING_LAG_MAX => Self::take(context).await,
+            prompt => Ok(prompt),
+        }
     }
 }
 
@@ -144,7 +156,7 @@ impl Clocks {
 
     /// For a `reading` that was `expected` to give that time or a later one.
     fn note_step(&self, expected: Nanos, reading: &Reading) {
-        if reading.is_of_folder && expected.saturating_sub(reading.time) > READING_LAG_MAX {
+        if reading.is_of_folder && expected.saturating_sub(reading.time) > reading.lag_max {
             let mut until = self.stamped_until.lock();
             let is_over_a_day_ahead = *until > reading.time.saturating_add(DAY);
             if is_over_a_day_ahead || *until < expected {
@@ -225,7 +237,7 @@ impl Clocks {
             let mut jumped = self.jumped.lock();
             *jumped = jumped.saturating_add(jump);
         }
-        if !(0..READING_LAG_MAX).contains(&self.best_carried_on().saturating_sub(time)) {
+        if !(0..reading.lag_max).contains(&self.best_carried_on().saturating_sub(time)) {
             *self.best.lock() = reading;
         }
     }

@@ -63,8 +63,11 @@ pub async fn lead(
         if is_cold {
             check_not_lost(&*context.bucket, version_min).await?;
         }
-        let (reading, ()) =
-            try_join(Reading::take(&context), context.bucket.check_is_no_copy()).await?;
+        let (reading, ()) = try_join(
+            Reading::take_first(&context),
+            context.bucket.check_is_no_copy(),
+        )
+        .await?;
         leadership.until_metadata_db_may_open().await;
         Ok(reading)
     });

@@ -154,10 +154,14 @@ fn tag(bytes: &Bytes) -> Tag {
 #[async_trait]
 impl Bucket for SimulatedBucket {
     async fn now(&self) -> Result<Nanos> {
-        self.request(|universe| {
+        let time = self.request(|universe| {
             (universe.true_time() + universe.stored.lock().clock_shift) / SECOND * SECOND
-        })
-        .await
+        });
+        let (time, delay) = (time.await, self.universe.stored.lock().late_time.take());
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+        }
+        time
     }
 
     fn last_date(&self) -> Option<Nanos> {

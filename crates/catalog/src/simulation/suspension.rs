@@ -504,3 +504,26 @@ fn a_right_stamp_is_not_found_to_lag() {
         futures::join!(fault, checks);
     });
 }
+
+#[test]
+fn a_late_reading_of_the_buckets_clock_does_not_set_now_back() {
+    check(20, |cluster| async move {
+        let (universe, catalog) = (&cluster.universe, cluster.member(QUERY).worker.catalog);
+        if universe.chance(0.5) {
+            cluster.member(LEADER).process.pause();
+        }
+        universe.stored.lock().late_time = Some(seconds(7));
+        for _ in 0..100 {
+            sleep(seconds(1)).await;
+            let asked = universe.true_time();
+            let now = catalog.now_for_query().await;
+            assert!(
+                now.iter().all(|it| it.time >= asked),
+                "{now:?} is before {asked}"
+            );
+        }
+        assert!(
+            catalog.now_for_query().await.is_ok() && universe.stored.lock().late_time.is_none()
+        );
+    });
+}

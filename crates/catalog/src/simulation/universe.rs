@@ -87,6 +87,8 @@ pub struct Stored {
     pub slow_writes: Option<Range<u64>>,
     /// How much later than others the reply to a read of a control object comes.
     pub slow_reads: Option<Duration>,
+    /// The next reading of its clock arrives this late.
+    pub late_time: Option<Duration>,
     /// Every look for an upload fails, after this long.
     pub failing_looks: Option<Duration>,
     /// So does every look for a control object, at once.
