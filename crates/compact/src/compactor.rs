@@ -45,8 +45,6 @@ pub struct Compactor {
     planner: Planner,
     /// `None` if its queue is not to hold writers back.
     debt: Option<DebtMeter>,
-    /// Whose threads have the priority of writes, on a node that takes any.
-    writers: Option<Handle>,
     has_queries: bool,
     watchlist: Watchlist,
     /// The first that it saw.
@@ -76,7 +74,6 @@ impl Compactor {
             planner: Planner::new(worker.limits, Backlog::new(config)),
             debt: Some(DebtMeter::new()),
             identify,
-            writers: None,
             has_queries: false,
             worker,
             config,
@@ -98,7 +95,7 @@ impl Compactor {
     /// get a third of a processor that writes would otherwise fill. That also puts them before queries, so
     /// on a node that `has_queries` they get it only while more are waiting.
     pub fn beside_writers(mut self, writers: Option<Handle>, has_queries: bool) -> Self {
-        (self.writers, self.has_queries) = (writers, has_queries);
+        (self.worker.writers, self.has_queries) = (writers, has_queries);
         self
     }
 
@@ -155,9 +152,9 @@ impl Compactor {
         self.report(queue);
         for (job, slot) in admitted {
             self.planner.note_started(&job);
-            let priority = match (slot.lane, &self.writers) {
-                (Lane::Live, Some(writers)) if queue.live_rows > 0 || !self.has_queries => {
-                    Priority::OfWrites(writers.clone())
+            let priority = match (slot.lane, &self.worker.writers) {
+                (Lane::Live, Some(_)) if queue.live_rows > 0 || !self.has_queries => {
+                    Priority::OfWrites
                 }
                 (Lane::Live, _) => Priority::Live,
                 (Lane::Late, _) => Priority::Late,

@@ -16,12 +16,12 @@ use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::error::JobError;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) enum Priority {
-    /// For a live job: that of this runtime's threads, which decode and encode writes.
-    OfWrites(Handle),
+    /// For a live job that acks will soon depend on. Queries yield to it.
+    OfWrites,
     /// Starving first merges or summaries would slow the very queries that starve them, so this is
-    /// only a little lower than theirs.
+    /// only a little lower.
     Live,
     Late,
     #[default]
@@ -30,24 +30,30 @@ pub(crate) enum Priority {
 
 impl Priority {
     pub fn is_live(&self) -> bool {
-        matches!(self, Self::OfWrites(_) | Self::Live)
+        matches!(self, Self::OfWrites | Self::Live)
     }
 
+    /// Priorities count down from that of the `writers`' threads, or else of the caller's.
     pub async fn run<T: Send + 'static>(
-        &self,
+        self,
+        writers: Option<Handle>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, JobError> {
         // A thread inherits the niceness of the one that starts it.
-        let (parent, niceness) = match self {
-            Self::OfWrites(runtime) => (runtime.clone(), 0),
-            Self::Live => (Handle::current(), 2),
-            Self::Late => (Handle::current(), 5),
-            Self::Background => (Handle::current(), 8),
+        let parent = writers.unwrap_or_else(Handle::current);
+        let niceness = match self {
+            Self::OfWrites => 0,
+            Self::Live => 2,
+            Self::Late => 5,
+            Self::Background => 8,
         };
         let (sender, receiver) = oneshot::channel();
         let run = move || {
             lower_priority(niceness);
-            let _ = sender.send(work());
+            let _ = sender.send(match self {
+                Self::OfWrites => stratum_cpu::for_write(work),
+                _ => work(),
+            });
         };
         let thread = std::thread::Builder::new().name("merge".into());
         let started = parent.spawn(async { thread.spawn(run) }).await;
@@ -72,7 +78,8 @@ pub(crate) fn side_by_side(mut tasks: Vec<Task>, account: &Arc<Account>, helped:
         let helpers = Vec::from_iter(tasks.into_iter().map(help));
         own.into_iter().for_each(|task| task());
         for helper in helpers {
-            let outcome = helper.join().unwrap_or_else(|panic| resume_unwind(panic));
+            let outcome = stratum_cpu::while_blocked(|| helper.join());
+            let outcome = outcome.unwrap_or_else(|panic| resume_unwind(panic));
             outcome.unwrap_or_else(|exceeded| resume_unwind(Box::new(exceeded)));
         }
     })

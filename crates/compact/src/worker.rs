@@ -46,6 +46,8 @@ pub(crate) struct Worker {
     pub cores: Arc<[Semaphore; 2]>,
     /// What its jobs really hold.
     pub memory: Arc<Pool>,
+    /// Whose threads have the priority of writes, on a node that takes any.
+    pub writers: Option<tokio::runtime::Handle>,
 }
 
 /// What a running job and its compactor tell each other.
@@ -67,6 +69,7 @@ impl Worker {
             limits: Limits::within(config.memory_bytes),
             cores: Arc::new([config.cores; 2].map(Semaphore::new)),
             memory: Pool::new(config.memory_bytes),
+            writers: None,
         }
     }
 
@@ -232,7 +235,8 @@ impl Worker {
                 .try_for_each(|output| read_back(&job, output))?;
             Ok::<_, JobError>(outputs)
         };
-        let outputs = progress.priority.run(move || memory.run(work)).await;
+        let (priority, writers) = (progress.priority, self.writers.clone());
+        let outputs = priority.run(writers, move || memory.run(work)).await;
         progress.wants_core.store(false, Relaxed);
         progress.is_computing.store(false, Relaxed);
         let outputs = outputs???;

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use nix::time::{ClockId, clock_gettime};
+use stratum_cpu::thread_time;
 
 use crate::WriteError;
 
@@ -49,8 +49,4 @@ impl CpuLimit {
         }
         Ok(())
     }
-}
-
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }

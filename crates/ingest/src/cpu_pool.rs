@@ -117,7 +117,7 @@ impl CpuPool {
         let started = Instant::now();
         let done = self.runtime.spawn_blocking(move || {
             let _held = (permits, lane, counted);
-            job()
+            stratum_cpu::for_write(job)
         });
         let done = done.await;
         // A lost update between two jobs costs one sample.

@@ -126,6 +126,7 @@ impl Ingester {
             .count_request(Instant::now(), admission.is_err(), is_computing);
         if admission.is_err() && is_computing {
             flusher.catalog.note_overload();
+            stratum_cpu::expect_writes(self.cores, crate::pressure::PERIOD);
         }
         match admission {
             Err(refusal @ WriteError::Overloaded(_))

@@ -478,7 +478,8 @@ fn resize_blocking(memory: &mut Reservation, bytes: usize) -> Result<(), WriteEr
     if memory.try_resize(bytes) {
         Ok(())
     } else {
-        tokio::runtime::Handle::current().block_on(memory.resize(bytes))
+        let runtime = tokio::runtime::Handle::current();
+        stratum_cpu::while_blocked(|| runtime.block_on(memory.resize(bytes)))
     }
 }
 

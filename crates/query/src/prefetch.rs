@@ -34,6 +34,7 @@ pub(crate) async fn follow(
     while changes.changed().await.is_ok() {
         let (tenants, version) = (interest.tenants(), *changes.borrow());
         if !tenants.is_empty()
+            && !stratum_cpu::is_short()
             && let Ok(clock) = catalog.clock()
         {
             while opening.try_join_next().is_some() {}

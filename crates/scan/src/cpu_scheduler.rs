@@ -11,6 +11,7 @@
 //!    query that turns out large move to *the back*: threads of their own, which the kernel interrupts
 //!    for those in front.
 //! 5. Work that goes on for long without yielding gives up its thread (`long_poll`).
+//! 6. In front, each poll waits for a core that the node's writes have left (`stratum_cpu`).
 //!
 //! The same rank decides how much of the memory for reading ahead a query may have (`read_ahead`).
 
@@ -110,8 +111,8 @@ impl CpuScheduler {
         Arc::new(Self {
             cores,
             large,
-            front: RunQueue::new(Handle::current(), cores),
-            back: back.map(|runtime| RunQueue::new(runtime, cores)),
+            front: RunQueue::new(Handle::current(), cores, false),
+            back: back.map(|runtime| RunQueue::new(runtime, cores, true)),
             arrivals: AtomicU64::new(0),
             governor,
             threads_aside: Arc::new(Semaphore::new(long_poll::THREADS_ASIDE_MAX)),

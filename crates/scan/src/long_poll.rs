@@ -12,7 +12,7 @@
 
 use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 
-use nix::time::{ClockId, clock_gettime};
+use stratum_cpu::thread_time;
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
     sync::OwnedSemaphorePermit,
@@ -52,14 +52,14 @@ pub(crate) fn timed<T>(scheduler: &Arc<CpuScheduler>, poll: impl FnOnce() -> T) 
             CURRENT.take();
         }
     }
-    let (started, _end) = (cpu_time(), End);
+    let (started, _end) = (thread_time(), End);
     CURRENT.set(Some(Poll {
         scheduler: scheduler.clone(),
         since: (Instant::now(), started),
         aside: None,
         turn: None,
     }));
-    (poll(), cpu_time().saturating_sub(started))
+    (poll(), thread_time().saturating_sub(started))
 }
 
 /// Since this thread's poll began, or last had a turn. Zero outside a query's tasks.
@@ -75,7 +75,7 @@ pub(crate) fn elapsed() -> Duration {
 pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result<()> {
     CURRENT.with_borrow_mut(|poll| {
         let is_long = |it: &&mut Poll| {
-            now - it.since.0 >= TIME_SLICE && cpu_time() >= it.since.1 + TIME_SLICE
+            now - it.since.0 >= TIME_SLICE && thread_time() >= it.since.1 + TIME_SLICE
         };
         let Some(poll) = poll.as_mut().filter(is_long) else {
             return Ok(());
@@ -105,14 +105,9 @@ pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result
             }
         };
         poll.turn = block_in_place(|| runtime.block_on(wait))?;
-        poll.since = (Instant::now(), cpu_time());
+        poll.since = (Instant::now(), thread_time());
         Ok(())
     })
-}
-
-/// By the thread's own clock. The wall's would count whatever interrupted it.
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ use std::{
 
 use async_task::Runnable;
 use parking_lot::Mutex;
+use stratum_cpu::for_query;
 use stratum_store::{Wait, Waiting};
 use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,6 +36,8 @@ struct Ready {
     queries: Mutex<Queries>,
     /// A permit for each task.
     tasks: Semaphore,
+    /// Whether the kernel already makes its threads yield to writes.
+    has_low_priority: bool,
 }
 
 struct Queries {
@@ -51,7 +54,7 @@ struct Query {
 }
 
 impl RunQueue {
-    pub fn new(runtime: Handle, threads: usize) -> Self {
+    pub fn new(runtime: Handle, threads: usize, has_low_priority: bool) -> Self {
         let ready = Ready {
             queries: Mutex::new(Queries {
                 by_arrival: BTreeMap::new(),
@@ -59,6 +62,7 @@ impl RunQueue {
                 ranked: Instant::now(),
             }),
             tasks: Semaphore::new(0),
+            has_low_priority,
         };
         let mut queue = Self {
             runtime,
@@ -96,8 +100,14 @@ impl Ready {
         let mut since = Instant::now();
         while let Ok(task) = self.tasks.acquire().await {
             task.forget();
-            let task = self.queries.lock().pop();
-            task.expect("each permit is for a task").run();
+            let poll = || {
+                let task = self.queries.lock().pop();
+                task.expect("each permit is for a task").run();
+            };
+            match self.has_low_priority {
+                true => poll(),
+                false => for_query(poll).await,
+            }
             if since.elapsed() >= TIME_SLICE {
                 tokio::task::yield_now().await;
                 since = Instant::now();

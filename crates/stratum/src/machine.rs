@@ -108,7 +108,7 @@ pub fn niceness() -> i32 {
 /// thread.
 #[expect(unsafe_code, reason = "nix has no wrapper for setpriority")]
 pub fn lower_priority(niceness: i32) {
-    if cfg!(target_os = "linux") && niceness > 0 {
+    if cfg!(target_os = "linux") && niceness > self::niceness() {
         // SAFETY: it takes integers and touches no memory.
         unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, niceness) };
     }

@@ -13,26 +13,19 @@ use crate::{
 
 /// Planning recurses once for each level of a query's nesting.
 const QUERY_STACK_BYTES: usize = 16 << 20;
-/// When writes alone could fill the processor, this leaves reads about a tenth of it. Otherwise it
-/// changes nothing.
-const NICENESS_BESIDE_WRITES: i32 = 10;
-/// On top of that, which beside writes makes it the lowest priority that there is. Large queries get
-/// an eighth of a core that a small one wants too.
+/// Large queries get an eighth of a core that a small one wants too.
 const NICENESS_OF_LARGE_QUERIES: i32 = 9;
 
 /// How long a thread that has read a file waits for another. It keeps some 2 MiB of the allocator's
 /// pages, so with the usual 10 s a small node would stay full for as long as queries kept coming.
 const READER_IDLE_TIME: Duration = Duration::from_millis(500);
 
-/// For the threads that decode and encode: halfway from the catalog's niceness to that of reads.
+/// For the threads that decode and encode. Queries yield to them all the same (`stratum_cpu`).
 ///
 /// One task writes the catalog, and every ack waits for it. As an equal among those threads it would
 /// get less of a busy processor than their output costs it. Finished files would then wait for their
 /// commits until the clients gave up, and sent the records again.
-fn niceness_of_ingest(own: i32) -> i32 {
-    // Anything less than 1 would leave them at the node's own, which may be far below zero.
-    own.midpoint(NICENESS_BESIDE_WRITES).max(own).max(1)
-}
+const NICENESS_OF_INGEST: i32 = 5;
 
 /// For the threads of a worker process that has one large statement to itself. It has
 /// inherited the niceness of the query thread that started it.
@@ -51,7 +44,7 @@ pub struct Runtimes {
     large_transfers: Option<Runtime>,
 }
 
-/// Where the work runs that is kept apart from writes. All but the catalog's has a lower priority.
+/// Where the work runs that is kept apart from writes.
 pub struct Background {
     /// The catalog, and calls from other nodes. In an overload a task of `io` can wait its turn for
     /// longer than a lease lasts.
@@ -70,47 +63,46 @@ pub struct Background {
 
 impl Runtimes {
     pub fn start(flags: &Flags, cores: usize, memory_bytes: u64) -> io::Result<Self> {
-        let niceness = if flags.has(NodeRole::Ingest) {
-            NICENESS_BESIDE_WRITES
-        } else {
-            0
-        };
+        // A thread starts with the niceness of whichever started it, so each is set from the node's.
+        let own = machine::niceness();
         let builder = |name, threads, niceness| {
             let mut builder = Builder::new_multi_thread();
             builder
                 .enable_all()
                 .thread_name(name)
                 .worker_threads(threads);
-            builder.on_thread_start(move || machine::lower_priority(niceness));
+            builder.on_thread_start(move || machine::lower_priority(own + niceness));
             builder
         };
         let query_threads = if flags.has(NodeRole::Query) { cores } else { 1 };
         let [mut queries, mut large_queries] = ["query", "large-query"].map(|name| {
-            let mut builder = builder(name, query_threads, niceness);
+            let mut builder = builder(name, query_threads, 0);
             builder.thread_stack_size(QUERY_STACK_BYTES);
             builder
         });
+        queries.on_thread_park(stratum_cpu::charge_thread);
         large_queries.on_thread_start(move || {
-            machine::lower_priority(niceness + NICENESS_OF_LARGE_QUERIES);
+            machine::lower_priority(own + NICENESS_OF_LARGE_QUERIES);
             machine::run_only_when_idle();
         });
         let transfers = |name, niceness| {
             let mut builder = builder(name, (cores / 2).max(2), niceness);
+            builder.on_thread_park(stratum_cpu::charge_thread);
             builder.thread_keep_alive(READER_IDLE_TIME).build()
         };
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
         let large_queries = has_room.then(|| large_queries.build());
         // Not only when idle: they share locks with other transfers, and could hold one for a second.
         let large_transfers =
-            has_room.then(|| transfers("large-transfer", niceness + NICENESS_OF_LARGE_QUERIES));
+            has_room.then(|| transfers("large-transfer", NICENESS_OF_LARGE_QUERIES));
         Ok(Self {
             // Two at least, so that one long poll cannot hold up an ack or a lease.
             io: builder("io", cores.max(2), 0).build()?,
             catalog: builder("catalog", cores.max(2), 0).build()?,
-            ingest: builder("ingest", 1, niceness_of_ingest(machine::niceness())).build()?,
+            ingest: builder("ingest", 1, NICENESS_OF_INGEST).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
-            transfers: transfers("transfer", niceness)?,
+            transfers: transfers("transfer", 0)?,
             large_transfers: large_transfers.transpose()?,
         })
     }
@@ -141,39 +133,44 @@ mod tests {
 
     use super::*;
 
+    /// The niceness of a runtime's threads, less that of the node.
     #[cfg(target_os = "linux")]
-    #[test]
-    fn decoding_and_encoding_rank_below_the_catalog_and_above_queries() {
+    fn niceness_of(runtime: fn(&Runtimes) -> &Runtime) -> i32 {
         let flags: Flags = clap::Parser::parse_from(["serve"]);
         let runtimes = Runtimes::start(&flags, 2, 1 << 30).unwrap();
-        let niceness = |runtime: &Runtime| {
-            let asked = runtime.spawn_blocking(machine::niceness);
-            runtime.block_on(asked).unwrap()
-        };
-        let order = [&runtimes.catalog, &runtimes.ingest, &runtimes.queries].map(niceness);
+        let asked = runtime(&runtimes).spawn_blocking(machine::niceness);
+        runtimes.io.block_on(asked).unwrap() - machine::niceness()
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn decoding_and_encoding_rank_below_the_catalog_and_above_large_queries() {
+        let order = [
+            niceness_of(|it| &it.catalog),
+            niceness_of(|it| &it.ingest),
+            niceness_of(|it| it.large_queries.as_ref().unwrap()),
+        ];
         // Tests that are run at a low priority themselves leave no room between.
-        let has_room = machine::niceness() < NICENESS_BESIDE_WRITES - 1;
+        let has_room = machine::niceness() + NICENESS_OF_INGEST < 19;
         assert!(!has_room || order.is_sorted_by(|a, b| a < b), "{order:?}");
     }
 
     #[cfg(target_os = "linux")]
     #[test]
-    #[should_panic(expected = "other programs outrank them")]
-    fn known_issue_queries_yield_to_every_program_though_nothing_is_written() {
-        let flags: Flags = clap::Parser::parse_from(["serve"]);
-        let queries = Runtimes::start(&flags, 2, 1 << 30).unwrap().queries;
-        let niceness = queries.block_on(queries.spawn_blocking(machine::niceness));
-        assert!(niceness.unwrap() <= 0, "other programs outrank them");
+    fn other_programs_do_not_outrank_queries() {
+        assert_eq!(niceness_of(|it| &it.queries), 0);
+        assert_eq!(niceness_of(|it| &it.transfers), 0);
     }
 
+    #[cfg(target_os = "linux")]
     #[test]
-    fn they_rank_so_on_a_node_of_negative_niceness_too() {
-        for own in -20..NICENESS_BESIDE_WRITES - 1 {
-            let ingest = niceness_of_ingest(own);
-            // `lower_priority` ignores zero and less.
-            let between = own.max(0) + 1..NICENESS_BESIDE_WRITES;
-            assert!(between.contains(&ingest), "{ingest} for {own}");
-        }
+    #[should_panic(expected = "other programs outrank them")]
+    fn known_issue_large_queries_yield_to_every_program() {
+        let niceness = niceness_of(|it| it.large_queries.as_ref().unwrap());
+        assert!(
+            niceness + machine::niceness().max(0) == 0,
+            "other programs outrank them"
+        );
     }
 
     #[test]

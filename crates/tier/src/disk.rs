@@ -171,6 +171,9 @@ impl Disk {
             reads.rank_last();
         }
         let _turn = lane.objects.acquire().await;
+        while stratum_cpu::is_short() {
+            sleep(RETRY_PAUSE).await;
+        }
         let kibibytes = (self.room.charge(entry) >> 10) as u32;
         let room = self.free_kibibytes.clone().acquire_many_owned(kibibytes);
         let (room, dir) = (

@@ -18,6 +18,7 @@ use futures::{
     future::{ready, try_join_all},
     stream::{self, BoxStream},
 };
+use stratum_cpu::turn_for_query;
 use stratum_memory::Meter;
 use stratum_plan::{Measure, Output, ScanRequest};
 use stratum_scan::{
@@ -161,11 +162,16 @@ impl Driver {
     async fn in_shared_workers(&mut self) -> Result<bool> {
         let (memory, mut last_worker) = (self.statement.query.reserve("scans for SQL"), None);
         for _ in 0..STEPS_MAX {
+            // Most of a wait for the processor is spent here, where a deadline kills no worker.
+            drop(turn_for_query().await);
             let mut lease = self.pool.lease(&self.statement, last_worker).await?;
             let process = lease.worker.process.clone();
+            let (turn, cpu_time) = (turn_for_query().await, || {
+                process.cpu_time().unwrap_or_default()
+            });
             let report = tokio::select! {
                 biased;
-                report = self.step(&mut lease.worker) => report,
+                report = turn.spend(cpu_time, self.step(&mut lease.worker)) => report,
                 () = overrun(&process) => return Ok(false),
             };
             let report = match report {

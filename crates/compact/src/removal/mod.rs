@@ -183,7 +183,7 @@ impl Remover {
         };
         let computing = async {
             Priority::Background
-                .run(move || account.run(work))
+                .run(self.worker.writers.clone(), move || account.run(work))
                 .await??
         };
         computing.or_else(|error| self.worker.confirm(error)).await

@@ -1,0 +1,105 @@
+//! Makes a node's queries yield to its own writes, and not to other programs.
+//!
+//! A niceness cannot do that: it ranks a thread below every program on the machine, and cannot be
+//! taken back without privileges. So queries keep the node's priority, and step aside themselves:
+//!
+//! 1. Each thread that decodes or encodes a write takes a core, without waiting ([`for_write`]).
+//! 2. Each step of a query waits for a core that writes have left ([`turn_for_query`]).
+//! 3. While there is none, queries get a *ration*: a tenth of the CPU time that the process uses.
+//!    That also pays for their requests to the bucket, which take no turns ([`charge_thread`]).
+//!
+//! The cores belong to the whole process, as the allocator does. Nothing waits until [`share`] is called.
+
+mod cores;
+
+use std::{cell::Cell, sync::OnceLock, time::Duration};
+
+use nix::time::{ClockId, clock_gettime};
+
+pub use crate::cores::Turn;
+use crate::cores::{Cores, Write};
+
+static CORES: OnceLock<Cores> = OnceLock::new();
+
+thread_local! {
+    static WRITE: Cell<Option<Write<'static>>> = const { Cell::new(None) };
+/// How much of this thread's CPU time has been accounted for.
+static COUNTED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// From now on, writes and queries share so many cores.
+pub fn share(count: usize) {
+    CORES.get_or_init(|| Cores::new(count, || time_of(ClockId::CLOCK_PROCESS_CPUTIME_ID)));
+}
+
+/// Runs work that acks depend on, and keeps queries off one core meanwhile.
+pub fn for_write<T>(work: impl FnOnce() -> T) -> T {
+    struct End;
+    impl Drop for End {
+        fn drop(&mut self) {
+            WRITE.take();
+        }
+    }
+    let _end = End;
+    WRITE.set(CORES.get().map(Cores::begin_write));
+    work()
+}
+
+/// For a wait within [`for_write`], during which queries may have its core.
+pub fn while_blocked<T>(wait: impl FnOnce() -> T) -> T {
+    let was_writing = WRITE.take().is_some();
+    let outcome = wait();
+    WRITE.set(CORES.get().filter(|_| was_writing).map(Cores::begin_write));
+    outcome
+}
+
+/// Waits until a query may compute for some milliseconds.
+pub async fn turn_for_query() -> Turn<'static> {
+    match CORES.get() {
+        Some(cores) => cores.turn().await,
+        None => Turn::default(),
+    }
+}
+
+/// Waits for a turn, and spends it on this thread.
+pub async fn for_query(step: impl FnOnce()) {
+    let Some(cores) = CORES.get() else {
+        return step();
+    };
+    let counted = async {
+        let before = thread_time();
+        step();
+        COUNTED.set(COUNTED.get() + thread_time().saturating_sub(before));
+    };
+    cores.turn().await.spend(|| COUNTED.get(), counted).await;
+}
+
+/// For a thread that serves queries, now and then. It charges them with its time outside their turns.
+pub fn charge_thread() {
+    if let Some(cores) = CORES.get() {
+        let now = thread_time();
+        cores.charge(now.saturating_sub(COUNTED.replace(now)));
+    }
+}
+
+/// Keeps so many cores for writes for this `time`. Connections and commits need them too, while a node
+/// that is overloaded has nothing to decode.
+pub fn expect_writes(count: usize, time: Duration) {
+    if let Some(cores) = CORES.get() {
+        cores.expect_writes(count, time);
+    }
+}
+
+/// Whether queries are living on their ration, so that nothing should be fetched ahead of them.
+pub fn is_short() -> bool {
+    CORES.get().is_some_and(Cores::are_short)
+}
+
+/// The CPU time of this thread so far. The wall's clock would count whatever interrupted it.
+pub fn thread_time() -> Duration {
+    time_of(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
+fn time_of(clock: ClockId) -> Duration {
+    clock_gettime(clock).map_or(Duration::ZERO, Duration::from)
+}
