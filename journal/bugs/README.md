@@ -198,7 +198,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN55](../safe-defaults.md) | A folder that release 0.1 made stays open to every local user | open |
 | [KN56](../overload-tails.md) | In the storm benchmark about half of the queries time out, which is more than with release 0.1 | open |
 | [KN57](../true-rate.md) | At the full design load, everyday queries take seconds, and with exact bounds many time out | open |
-| [KN58](../true-rate.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | open |
+| [KN58](KN58-the-budgets-pass-the-first-alarm.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | fixed |
 | [KN59](../true-rate.md) | Deferring recurring searches may slow dashboards more than it helps | open |
 | [KN60](KN60-busy-programs-starve-queries.md) | On a node that also ingests, any busy program starves the queries | partly fixed |
 | [KN61](../admission.md) | Thousands of large retries take much of an overloaded node's CPU | open |
@@ -207,7 +207,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN64](KN64-dependencies-of-a-busy-store.md) | Jaeger's UI cannot show the dependencies of a busy store | fixed |
 | [KN65](N-the-leader-grows-in-a-soak.md) | Under steady queries, the heap grows by 1 to 2 MiB a minute | open |
 | [KN66](N-smallest-node-passes-its-memory.md) | Nodes of 256 MiB or less can reach about 310 MiB. Give a node 512 MiB | open |
-| [KN67](U11-floods-and-unfinished-bodies.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | open |
+| [KN67](KN67-the-catalogs-entries-are-not-budgeted.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | partly fixed |
 | [KN68](U10-admitted-limits-of-leadership.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | open |
 | [KN69](../leads.md) | On a tiny full disk, the catalog can use up its reserve | open |
 | [KN70](../admission.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | open |

@@ -92,7 +92,7 @@ fn governed_node(
     };
     let query = stratum_query::Config {
         governor,
-        memory_bytes: query_bytes,
+        memory: stratum_query::Budgets::of(query_bytes),
         cores: 4,
         large_queries: None,
         large_query_cpu: stratum_query::LARGE_QUERY_CPU,

@@ -114,6 +114,15 @@ impl Governor {
         resident_bytes > soft_bytes
     }
 
+    /// Whether it would be above the hard limit with every meter stopped. A small process nearly always
+    /// is, by its code alone, and so never counts.
+    pub fn is_full_without_meters(&self) -> bool {
+        let hard_bytes = self.limit_bytes / 100 * HARD_PERCENT;
+        let excess_bytes = (self.resident_bytes)().and_then(|it| it.checked_sub(hard_bytes));
+        self.limit_bytes >= SMALL_PROCESS_BYTES
+            && excess_bytes.is_some_and(|it| it > self.metered_bytes())
+    }
+
     /// Asks that the allocator give back what has been freed, though this process may have room: another
     /// that shares its limit has none.
     pub fn ask_for_sweep(&self) {

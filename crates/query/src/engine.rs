@@ -46,16 +46,40 @@ mod sizes;
 /// Queries that run or wait. 200 dashboards of nine panels, opened together, must fit.
 const QUERIES_MAX: usize = 4096;
 /// Each running query may hold one fetch that the memory pool could not grant, so their number
-/// follows the memory.
-const BYTES_PER_RUNNING_QUERY: usize = 8 << 20;
+/// follows the pool.
+const BYTES_PER_RUNNING_QUERY: usize = 3584 << 10;
 /// A few cores finish a smaller query within a second, if they are given to it.
 pub const LARGE_QUERY_CPU: Duration = Duration::from_millis(2500);
 /// For a request that names none, as those of Jaeger's API cannot.
 pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 
+/// What an engine's queries may hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Budgets {
+    /// For groups, sorts and answers. A query that needs more is refused.
+    pub pool_bytes: usize,
+    pub read_ahead_bytes: usize,
+    pub decoded_bytes: usize,
+    pub footer_bytes: usize,
+}
+
+impl Budgets {
+    /// Divides so many bytes, for an engine that shares them with nothing.
+    pub fn of(bytes: usize) -> Self {
+        let [pool_bytes, read_ahead_bytes, decoded_bytes, footer_bytes] =
+            [7, 3, 3, 3].map(|sixteenths| bytes / 16 * sixteenths);
+        Self {
+            pool_bytes,
+            read_ahead_bytes,
+            decoded_bytes,
+            footer_bytes,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Config {
-    pub memory_bytes: usize,
+    pub memory: Budgets,
     /// Stops the largest query when the process is short of memory, whatever the pools say.
     pub governor: Arc<Governor>,
     /// The threads that run queries. A scan keeps two decoded row groups ready for each.
@@ -65,9 +89,9 @@ pub struct Config {
     pub large_queries: Option<Handle>,
     /// A query that needs this much CPU time is large. [`LARGE_QUERY_CPU`] suits a node.
     pub large_query_cpu: Duration,
-    /// For partial results, beside `memory_bytes`. 0 turns their cache off.
+    /// For partial results, beside `memory`. 0 turns their cache off.
     pub cache_bytes: usize,
-    /// For this node's share of the newest files, beside `memory_bytes`. 0 turns the window off.
+    /// For this node's share of the newest files, beside `memory`. 0 turns the window off.
     pub window_bytes: usize,
     /// A scan uses the window if its newest files have this many rows.
     pub window_above_rows: u64,
@@ -170,6 +194,7 @@ struct Inner {
     repeats: repeats::Repeats,
     _prefetch: AbortOnDropHandle<()>,
     _window: AbortOnDropHandle<()>,
+    _relief: AbortOnDropHandle<()>,
     _erasing: AbortOnDropHandle<()>,
     slow_query: Duration,
     /// For the traces of other nodes' joins.
@@ -225,12 +250,27 @@ impl Terms {
     }
 }
 
+/// The catalog's entries and the heap's fragments have no budget. Where they fill a node, stopping
+/// queries cannot help, so the caches give way.
+async fn empty_caches_when_full(resources: Arc<Resources>) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if resources.scheduler.governor.is_full_without_meters() {
+            resources.empty_caches();
+        }
+    }
+}
+
 impl Engine {
     /// It opens new files ahead of queries, in a task on the current runtime.
     pub fn new(catalog: Catalog, store: Store, config: Config) -> Self {
         // Batches in passing, and answers being written, are bounded only by the governor.
-        let [pool_bytes, read_ahead_bytes, decoded_bytes, footer_bytes] =
-            [7, 3, 3, 3].map(|sixteenths| config.memory_bytes / 16 * sixteenths);
+        let Budgets {
+            pool_bytes,
+            read_ahead_bytes,
+            decoded_bytes,
+            footer_bytes,
+        } = config.memory;
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(GreedyMemoryPool::new(pool_bytes)))
             .with_temp_file_path(config.spill_dir.clone())
@@ -289,6 +329,9 @@ impl Engine {
                     catalog.clone(),
                     resources.clone(),
                 ))),
+                _relief: AbortOnDropHandle::new(tokio::spawn(empty_caches_when_full(
+                    resources.clone(),
+                ))),
                 _window: AbortOnDropHandle::new(tokio::spawn(Window::follow(resources.clone()))),
                 resources,
                 peers,
@@ -305,11 +348,11 @@ impl Engine {
                 },
                 catalog,
                 slow_query: config.slow_query,
-                runtime_filter_bytes: config.memory_bytes / 32,
+                runtime_filter_bytes: pool_bytes / 14,
                 groups: Default::default(),
                 repeats: Default::default(),
                 admitted: FairPool::new(QUERIES_MAX),
-                running: FairSemaphore::new((config.memory_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
+                running: FairSemaphore::new((pool_bytes / BYTES_PER_RUNNING_QUERY).max(8)),
             }),
             Asker::default(),
         )

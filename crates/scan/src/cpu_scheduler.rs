@@ -66,7 +66,8 @@ pub struct CpuScheduler {
     front: RunQueue,
     back: Option<RunQueue>,
     arrivals: AtomicU64,
-    pub(crate) governor: Arc<Governor>,
+    /// Of the memory that its queries hold.
+    pub governor: Arc<Governor>,
     /// This and the next are for the threads that have stepped aside.
     pub(crate) threads_aside: Arc<Semaphore>,
     pub(crate) turns_aside: Arc<Semaphore>,

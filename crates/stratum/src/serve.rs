@@ -469,7 +469,12 @@ impl Server {
             store = store.with_large_reads_apart(&self.flags.store, idle_connections_max)?;
         }
         let config = stratum_query::Config {
-            memory_bytes: shares.query as usize,
+            memory: stratum_query::Budgets {
+                pool_bytes: shares.query_pool as usize,
+                read_ahead_bytes: shares.read_ahead as usize,
+                decoded_bytes: shares.decoded_ahead as usize,
+                footer_bytes: shares.footers as usize,
+            },
             governor: self.governor.clone(),
             cores: self.cores,
             large_queries: self.background.large_queries.clone(),

@@ -81,7 +81,7 @@ pub fn config() -> Config {
     // So that taking tasks back can hide no other failure, nor a busy machine bring it about.
     let (spill_dir, peer_timeout) = (std::env::temp_dir(), Duration::MAX);
     Config {
-        memory_bytes: 4 << 30,
+        memory: crate::Budgets::of(4 << 30),
         governor: stratum_memory::Governor::unlimited(),
         cores: 4,
         large_queries: None,

@@ -122,7 +122,7 @@ async fn distinct_counts_of_many_groups_take_little() {
 
     // SQL's own half is held to the memory pool.
     let config = Config {
-        memory_bytes: 32 << 20,
+        memory: crate::Budgets::of(32 << 20),
         cores: 1,
         ..config()
     };
@@ -135,7 +135,7 @@ async fn distinct_counts_of_many_groups_take_little() {
 async fn the_distinct_values_of_one_group_spill() {
     // Its pool has 14 MiB, and the bodies 20.
     let config = Config {
-        memory_bytes: 32 << 20,
+        memory: crate::Budgets::of(32 << 20),
         ..config()
     };
     let fixture = fixture_of(
@@ -157,7 +157,7 @@ async fn the_distinct_values_of_one_group_spill() {
 async fn a_trace_by_id_does_not_wait_for_a_place_behind_searches() {
     // It has eight places.
     let config = Config {
-        memory_bytes: 32 << 20,
+        memory: crate::Budgets::of(32 << 20),
         ..config()
     };
     let fixture = fixture_of(config, (0..10).map(|it| it.to_string())).await;
@@ -199,7 +199,7 @@ async fn summarized(config: Config, services: i64, patterns: i64) -> Fixture {
 async fn patterns_too_many_to_count_from_summaries_are_counted_from_rows() {
     // Its pool has 14 MiB, and a summary's count of one pattern is charged 700 bytes.
     let config = Config {
-        memory_bytes: 32 << 20,
+        memory: crate::Budgets::of(32 << 20),
         ..config()
     };
     let fixture = summarized(config, 1000, 30_000).await;
@@ -212,7 +212,7 @@ async fn patterns_too_many_to_count_from_summaries_are_counted_from_rows() {
 async fn a_count_over_many_services_leaves_others_room_to_read_ahead() {
     // It reads ahead in 12 MiB, and each service's decoded segment is charged over 8 KiB.
     let config = Config {
-        memory_bytes: 64 << 20,
+        memory: crate::Budgets::of(64 << 20),
         ..config()
     };
     let fixture = summarized(config, 500, 1).await;
@@ -252,4 +252,23 @@ async fn groups_that_are_as_many_as_the_rows_do_not_pile_up_before_their_merge()
         rows
     };
     assert_eq!(meter.clone().scope(slow_merge).await, Ok(30_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_caches_give_way_when_what_has_no_budget_fills_the_node() {
+    for (resident_mebibytes, is_kept) in [(900, true), (950, false)] {
+        let governor = Governor::new(1000 << 20, move || Some(resident_mebibytes << 20));
+        let fixture = fixture_of(
+            Config {
+                governor,
+                ..config()
+            },
+            ["one".into()].into_iter(),
+        )
+        .await;
+        let request = groups(&[Fixed::Body], vec![Measure::CountRows]);
+        ask(&fixture, request).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(fixture.engine.footer_bytes() > 0, is_kept);
+    }
 }

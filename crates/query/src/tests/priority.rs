@@ -36,7 +36,7 @@ async fn scans_that_get_no_processor_cost_a_small_query_no_round_trip() {
     // Nobody drives it, so the scans keep whatever they have taken.
     let stopped = Builder::new_current_thread().build().unwrap();
     let config = Config {
-        memory_bytes: 16 << 20,
+        memory: crate::Budgets::of(16 << 20),
         large_queries: Some(stopped.handle().clone()),
         cache_bytes: 0,
         ..config()

@@ -125,7 +125,7 @@ async fn calls_are_counted_as_a_join_counts_them_however_few_spans_fit_in_memory
         fixture.fan_out_with(
             [],
             Config {
-                memory_bytes,
+                memory: crate::Budgets::of(memory_bytes),
                 ..config()
             },
         );

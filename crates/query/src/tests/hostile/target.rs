@@ -38,7 +38,7 @@ impl Target {
                 let mut fixture = Fixture::new(1).await;
                 fixture.flush(Signal::Logs, 1000, 0..60, 100).await;
                 let config = Config {
-                    memory_bytes: 80 << 20,
+                    memory: crate::Budgets::of(80 << 20),
                     cache_bytes: 8 << 20,
                     cores: 1,
                     workers: Some(stratum_worker::Config {
