@@ -1,9 +1,19 @@
 # WE7: "Find the cause" over an hour fails on a node of 1 GiB
 
-- **State:** open
-- **Test:** none
+- **State:** fixed
+- **Test:** `suspects::a_node_of_one_gib_compares_the_largest_sample`. It was not run without the fix, but its sample has 90 MiB where 74 were allowed. The demo's case was run before and after
 
-Independent testing got "the result is too large" on the demo with `--memory 1GiB`, and an answer with 2 GiB. No fix has been tried, and it has not been reproduced since. A test would need some hundred thousand spans.
+## How it showed
+Independent testing got "the result is too large" on the demo with `--memory 1GiB`. So did 11 of 11 requests for an hour or more on e4404e80.
 
-**From reading.** The sample has up to 120,000 rows of the selection and three times as many of the baseline, whatever the node. `scan_in_pieces` halves a range that is refused, but gives the first refusal back once its pieces exceed a fifth of the memory that a query is assured.
-A smaller share after that failure would answer, with `sampled` set. The price is that nodes of different sizes could then name different suspects, which the module avoids on purpose.
+## Cause
+A comparison was taken to need five times the bytes of its rows, and was refused beyond what a query is assured. It takes about 800 bytes for each row, whose texts it borrows. The largest holds 480 MB, for which such a node has room.
+
+## Fix
+The estimate goes by rows, and may pass what is assured, as any query may. A comparison can now be stopped while it assembles its traces, and a node without the memory for several makes one at a time.
+
+## What was tried first
+Only raising the bound. Eight requests at once then took the node to 1,672 MiB, since three comparisons ran together and none could be stopped until it had all its memory.
+
+## Cost
+Nodes of under about 3 GiB make one comparison at a time.

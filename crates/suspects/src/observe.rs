@@ -188,6 +188,7 @@ pub(crate) fn observe<'a>(
         (selected, traces.len() - selected, callees(&traces));
     let (mut ranks, counts) = ([0, 0], [seen.baseline, seen.selected]);
     for (index, trace) in traces.iter().enumerate() {
+        stratum_memory::checkpoint();
         let side = usize::from(is_selected(trace));
         observer.add(
             trace,
@@ -240,6 +241,7 @@ fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
     let mut by_id = HashMap::<&str, (Vec<Span>, Vec<Line>)>::default();
     let mut traces = Vec::new();
     for span in spans {
+        stratum_memory::checkpoint();
         by_id
             .entry(span.origin.trace_id.unwrap_or_default())
             .or_default()
@@ -247,6 +249,7 @@ fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
             .push(*span);
     }
     for line in lines {
+        stratum_memory::checkpoint();
         match line.origin.trace_id {
             Some(id) => by_id.entry(id).or_default().1.push(*line),
             None => traces.push(Trace::new(Vec::new(), vec![*line])),
@@ -263,6 +266,7 @@ fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
 impl<'a> Trace<'a> {
     /// A server span that has its client's id is that one's child, and the parent of those that name the id.
     fn new(mut spans: Vec<Span<'a>>, lines: Vec<Line<'a>>) -> Self {
+        stratum_memory::checkpoint();
         spans.sort_by_key(|it| (it.origin.time, it.origin.span_id, it.is_server));
         spans.dedup_by_key(|it| (it.origin.span_id, it.is_server));
         let ids = |is_server: bool| {

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::bed::Bed;
+use crate::bed::{Bed, node};
 use crate::causes::child;
 use crate::records::*;
 use crate::search::{ask, line};
@@ -76,6 +76,28 @@ async fn find_two_short_incidents(logs_have_traces: bool) {
     assert_eq!(found[1]["from"], at(70_000));
     let calm = suspects(&bed, "", start + 7 * HOUR, start + 18 * HOUR).await;
     assert_eq!(names(&calm), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_node_of_one_gib_compares_the_largest_sample() {
+    let bed = Bed::start([node("all").flag("memory", "1GiB")]).await;
+    let start = now() / HOUR * HOUR - 6 * HOUR;
+    // 115,200 spans an hour.
+    for quarter in 0..16 {
+        let (mut web, mut db) = (Vec::new(), Vec::new());
+        for trace in quarter * 14_400..(quarter + 1) * 14_400 {
+            let (time, id) = (start + trace * SECOND / 16, u128::from(trace) + 1);
+            let lasts = (if quarter / 4 == 2 { 800 } else { 5 } + trace % 3) * MS;
+            let route = "GET /api/v2/customers/{customer}/orders/{order}";
+            web.push(child(id, 1, 0, route, time, lasts + 4 * MS));
+            let statement = "SELECT storefront.orders_by_customer";
+            db.push(child(id, 2, 1, statement, time + 2 * MS, lasts));
+        }
+        bed.store(&spans_of("storefront-gateway", web)).await;
+        bed.store(&spans_of("orders-database", db)).await;
+    }
+    let found = suspects(&bed, "", start + 2 * HOUR, start + 3 * HOUR).await;
+    assert_eq!(names(&found), ["orders-database"], "{found:?}");
 }
 
 #[tokio::test]

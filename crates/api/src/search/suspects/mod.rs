@@ -19,6 +19,7 @@ use arrow::array::AsArray;
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use stratum_memory::Meter;
 use stratum_model::{DAY, HOUR, Nanos, SECOND, TimeRange};
 use stratum_plan::Predicate;
 use stratum_search::{GROUPS_MAX, Search};
@@ -52,8 +53,11 @@ const REACHES: [Nanos; 2] = [HOUR, DAY];
 /// with that incident alone.
 const BUSY_REACH: Nanos = HOUR;
 
-/// Each holds up to 200 MB and a core for about a second, so further ones wait.
-static COMPARISONS: Semaphore = Semaphore::const_new(3);
+/// Each takes a core for about a second, so further ones wait.
+const COMPARISONS_MAX: usize = 3;
+static COMPARISONS: Semaphore = Semaphore::const_new(COMPARISONS_MAX);
+/// What that of the largest sample holds.
+const COMPARISON_BYTES_MAX: usize = 480 << 20;
 
 #[derive(Clone, Deserialize, JsonSchema)]
 pub(super) struct SuspectsRequest {
@@ -302,7 +306,7 @@ async fn compare(
     let (tables, permit) = match context.is_preview() || sample.windows.is_empty() {
         true => (Rows::default(), None),
         false => {
-            let permit = COMPARISONS.acquire().await;
+            let permit = COMPARISONS.acquire_many(permits_per_comparison()).await;
             sample.count_storms(context).await?;
             (sample.read(context).await?, Some(permit))
         }
@@ -314,4 +318,11 @@ async fn compare(
         question.judge(&tables, sample, selected)
     };
     Ok(on_own_thread(work).await?)
+}
+
+/// A node that has no memory for several makes one at a time.
+fn permits_per_comparison() -> u32 {
+    let room = Meter::current().map_or(usize::MAX, |it| it.assured_bytes());
+    let permits = (COMPARISONS_MAX * COMPARISON_BYTES_MAX).div_ceil(room);
+    permits.min(COMPARISONS_MAX) as u32
 }

@@ -12,8 +12,8 @@ use crate::{failure::Failure, search::context::SearchContext};
 
 /// Each follows a scan that failed.
 const CUTS_MAX: usize = 16;
-/// A comparison takes about so many times the bytes of its rows, and is slow to stop.
-const GROWTH: usize = 5;
+/// What a comparison takes for each row, beside the row, whose texts it borrows.
+const COMPARISON_BYTES_PER_ROW: usize = 800;
 
 /// For each request, its answers for the pieces. The requests have the same times, and any groups have
 /// one time each. Times that are refused are halved, until the pieces would be too large to compare.
@@ -21,7 +21,8 @@ pub async fn scan_in_pieces<const N: usize>(
     context: &mut SearchContext,
     requests: [ScanRequest; N],
 ) -> Result<[Vec<RecordBatch>; N], Failure> {
-    let bytes_max = Meter::current().map_or(usize::MAX, |it| it.assured_bytes() / GROWTH);
+    // It may hold more than it is assured while there is room, but never twice that.
+    let bytes_max = Meter::current().map_or(usize::MAX, |it| it.assured_bytes().saturating_mul(2));
     let mut answers = [const { Vec::new() }; N];
     let (mut unread, mut refusals, mut bytes) = (vec![requests[0].times], Vec::new(), 0);
     while let Some(times) = unread.pop() {
@@ -29,7 +30,8 @@ pub async fn scan_in_pieces<const N: usize>(
         match context.scan_all(within.collect()).await {
             Ok(tables) => {
                 for (pieces, table) in answers.iter_mut().zip(tables) {
-                    bytes += table.get_array_memory_size();
+                    bytes +=
+                        table.get_array_memory_size() + table.num_rows() * COMPARISON_BYTES_PER_ROW;
                     pieces.push(table);
                 }
             }
