@@ -26,6 +26,8 @@ app.kubernetes.io/component: {{ last . }}
 {{- $values := (first .).Values -}}
 STRATUM_STORE: {{ $values.store | quote }}
 STRATUM_RETENTION: {{ $values.retention | quote }}
+# Any role may create the store, and would go by its own memory. It is the catalog's that holds the ids.
+STRATUM_ID_SHARDS: {{ div ($values.roles.catalog.memoryMiB | default $values.defaults.memoryMiB) 1024 | max 1 | min 8 | quote }}
 # Every address, of IPv4 and IPv6.
 STRATUM_HTTP: "[::]:4318"
 STRATUM_GRPC: "[::]:4317"

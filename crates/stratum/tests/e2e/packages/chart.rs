@@ -79,6 +79,10 @@ async fn it_installs_with_all_its_parts_and_its_nodes_meet_the_restricted_standa
         Vec::from_iter(nodes.iter().map(limit)),
         ["8Gi", "8Gi", "8Gi", "16Gi"]
     );
+    for pod in &nodes {
+        let variables = pod["spec"]["containers"][0]["env"].as_array().unwrap();
+        assert!(variables.contains(&json!({"name": "STRATUM_ID_SHARDS", "value": "8"})));
+    }
     for (name, pod) in [("ingest", &nodes[2]), ("query", &nodes[3])] {
         let service = format!("/api/v1/namespaces/default/services/stratum-{name}");
         let service = server.get(&service).await.unwrap();
