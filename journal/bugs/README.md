@@ -389,7 +389,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |
-| [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | fixed |
+| [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | partly fixed |
 | [WE8](WE8-errors-blame-the-wrong-thing.md) | Errors name the wrong cause | fixed |
 | [WE9](WE9-small-faults-of-explore.md) | Small faults of charts, exports and the range picker | fixed |
 | [N](N-a-browser-test-refuses-whole-seconds.md) | A test of the heat map fails when a span takes whole seconds | fixed |
