@@ -196,7 +196,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
 | [KN54](KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
 | [KN55](../safe-defaults.md) | A folder that release 0.1 made stays open to every local user | open |
-| [KN56](../overload-tails.md) | In the storm benchmark about half of the queries time out, which is more than with release 0.1 | open |
+| [KN56](KN56-queries-time-out-in-the-storm.md) | In the storm benchmark about half of the queries time out, which is more than with release 0.1 | open |
 | [KN57](../true-rate.md) | At the full design load, everyday queries take seconds, and with exact bounds many time out | open |
 | [KN58](KN58-the-budgets-pass-the-first-alarm.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | fixed |
 | [KN59](../true-rate.md) | Deferring recurring searches may slow dashboards more than it helps | open |

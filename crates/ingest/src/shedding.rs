@@ -321,6 +321,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "all were admitted")]
+    async fn known_issue_small_requests_of_many_quiet_services_outrun_the_compactors() {
+        // 150,000 records a second in all.
+        let offers: [Offer; 300] = std::array::from_fn(|it| (&*it.to_string().leak(), 0, 50));
+        assert!(play(offers, true).await != [100; 300], "all were admitted");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "its other services are refused unread")]
+    async fn known_issue_one_services_flood_keeps_out_the_large_requests_of_its_tenant() {
+        let (shedder, tenant) = (Shedder::new(1), Tenant::default());
+        for _ in 0..1000 {
+            let mut sender = shedder.begin(&tenant, Strain([1.0; 2]));
+            assert_eq!(sender.begin_run("burst", 0, 1 << 20), Err(TOO_HEAVY));
+        }
+        let is_flooded = shedder.is_flooded_by(&tenant, Duration::ZERO);
+        assert!(!is_flooded, "its other services are refused unread");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_backlog_gets_what_live_records_leave_or_all_that_it_asks_for() {
         let backlog = ("old", HOUR, 30_000);
         let offers = [backlog, ("live", 0, 7_000), ("wrong clock", HOUR, 20)];
