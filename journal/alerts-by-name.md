@@ -45,10 +45,22 @@ A steady trickle of late rows, such as long spans, has the newest windows search
 
 The model was loosened once: an alert that goes on firing while its rule fails may span two of the model's.
 
+## Comparing every time and value
+
+That model passed with TG1 and TG2, since it compared no end and no value. Each seed now runs twice, the second time with paused nodes, and every notification is checked:
+
+| of | it demands |
+|---|---|
+| a start | It lies in one of the model's firings, and its value is a count that its own window has had |
+| an end | Its window was healthy at some time. Each window before it fires in the model, or was put off by a timeout |
+| Alertmanager | It is told of each start that the webhook heard, and then holds it |
+
+On e4404e80 all 120 runs failed: 108 first for a value, and 12 for an early end. Now 599 of 600 runs pass (seeds 0 to 299).
+In the other, seed 67, a node told the webhook of a start and not Alertmanager, which got the same firing with the next window's start. The last check is stricter there than the manual, and was left as it is.
+
 ## What is left
 
 - A node that tells a webhook something which neither the bucket, a peer nor its own disk takes, and then dies, leaves that as the last word. Nobody can know of it. Sending an end for every rule after each crash was turned down as noise.
-- A state that the bucket never gives stops its shard's rules, which say so. Deleting the object mends that.
 - An owner that alone cannot reach the receivers keeps its shards.
 
 ## Beside the last release

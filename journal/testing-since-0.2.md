@@ -69,10 +69,8 @@ Each was seen once, or only read.
 - With a limited key, one foreign document gets a whole bulk or Loki batch a 403, on which shippers drop it. The follower passes over a forbidden service's lines for good, even if the key is widened later.
 - rsyslog loses the lines that a proxy answers with its own 502. Octet-counted syslog without a priority is no longer framed. A limit of 1,024 open files admits only 64 senders of syslog.
 - `has_dropped_rows` still ignores retention rules. `recover --keep-all` may take in leftover rows that match a purge made after a restore.
-- One unreadable object under `alerts/` stops a sixteenth of a tenant's rules. A receiver that is down until the quota fills blocks new alerts to the others. A firing rule that is edited to `every: 1d` is not judged at once.
 - A successful look at usage shows a service's patterns, and leaves no audit event. A hanging mount of the file of keys may stop revocations in silence. `key new --expires 6m` means minutes.
 - `stratum search -n 3` ignores the limit with `stats`. `fields attributes` is empty. `/difference` offers terms that find nothing for an empty JSON key.
 - `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.
-- After rival owners merge, the same `resolved` arrives up to eight times, and finished alerts are announced again. What that does to Alertmanager is untested. The label `tenant: default` of the failure of `saved/alerts` is undocumented.
 - Purged records return from very small pieces of a retry, on 040acfe7 too. A damaged file of another service may block a follower. The replacement of a slow registrar has had no independent test.
 - After an interrupted restore, `verify` says "no catalog" until a node has started.

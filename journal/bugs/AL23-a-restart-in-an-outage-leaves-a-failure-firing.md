@@ -14,7 +14,7 @@ A state that the bucket does not take is kept under `--cache-dir` before anythin
 
 A lone node without `--cache-dir`, or one that loses that folder, still leaves the alert open at a webhook. Alertmanager ends it after ten minutes. `tests::faults::known_issue_a_lone_node_that_loses_its_disk_in_an_outage_leaves_a_failure_open` shows that.
 
-Such a restart cannot be told from any other crash. Sending an end for every rule after each was turned down as noise.
+A node that is killed just before it raises the failure leaves the same bucket and the same empty disk as one that is killed just after, and a webhook cannot be asked what it has heard. So the next node must send an end in both cases or in neither. Sending an end for every rule after each was turned down as noise.
 
 ## Cost
 None.

@@ -12,7 +12,8 @@ Every silent group was forgotten after a day, for the sake of replaced pods.
 ## Fix
 A group by `service` alone is remembered until the query excludes it. Any other is still forgotten, and its last notification says that it has not come back. A node that runs rules without receivers logs a warning.
 
-While no query node runs, Alertmanager still resolves everything after ten minutes.
+While no query node runs, Alertmanager still resolves everything after ten minutes, as `tests::delivery::known_issue_alertmanager_ends_an_alert_while_no_query_node_runs` shows.
+A longer life was turned down. That lapse is also what ends an alert which a rival renewed just before it died, or whose state is lost, and each of those would then page for as long.
 
 The test used to assert that a service is forgotten. It now asserts that of a pod.
 

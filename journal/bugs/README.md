@@ -356,7 +356,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TE2](TE2-the-trail-does-not-read-a-batch.md) | The trail does not read an MCP batch | fixed; caused by a fix |
 | [TE3](TE3-a-shorter-period-pages-for-the-past.md) | Shortening a rule's `every` pages for the past | fixed; caused by a fix |
 | [TE4](TE4-a-rule-with-fields-fires-for-ever.md) | After the upgrade, a rule whose `fields` hides a group fires for healthy services | fixed; caused by a fix |
-| [TE5](TE5-a-late-log-pages-for-removed-rows.md) | A late log pages for windows whose rows were since purged or expired | open; caused by a fix |
+| [TE5](TE5-a-late-log-pages-for-removed-rows.md) | A late log pages for windows whose rows were since purged or expired | partly fixed; caused by a fix |
 | [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | fixed; caused by a fix |
 | [TF2](TF2-a-first-word-becomes-the-service.md) | The first word of a syslog message without a header becomes its service | fixed; caused by a fix |
 | [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | fixed; caused by a fix |
@@ -365,8 +365,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | partly fixed |
 | [TK2](TK2-a-loki-line-beats-its-labels.md) | A Loki line destroys the labels `service.name` and `host.name`, and beats its metadata's ids | fixed |
 | [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
-| [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | open; caused by a fix |
-| [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | open; caused by a fix |
+| [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
+| [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | open |
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | open; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | open; caused by a fix |
@@ -480,7 +480,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
 | [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |
 | [N](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | open; caused by a fix |
-| [N](N-unchanged-saves-erase-the-history.md) | Ten unchanged saves push out a document's earlier versions | open; caused by a fix |
+| [N](N-rival-owners-repeat-finished-alerts.md) | Rival owners announce finished alerts again, and repeat their ends | fixed; caused by a fix |
+| [N](N-an-unreadable-state-stops-its-rules.md) | One unreadable object under `alerts/` stops a sixteenth of the rules | fixed; caused by a fix |
+| [N](N-a-dead-receiver-blocks-the-others.md) | A dead receiver fills the quota, and keeps new alerts from the others | fixed; caused by a fix |
+| [N](N-an-edit-to-a-longer-period-is-not-judged.md) | A rule that is edited to `every: 1d` is not judged until the next day | fixed; caused by a fix |
+| [N](N-the-limits-of-rules-were-narrowed.md) | Rules that worked in 0.2 fail for their groups or their `services` | fixed; caused by a fix |
+| [N](N-a-shared-search-runs-on-each-node.md) | Rules that share a search run it once on each query node | open; caused by a fix |
+| [N](N-a-migration-deletes-a-newer-state.md) | The move to level 2 deletes a state that its last owner has just written | fixed; caused by a fix |
+| [N](N-unchanged-saves-erase-the-history.md) | Ten unchanged saves push out a document's earlier versions | fixed; caused by a fix |
 | [N](N-utf-16-without-a-mark-is-stored-garbled.md) | Lines in UTF-16 without a byte order mark are stored garbled | fixed |
 
 ## Before 040acfe7

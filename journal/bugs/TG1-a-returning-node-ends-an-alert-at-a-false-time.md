@@ -1,18 +1,23 @@
 # TG1: A returning node ends an alert again, at a time when it still fired
 
-- **State:** open
-- **Test:** none
+- **State:** fixed
+- **Test:** `tests::faults::an_owner_that_resumes_repeats_nothing_to_a_webhook`, `tests::simulation`
 - **Caused by a fix:** 3aeed32a, the new state of alerts
 
 ## How it showed
-A judged record of clients under faults (seed 9101) found it. A rule's owner is paused while an alert fires. Another node takes over and ends the alert. When the first resumes, the webhook gets a second `resolved`, whose `endsAt` equals its `startsAt`. It broke 4 of 4 runs, and 040acfe7 held 2 of 2. By their pattern it is 122 of the record's 164 violations of J136 and J151.
+A judged record of clients under faults (seed 9101) found it. A rule's owner is paused while an alert fires. Another node takes over and ends the alert. When the first resumes, the webhook gets a second `resolved`, whose `endsAt` equals its `startsAt`. It broke 4 of 4 runs, and 040acfe7 held 2 of 2.
 
 ## Cause
-`RuleState::end_others` ends what only the copy that is behind has at `behind.evaluated`, which is a window in which that copy saw it firing. `self.past` has the true end.
+A merge ended what only the copy that is behind has at that copy's last window, in which it still fired. A failure that is withdrawn, as that of `saved/alerts` is, ended at a window too, and it has none.
 
-## What is left to try
-Take the end from `past_of(alert.group)`, and else from `self.evaluated`. The end must still be sent, since the other owner may have sent its start last. The simulation should assert the time of each end.
+## Fix
+The end is the first later window in which the other copy has found the group healthy (`RuleState::end_of`). A failure ends at the present. The second end is mostly [no longer sent](N-rival-owners-repeat-finished-alerts.md).
 
-Beside it, `StratumRuleFailed` for `saved/alerts` ends at its start too: `withdraw` uses `evaluated`, which is 0 for it.
+[The stricter simulation](../alerts-by-name.md#comparing-every-time-and-value) found three more false ends, which are fixed too:
 
-It was understood too late for a full run of CI on a cure, so none was built.
+- A copy with a newer revision won though the other had judged later windows, and ended what fired in those. It now takes those alerts over.
+- A copy that had never seen a group's rows ended the other's alert for its silence.
+- A replay of late windows stopped while its alert fired, and made up an end. It now goes on to the true one.
+
+## Checks
+Both tests fail on e4404e80 and pass now.

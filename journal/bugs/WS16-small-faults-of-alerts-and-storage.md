@@ -10,8 +10,8 @@ Found by independent testing.
 | A purge's dialog named neither its search nor its range, and a double click made two | Fixed with [WS1](WS1-a-purge-removes-more-than-its-dry-run.md) |
 | A description lost its line breaks | Its field has several lines |
 | On a phone, rules' names wrapped at each letter | The row wraps |
-| A preview said "Never" of a rule that had fired | A long preview judges only some of the windows. It now says so in place of "Never", but can still miss a firing |
-| A failing webhook is not shown | **Open**, as `web/e2e/receivers.test.ts` shows. Only the node that evaluates a rule knows of it, and `/api/v1/alerts` has no field for it. An alert's stored receipts could give one |
+| A preview said "Never" of a rule that had fired | A long preview judges only some of the windows. It now says so in place of "Never", but **can still miss a firing,** as `known_issue_a_long_preview_misses_a_brief_firing` shows |
+| A failing webhook is not shown | A shard's state has the receivers that refuse, `/api/v1/alerts` gives that as `delivery_error`, and the page shows it. `web/e2e/receivers.test.ts` failed before |
 
 The assertions of the fixed ones pass, but were not seen to fail before the fix.
 

@@ -21,7 +21,7 @@ beforeAll(async () => {
   while (refusals < 2) await once(webhook, "request");
 });
 
-test.fails("known issue: a webhook that fails is shown", async () => {
+test("a webhook that fails is shown", async () => {
   const page = await open("/alerts?name=Quiet");
   await page.getByRole("list", { name: "Its alerts" }).waitFor();
   expect(await page.innerText("main")).toMatch(/webhook|receiver/i);

@@ -1,6 +1,6 @@
 //! One firing, from its start to its end, and who has heard of either.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::replace};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ pub struct Alert {
     pub summary: String,
     /// The start and end of the window that those two are of.
     pub measured: Option<[Nanos; 2]>,
+    /// The `value` and the `summary` with which it began, if either has changed since.
+    pub first: Option<Box<(Option<f64>, String)>>,
     pub description: Option<String>,
     /// The path and query of its rows in the web UI, for the window in which it began to fire.
     pub link: String,
@@ -44,6 +46,9 @@ pub struct Alert {
     pub receipts: Vec<Receipt>,
     #[serde(skip)]
     pub durability: Durability,
+    /// It was raised in this copy and has never been written, so no receiver can have heard of it from here.
+    #[serde(skip)]
+    pub is_unsent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -63,6 +68,8 @@ pub struct Receipt {
     pub receiver: String,
     /// When it confirmed the start.
     pub since: Nanos,
+    /// No start has been sent to it after this. Unknown of Alertmanager, which is sent one again and again.
+    pub last_start: Option<Nanos>,
     /// It is not told of the end before this.
     pub held_until: Option<Nanos>,
     pub has_end: bool,
@@ -83,7 +90,11 @@ pub struct PastFiring {
     pub group: u64,
     pub began: Nanos,
     pub ended: Nanos,
+    /// 0 if it may never have been sent, as when it only prolongs another.
     pub ended_by: u64,
+    /// The [`group_of`] its alert's labels.
+    #[serde(default)]
+    pub labels: u64,
 }
 
 impl Alert {
@@ -119,6 +130,7 @@ impl Alert {
             description: rule.definition.description.clone(),
             link: rule.link((!is_of_all).then_some(group), at),
             measured: Some(rule.window_ending(at)),
+            is_unsent: true,
             began: at,
             durability: Durability::Unwritten,
             ..Self::default()
@@ -142,6 +154,7 @@ impl Alert {
             began: self.began,
             ended: self.ended?,
             ended_by: self.ended_by,
+            labels: group_of(&self.labels),
         })
     }
 
@@ -169,7 +182,32 @@ impl Alert {
         self
     }
 
-    /// What is sent of its end, or with `None` of its start.
+    /// Its start still says what it said at first, however late that is sent.
+    pub fn update(&mut self, value: Option<f64>, summary: String) {
+        if (self.value, &self.summary) != (value, &summary) {
+            let before = (
+                replace(&mut self.value, value),
+                replace(&mut self.summary, summary),
+            );
+            self.first.get_or_insert_with(|| before.into());
+        }
+    }
+
+    /// Whether the `receiver` has yet to confirm its start, or its end if it has one.
+    pub fn is_owed_to(&self, receiver: &str) -> bool {
+        (self.receipt(receiver)).is_none_or(|it| self.ended.is_some() && !it.has_end)
+    }
+
+    /// What is sent of its start.
+    pub fn start(&self) -> Self {
+        let mut start = self.notice(None);
+        if let Some(first) = start.first.take() {
+            (start.value, start.summary) = *first;
+        }
+        start
+    }
+
+    /// What is sent of its end, or with `None` to renew it.
     pub fn notice(&self, ended: Option<Nanos>) -> Self {
         Self {
             ended,
@@ -181,7 +219,8 @@ impl Alert {
     pub fn bytes(&self) -> usize {
         let texts = [&self.rule, &self.summary, &self.link].into_iter();
         let texts: usize = texts.chain(&self.description).map(String::len).sum();
-        size_of::<Self>() + bytes_of(&self.labels) + texts
+        let first = (self.first.as_deref()).map_or(0, |it| size_of_val(it) + it.1.len());
+        size_of::<Self>() + bytes_of(&self.labels) + texts + first
     }
 }
 

@@ -51,6 +51,9 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
                 let mut receipts = rule.ended.iter().filter_map(|it| it.receipt(&key));
                 is_holding |= receipts.any(|it| it.held_until.is_some() && !it.has_end);
             }
+            if notices.is_empty() && held.note_refusal(&key, None) {
+                shard.changed.notify_one();
+            }
         }
         notices.retain(|it| it.durability == Durability::Written);
         if notices.is_empty() {
@@ -64,6 +67,10 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
         let sent = send(context, shard, receiver, notices, now.unwrap_or_default()).await;
         let outcome = if sent.is_ok() { "sent" } else { "failed" };
         metrics::counter!("stratum_alert_deliveries_total", "outcome" => outcome).increment(1);
+        let refusal = (sent.as_ref().err()).map(|it| format!("{:?}: {it}", receiver.kind));
+        if shard.held.lock().note_refusal(&key, refusal) {
+            shard.changed.notify_one();
+        }
         match sent {
             Ok(()) if renews => renewal = Instant::now() + RENEWAL_PERIOD,
             Ok(()) => {}
@@ -82,7 +89,7 @@ async fn send(
     notices: Vec<Alert>,
     now: Nanos,
 ) -> Result<(), String> {
-    let (key, mut rest) = (receiver.key(), &notices[..]);
+    let mut rest = &notices[..];
     let now = || context.node.now().unwrap_or(now);
     while !rest.is_empty() {
         let count = context
@@ -92,7 +99,7 @@ async fn send(
         let (mut held, now) = (shard.held.lock(), now());
         for sent in rest[..count].chunk_by(|a, b| a.rule == b.rule) {
             if let Some(rule) = held.state.rules.get_mut(&sent[0].rule) {
-                confirm(rule, &key, sent, now);
+                confirm(rule, receiver, sent, now);
             }
         }
         held.touch();
@@ -106,17 +113,22 @@ async fn send(
 pub fn owed_to_webhook(rule: &RuleState, receiver: &str) -> Vec<Alert> {
     let heard = rule.firing().filter(|it| it.receipt(receiver).is_some());
     let heard = HashSet::<_>::from_iter(heard.map(Alert::identity));
-    let owed = rule.alerts().flat_map(|alert| {
+    let owed = rule.alerts().map(|alert| {
         let receipt = alert.receipt(receiver);
         let owes_end = alert.ended.is_some()
             && receipt.is_none_or(|it| !it.has_end)
             && !heard.contains(&alert.identity());
+        (alert, receipt.is_none(), owes_end)
+    });
+    // Two owners may each have ended one alert.
+    let owed = owed.unique_by(|&(alert, start, end)| (alert.key(), alert.ended, start, end));
+    let notices = owed.flat_map(|(alert, start, end)| {
         [
-            receipt.is_none().then(|| alert.notice(None)),
-            owes_end.then(|| alert.notice(alert.ended)),
+            start.then(|| alert.start()),
+            end.then(|| alert.notice(alert.ended)),
         ]
     });
-    owed.flatten().collect()
+    notices.flatten().collect()
 }
 
 /// Alertmanager knows only the present. So an alert that it got late goes on there for its true length.
@@ -156,7 +168,10 @@ fn owed_to_alertmanager(
         .iter()
         .filter(|it| renews || it.receipt(receiver).is_none());
     let notices = (ends.map(|it| it.notice(it.ended)))
-        .chain(starts.map(|it| it.notice(None)))
+        .chain(starts.map(|it| match it.receipt(receiver) {
+            Some(_) => it.notice(None),
+            None => it.start(),
+        }))
         .collect();
 
     // The end of a later alert of the same identity will do for these.
@@ -171,7 +186,8 @@ fn owed_to_alertmanager(
 }
 
 /// The state may have changed while the notices were on their way.
-fn confirm(rule: &mut RuleState, receiver: &str, sent: &[Alert], now: Nanos) {
+fn confirm(rule: &mut RuleState, receiver: &Receiver, sent: &[Alert], now: Nanos) {
+    let (is_webhook, receiver) = (receiver.kind == ReceiverKind::Webhook, &*receiver.key());
     rule.changes += 1;
     let notices = HashSet::<_>::from_iter(sent.iter().map(|it| (it.key(), it.ended)));
     let last_words = HashMap::<_, _>::from_iter(sent.iter().map(|it| (it.identity(), it.ended)));
@@ -182,7 +198,12 @@ fn confirm(rule: &mut RuleState, receiver: &str, sent: &[Alert], now: Nanos) {
         if alert.ended.is_none() && is_resolved {
             alert.receipts.retain(|it| it.receiver != receiver);
         } else if has_start || is_whole {
-            alert.confirm(receiver, now).has_end |= is_whole && alert.ended.is_some();
+            let has_end = is_whole && alert.ended.is_some();
+            let receipt = alert.confirm(receiver, now);
+            receipt.has_end |= has_end;
+            if has_start && is_webhook {
+                receipt.last_start = Some(now);
+            }
         }
     }
 }

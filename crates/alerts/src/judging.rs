@@ -6,10 +6,10 @@ use stratum_model::{DAY, Nanos};
 use stratum_search::format_time;
 
 use crate::{
-    alert::Alert,
+    alert::{Alert, group_of},
     node::Row,
     quota::Reservation,
-    reading::{Reading, borrowed, owned},
+    reading::{Loss, Reading, borrowed, owned},
     rule::Rule,
     state::{RuleState, Series},
 };
@@ -46,8 +46,8 @@ impl RuleState {
             .chain(&definition.description)
             .map(String::len)
             .sum();
-        let firing_max =
-            FIRING_MAX.min(REPEATED_BYTES_MAX / (repeated + rule.link(None, at).len()));
+        let firing_max = FIRING_MAX
+            .min(REPEATED_BYTES_MAX / (repeated + rule.link_with(&definition.filters, at).len()));
         let mut room = firing_max.saturating_sub(all.iter().flat_map(|it| &it.0.firing).count());
         let mut is_crowded = false;
         for (mut series, found) in all {
@@ -56,9 +56,20 @@ impl RuleState {
                 Found::Silence => series.without_rows(rule, reading),
                 Found::Nothing => (None, None),
             };
-            // The rows that are left can show that there were too many, and nothing else.
-            if reading.has_lost_rows && definition.above.is_none_or(|limit| value <= Some(limit)) {
-                series.breached.take_if(|_| series.firing.is_none());
+            let has_rows = matches!(found, Found::Rows(_));
+            let has_fired = series.breached.is_some() && at == self.evaluated;
+            if is_inconclusive(rule, reading, value.filter(|_| has_rows), has_fired) {
+                series
+                    .breached
+                    .take_if(|_| series.firing.is_none() && at != self.evaluated);
+                self.series.push(series);
+                continue;
+            }
+            if at < self.evaluated_by_rival && self.rival_has_raised(&series, at) {
+                // The rival may have put this window off.
+                if summary.is_some() && at == rule.last_end(at) {
+                    self.unjudged.insert(at..at + rule.every());
+                }
                 self.series.push(series);
                 continue;
             }
@@ -73,17 +84,15 @@ impl RuleState {
                         && rule.minds_silence()
                         && matches!(found, Found::Nothing)
                     {
-                        alert.summary = "no longer watched, though it has not come back".into();
+                        let summary = "no longer watched, though it has not come back";
+                        alert.update(alert.value, summary.into());
                     }
                     self.end(alert, at);
                 }
-                (Some(summary), Some(alert)) => {
-                    series.firing = Some(Alert {
-                        value,
-                        summary,
-                        measured: Some(rule.window_ending(at)),
-                        ..alert
-                    })
+                (Some(summary), Some(mut alert)) => {
+                    alert.update(value, summary);
+                    alert.measured = Some(rule.window_ending(at));
+                    series.firing = Some(alert);
                 }
                 (Some(_), None) if !is_due => {}
                 (Some(_), None) if room == 0 => is_crowded = true,
@@ -112,16 +121,23 @@ impl RuleState {
                 "over {firing_max} of its groups fire, or over {SERIES_MAX} must be watched. Group by less"
             ))
         } else if is_full {
-            Some("the node has no memory for more of its tenant's alerts. Group by less, or mend the receivers".into())
+            Some("the node has no memory for more of its tenant's alerts. Group by less".into())
         } else if reading.table.finds_no_number {
             Some(format!(
                 "`{}` finds values, but no number",
                 reading.table.measure
             ))
-        } else if reading.has_lost_rows {
+        } else if reading.loss == Some(Loss::BeforeJudging) {
             Some(format!(
-                "records had expired before the windows up to {} were judged",
+                "records had expired, or been purged, before the windows up to {} were judged",
                 format_time(at)
+            ))
+        } else if self.is_provisional {
+            Some("the bucket does not give its state under alerts/, so it is judged without the groups and alerts that it had".into())
+        } else if self.dropped > 0 {
+            Some(format!(
+                "a receiver confirms nothing, and will never hear of {} alerts that are over",
+                self.dropped
             ))
         } else {
             None
@@ -133,6 +149,15 @@ impl RuleState {
         self.changes += u64::from(!self.is_judged || self.pending().count() != pending_before);
         (self.evaluated, self.failing) = (at, None);
         (self.is_judged, self.is_failure_confirmed) = (true, true);
+    }
+
+    /// Whether an alert that was taken over from another copy covers the window that ends `at`, or a later one.
+    fn rival_has_raised(&self, series: &Series, at: Nanos) -> bool {
+        match &series.firing {
+            Some(alert) => alert.measured.is_some_and(|[_, end]| at < end),
+            None => (self.past_of(group_of(&series.labels)))
+                .any(|it| it.ended_by != 0 && (it.began..it.ended).contains(&at)),
+        }
     }
 
     /// Takes out the series, adds those that the reading calls for, and says what it found of each. Also
@@ -176,7 +201,7 @@ impl RuleState {
                 series.is_dropped_without_rows = !row.is_kept_without_rows;
                 series.has_every_label = true;
             } else if series.is_superseded(reading)
-                || !reading.has_lost_rows && !series.is_missed(rule, at)
+                || reading.loss.is_none() && !series.is_missed(rule, at)
             {
                 *found = Found::Nothing;
             }
@@ -224,6 +249,27 @@ pub fn is_watched(rule: &Rule, reading: &Reading, row: &Row) -> bool {
         || (row.is_kept_without_rows && breach(rule, reading, value, false).is_some())
 }
 
+/// Whether a group's `value` says nothing, since the rows that its window has lost could have changed the verdict.
+/// The group `has_fired` if it met the condition when this very window was first judged.
+pub fn is_inconclusive(
+    rule: &Rule,
+    reading: &Reading,
+    value: Option<f64>,
+    has_fired: bool,
+) -> bool {
+    let (above, below) = (rule.definition.above, rule.definition.below);
+    let is_above = above.is_some() && value > above;
+    match reading.loss {
+        None => false,
+        Some(Loss::BeforeJudging) => !is_above,
+        Some(Loss::SinceJudging) if reading.table.is_count() => {
+            !is_above && (value.is_none() || value < below || has_fired && above.is_some())
+        }
+        // Late rows may have moved a ratio either way, and a missed alert is worse than a false one.
+        Some(Loss::SinceJudging) => value.is_none(),
+    }
+}
+
 pub fn breach_of_row(rule: &Rule, reading: &Reading, row: &Row) -> Option<String> {
     breach(rule, reading, row.value.filter(|_| row.is_kept), true)
 }
@@ -235,9 +281,13 @@ fn breach(rule: &Rule, reading: &Reading, value: Option<f64>, has_rows: bool) ->
         Ok(duration) if reading.table.is_duration => format!("{duration:?}"),
         _ => number.to_string(),
     };
+    let caveat = (reading.loss).map_or(
+        "",
+        |_| ", without the records that have expired or been purged",
+    );
     let passes = |value, side: &str, limit| {
         let [value, limit] = [value, limit].map(shown);
-        Some(format!("{value} is {side} {limit}, over {window}"))
+        Some(format!("{value} is {side} {limit}, over {window}{caveat}"))
     };
     match (value, rule.above, rule.below) {
         _ if rule.no_data && !has_rows => Some(format!("no data for {window}")),

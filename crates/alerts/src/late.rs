@@ -7,7 +7,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -21,10 +21,10 @@ use tokio::{
 
 use crate::{
     alert::{Alert, group_of},
-    judging::{breach_of_row, is_watched},
+    judging::{breach_of_row, is_inconclusive, is_watched},
     node::Node,
     quota::Reservation,
-    reading::{Reading, borrowed, owned},
+    reading::{Loss, Reading, borrowed, owned},
     rule::Rule,
     runner::Searcher,
     shard::Member,
@@ -182,6 +182,10 @@ impl Replay<'_> {
         self.needed.remove(end..end + rule.every());
         let has_caught_up = member.with(|live, memory| {
             let has_caught_up = end >= live.evaluated;
+            // An alert that is news needs its true end.
+            if !has_caught_up && !live.has_fired_for_all(&self.state, end) {
+                (self.needed).insert(end + rule.every()..end + 2 * rule.every());
+            }
             if has_caught_up || !self.needed.contains(end + rule.every()) {
                 self.hand_over(live, end);
             }
@@ -254,8 +258,22 @@ impl RuleState {
             };
             (breached.is_none() && !labels.is_empty() && is_watched(rule, reading, row))
                 || (breach_of_row(rule, reading, row).is_some()
+                    && !(reading.loss == Some(Loss::SinceJudging)
+                        && is_inconclusive(rule, reading, row.value, false))
                     && breached.copied().flatten().is_none_or(|since| end < since)
                     && !has_fired())
+        })
+    }
+
+    /// Whether each group that fires in a replay is known to have fired in the window that ended at `end`.
+    fn has_fired_for_all(&self, replayed: &Self, end: Nanos) -> bool {
+        let firing = self.firing().filter(|it| it.began <= end);
+        let firing = HashSet::<_>::from_iter(firing.map(|it| it.group));
+        (replayed.series.iter().flat_map(|it| &it.firing)).all(|alert| {
+            firing.contains(&alert.group)
+                || self
+                    .past_of(alert.group)
+                    .any(|it| (it.began..it.ended).contains(&end))
         })
     }
 

@@ -108,11 +108,12 @@ fn convert(mut state: State, old: OldFields, receivers: &[String], now: Nanos) -
     for receiver in Vec::from_iter(state.receivers.keys().cloned()) {
         let queue = old.unsent.get(&receiver).into_iter().flatten();
         // The first that is queued of each alert.
-        let queued =
-            HashMap::<_, _>::from_iter(queue.rev().map(|it| ((&it.rule, it.key()), it.ended)));
+        let queued = HashMap::<_, _>::from_iter(queue.rev().map(|it| ((&it.rule, it.key()), it)));
         for alert in state.alerts_mut() {
             match queued.get(&(&alert.rule, alert.key())).copied() {
-                Some(None) => {}
+                Some(start) if start.ended.is_none() => {
+                    alert.first = Some((start.value, start.summary.clone()).into())
+                }
                 end => {
                     alert.confirm(&receiver, alert.began).has_end =
                         alert.ended.is_some() && end.is_none()
@@ -154,10 +155,10 @@ pub async fn migrate(
     let (mut paths, mut outcome) = (Vec::new(), Ok(()));
     while let Some((found, path, names)) = reads.next().await {
         // One that cannot be read holds up no other.
-        let Ok(Some((_, json))) = found.map_err(|error| outcome = Err(error)) else {
+        let Ok(Some((version, json))) = found.map_err(|error| outcome = Err(error)) else {
             continue;
         };
-        paths.push(path);
+        paths.push((path, version));
         let mut source = decode(&json, receivers, now);
         for name in names {
             let rule = source.rules.entry(name).or_default();
@@ -180,10 +181,7 @@ pub async fn migrate(
         if let Some(json) = json {
             state.merge(decode(&json, receivers, now), now);
         }
-        state.stamp = Some(Stamp {
-            writer: 0,
-            changes: 0,
-        });
+        state.stamp = Some(Stamp::OF_NO_OWNER);
         let written =
             stored::write(objects, &path, encode(&state, &path), version.as_ref()).await?;
         written.map(drop).ok_or(Unavailable)
@@ -192,7 +190,13 @@ pub async fn migrate(
         .map(Ok)
         .try_for_each_concurrent(REQUESTS_MAX, merge)
         .await?;
-    let delete = |path| async move { stored::delete(objects, &path).await };
+    let delete = |(path, merged)| async move {
+        // Its last owner may have written it since, and then it is to be merged again.
+        match stored::read(objects, &path).await? {
+            Some((version, _)) if version == merged => stored::delete(objects, &path).await,
+            _ => Ok(()),
+        }
+    };
     stream::iter(paths)
         .map(Ok)
         .try_for_each_concurrent(REQUESTS_MAX, delete)

@@ -10,7 +10,8 @@
 //! Invariants:
 //!
 //! - Each window up to a rule's `evaluated` has been judged, is in its `unjudged`, or was named in a failure.
-//! - An alert stays in its rule's state until every receiver has confirmed its start and its end.
+//! - An alert stays in its rule's state until every receiver has confirmed its start and its end, or a failure
+//!   says that the `backlog` was too large.
 //! - Nothing is sent before it has been written, to the bucket or else to the node's disk, if either takes it.
 //! - A rule is judged only by the revision that its state names.
 //!
@@ -18,12 +19,16 @@
 //! journal/alerts.md and journal/alerts-by-name.md have the reasons.
 
 mod alert;
+mod announced;
+mod backlog;
 mod delivery;
+mod erasure;
 mod judging;
 mod late;
 mod level_1;
 mod link;
 mod listing;
+mod many_groups;
 mod merge;
 mod message;
 mod node;
@@ -44,6 +49,7 @@ mod windows;
 mod writer;
 
 pub use self::{
+    erasure::erase,
     node::{Arrivals, Node, Question, Row, SearchError, Stamps, StateCopy, Table},
     notifier::{Notifier, Receiver, ReceiverKind},
     preview::{Preview, preview},

@@ -28,6 +28,12 @@ impl Rule {
             let fields = self.group_fields.iter();
             filters.extend(fields.map(|(name, it)| it.filter(value_of_label(labels.get(name)))));
         }
+        self.link_with(&filters, end)
+    }
+
+    /// The same, with just these `filters`.
+    pub fn link_with(&self, filters: &[String], end: Nanos) -> String {
+        let rule = &self.definition;
         let mut parameters = url::form_urlencoded::Serializer::new(String::new());
         parameters.extend_pairs([
             ("q", &rule.query),

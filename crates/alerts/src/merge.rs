@@ -3,21 +3,31 @@
 //!
 //! Of each rule, the copy that is further on says what fires. The other's owner may have told the receivers
 //! something else, so that is put right: what it alone raised is ended, and what it alone ended is sent again.
+//! An alert that is over is not announced again to a receiver that has it from either owner.
 
 use std::collections::{HashMap, HashSet, btree_map::Entry};
 
+use itertools::Itertools;
 use stratum_model::Nanos;
 
-use crate::state::{RuleState, State};
+use crate::{
+    alert::{Alert, Cause, Durability},
+    announced::Announced,
+    state::{RuleState, Series, State},
+};
 
 impl State {
     /// Returns whether the result has anything that `theirs` lacks.
     pub fn merge(&mut self, theirs: Self, now: Nanos) -> bool {
         let mut has_more = self.rules.keys().any(|it| !theirs.rules.contains_key(it));
+        let receivers =
+            [&self.receivers, &theirs.receivers].map(|it| Vec::from_iter(it.keys().cloned()));
         for (name, theirs) in theirs.rules {
             match self.rules.entry(name) {
                 Entry::Vacant(place) => _ = place.insert(theirs),
-                Entry::Occupied(mut own) => has_more |= own.get_mut().merge(theirs, now),
+                Entry::Occupied(mut own) => {
+                    has_more |= own.get_mut().merge(theirs, &receivers, now)
+                }
             }
         }
         for (receiver, seen) in theirs.receivers {
@@ -25,18 +35,31 @@ impl State {
             *own = seen.max(*own);
         }
         self.unlisted_evaluated = self.unlisted_evaluated.max(theirs.unlisted_evaluated);
+        self.refusals.extend(theirs.refusals);
         self.is_damaged |= theirs.is_damaged;
         has_more
     }
 }
 
 impl RuleState {
-    fn merge(&mut self, mut other: Self, now: Nanos) -> bool {
+    /// The `receivers` are those of this copy, and those of the other.
+    fn merge(&mut self, mut other: Self, receivers: &[Vec<String>; 2], now: Nanos) -> bool {
+        let mut announced = [
+            Announced::by(self, &receivers[0]),
+            Announced::by(&other, &receivers[1]),
+        ];
         let (was_ahead, was_behind) = (self.is_ahead_of(&other), other.is_ahead_of(self));
         if was_behind {
             std::mem::swap(self, &mut other);
+            announced.reverse();
         }
-        let changes = self.changes;
+        let ([by_ahead, by_behind], changes) = (announced, self.changes);
+        for alert in &mut self.ended {
+            self.changes += u64::from(by_behind.vouch_for(alert));
+        }
+        if was_behind {
+            self.keep_own_receipts(&other, &receivers[0]);
+        }
         // A copy that has never judged the rule holds just the reason why.
         if other.evaluated == 0 && self.failure.is_none() && !self.is_deleted {
             self.failure = other.failure.take();
@@ -45,15 +68,19 @@ impl RuleState {
         }
         self.author = now as u64;
         self.start_again(&other, was_behind);
-        self.end_others(&other, was_behind);
+        self.take_unjudged_firings(&other);
+        self.end_others(&other, was_behind, &by_ahead, now);
         self.past.extend(other.past);
+        self.erase(other.erased);
         was_ahead || self.changes != changes
     }
 
     fn is_ahead_of(&self, other: &Self) -> bool {
         let has_revisions = self.revision != 0 && other.revision != 0;
+        let are_both_judged = self.evaluated != 0 && other.evaluated != 0;
         let progress = |it: &Self| {
             (
+                are_both_judged && !it.is_provisional,
                 has_revisions.then_some(it.revision),
                 it.evaluated,
                 it.changes,
@@ -83,13 +110,87 @@ impl RuleState {
             alert
                 .receipts
                 .retain(|it| twin.is_some_and(|twin| twin.receipt(&it.receiver).is_some()));
-            is_resent |= alert.receipts.len() != before;
+            if alert.receipts.len() != before {
+                (alert.durability, is_resent) = (Durability::Unwritten, true);
+            }
         }
         self.changes += u64::from(is_resent);
     }
 
+    /// This node sends each end once, though it has now taken over a copy in which that is still owed.
+    fn keep_own_receipts(&mut self, own: &Self, receivers: &[String]) {
+        let pending = HashMap::<_, _>::from_iter(own.ended.iter().map(|it| (it.as_past(), it)));
+        for alert in &mut self.ended {
+            let end = alert.as_past().filter(|it| own.past.contains(it));
+            let has_end = |it: &&String| {
+                end.is_some() && pending.get(&end).is_none_or(|own| !own.is_owed_to(it))
+            };
+            for receiver in receivers.iter().filter(has_end) {
+                alert.confirm(receiver, 0).has_end = true;
+            }
+        }
+    }
+
+    /// Lets the alerts of a copy that is `behind` go on firing if this one cannot tell that they are over. That copy
+    /// may be behind only in its revision, or may have seen rows of a group that is now silent.
+    fn take_unjudged_firings(&mut self, behind: &Self) {
+        if self.is_deleted || self.labels != behind.labels || self.evaluated == 0 {
+            return;
+        }
+        self.evaluated_by_rival =
+            (self.evaluated_by_rival).max(behind.evaluated.max(behind.evaluated_by_rival));
+        let known = HashMap::<_, _>::from_iter(self.series.iter().map(|it| (&it.labels, it)));
+        let is_unjudged = |series: &&Series| {
+            let (own, Some(alert)) = (known.get(&series.labels), &series.firing) else {
+                return false;
+            };
+            let is_unwatched =
+                own.is_none() && series.silent.is_some() && !series.labels.is_empty();
+            own.is_none_or(|it| it.firing.is_none())
+                && self.past_of(alert.group).all(|it| it.began != alert.began)
+                && (is_unwatched || behind.last_seen(alert) >= self.evaluated)
+        };
+        let taken = behind.series.iter().filter(is_unjudged).collect_vec();
+        let groups = HashSet::<_>::from_iter(taken.iter().map(|it| &it.labels));
+        if !taken.is_empty() {
+            self.series.retain(|it| !groups.contains(&it.labels));
+            self.series.extend(taken.into_iter().cloned());
+            // An edit may have excluded them.
+            self.seen_by = self.seen_by.map(|own| match behind.seen_by == Some(own) {
+                true => own,
+                false => (0, own.1),
+            });
+            self.changes += 1;
+        }
+    }
+
+    /// The last window in which one of its alerts is known to fire. It may have that from a rival.
+    fn last_seen(&self, alert: &Alert) -> Nanos {
+        let measured = alert.measured.map_or(0, |[_, end]| end);
+        self.evaluated.max(measured.min(self.evaluated_by_rival))
+    }
+
+    /// When an alert ended that still fires in a copy that is `behind`: at the first later window in which this
+    /// copy has found its group healthy.
+    fn end_of(&self, alert: &Alert, behind: &Self) -> Nanos {
+        let last_seen = behind.last_seen(alert);
+        let mut end = self
+            .evaluated
+            .clamp(last_seen, last_seen + behind.schedule.0);
+        let fired = self.past_of(alert.group).map(|it| it.began..it.ended);
+        for doubtful in fired
+            .chain(self.put_off.ranges())
+            .sorted_by_key(|it| it.start)
+        {
+            if doubtful.contains(&end) {
+                end = doubtful.end;
+            }
+        }
+        end
+    }
+
     /// Takes over the alerts that only a copy that is `behind` has, as ended.
-    fn end_others(&mut self, behind: &Self, was_own: bool) {
+    fn end_others(&mut self, behind: &Self, was_own: bool, announced: &Announced, now: Nanos) {
         let held = HashSet::<_>::from_iter(self.ended.iter().map(|it| (it.key(), it.as_past())));
         let firing = HashMap::<_, _>::from_iter(self.firing().map(|it| (it.identity(), it.began)));
         let others = behind.alerts().filter(|alert| {
@@ -101,11 +202,16 @@ impl RuleState {
                 (Some(end), _) => was_own || !self.past.contains(&end),
             }
         });
-        for alert in Vec::from_iter(others.cloned()) {
-            match alert.ended {
-                Some(_) => self.keep_ended(alert),
-                None => self.end(alert, behind.evaluated),
+        for mut alert in Vec::from_iter(others.cloned()) {
+            if alert.ended.is_none() {
+                alert.ended_by = self.author;
+                alert.ended = Some(alert.began.max(match alert.cause {
+                    Cause::Condition => self.end_of(&alert, behind),
+                    Cause::Failure => now,
+                }));
             }
+            announced.vouch_for(&mut alert);
+            self.keep_ended(alert);
         }
     }
 }

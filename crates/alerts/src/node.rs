@@ -31,6 +31,9 @@ pub trait Node: Send + Sync {
     /// For each retention that applies, the time before which its rows are gone.
     fn expired_before(&self, tenant: &Tenant, signal: Signal) -> Vec<Nanos>;
 
+    /// Ranges that cover the times of the rows that purges have removed.
+    fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<TimeRange>;
+
     /// Whether the store's feature level allows that.
     fn keeps_states_by_name(&self) -> bool;
 
@@ -94,6 +97,13 @@ pub struct Table {
     /// What it is for a group without rows, as a count is 0.
     pub value_without_rows: Option<f64>,
     pub rows: Vec<Row>,
+}
+
+impl Table {
+    /// Whether the measure is a count or a rate, which no further row can lower.
+    pub(crate) fn is_count(&self) -> bool {
+        self.value_without_rows == Some(0.0)
+    }
 }
 
 /// One group of a [`Table`].

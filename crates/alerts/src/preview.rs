@@ -8,6 +8,7 @@ use stratum_model::{Nanos, Tenant};
 use stratum_saved::AlertRule;
 
 use crate::{
+    many_groups::Answer,
     node::{Node, SearchError, Table},
     quota::{Quota, Reservation},
     reading::Readings,
@@ -49,14 +50,14 @@ pub async fn preview(
     let tables = |from: Nanos, to: Nanos, step: Nanos| {
         let ends = (from.div_euclid(step) + 1..=to.div_euclid(step)).map(move |it| it * step);
         let ask = move |end| async move {
-            node.search(question(&[rule], end))
+            Answer::to(node, question(&[rule], end))
                 .await
                 .map(|it| (end, it))
         };
         stream::iter(ends).map(ask).buffered(SEARCHES_MAX).boxed()
     };
     let mut memory = Reservation::new(Quota::new(STATE_BYTES_MAX));
-    let mut judge = |state: &mut RuleState, (end, table): (Nanos, Table)| {
+    let mut judge = |state: &mut RuleState, end, table: Table| {
         state.judge(
             rule,
             &Readings::new(&table, rule).of(rule),
@@ -68,18 +69,24 @@ pub async fn preview(
     let (mut state, mut samples) = (RuleState::default(), tables(from - 1, to, step));
     let (mut judged_between, mut has_gaps) = (0, false);
     while state.ended.len() <= ALERTS_MAX
-        && let Some(sample) = samples.try_next().await?
+        && let Some((end, answer)) = samples.try_next().await?
     {
-        judge(&mut state, sample);
+        let table = answer
+            .with_groups(node, rule, || state.groups(rule))
+            .await?;
+        judge(&mut state, end, table);
         let mut between = tables(
             state.evaluated,
             to.min(state.evaluated + step - every),
             every,
         );
         while state.pending().next().is_some()
-            && let Some(window) = between.try_next().await?
+            && let Some((end, answer)) = between.try_next().await?
         {
-            judge(&mut state, window);
+            let table = answer
+                .with_groups(node, rule, || state.groups(rule))
+                .await?;
+            judge(&mut state, end, table);
             judged_between += 1;
             if judged_between > BETWEEN_MAX {
                 state.forget_pending();

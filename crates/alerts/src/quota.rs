@@ -17,6 +17,8 @@ pub struct Quota {
     pub passes: Semaphore,
     /// Of the series that its rules watch, and the alerts that fire or have yet to be delivered.
     bytes: AtomicUsize,
+    /// Of the alerts that are over, and that a receiver refuses. They are not among `bytes`.
+    backlog: AtomicUsize,
     bytes_max: AtomicUsize,
     shards: AtomicUsize,
 }
@@ -27,6 +29,7 @@ impl Quota {
             searches: Semaphore::new(SEARCHES_MAX),
             passes: Semaphore::new(PASSES_MAX),
             bytes: 0.into(),
+            backlog: 0.into(),
             bytes_max: bytes_max.into(),
             shards: 0.into(),
         })
@@ -46,12 +49,17 @@ impl Quota {
 pub struct Reservation {
     pub quota: Arc<Quota>,
     bytes: usize,
+    backlog: usize,
 }
 
 impl Reservation {
     pub fn new(quota: Arc<Quota>) -> Self {
         quota.shards.fetch_add(1, Relaxed);
-        Self { quota, bytes: 0 }
+        Self {
+            quota,
+            bytes: 0,
+            backlog: 0,
+        }
     }
 
     /// Returns whether there was room.
@@ -69,6 +77,21 @@ impl Reservation {
         (self.quota.bytes).fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
     }
 
+    /// Returns by how much the tenant's backlog is too large. It has what is free, and a quarter of the quota.
+    pub fn resize_backlog(&mut self, bytes: usize) -> usize {
+        let Quota {
+            backlog,
+            bytes: held,
+            bytes_max,
+            ..
+        } = &*self.quota;
+        backlog.fetch_add(bytes, Relaxed);
+        backlog.fetch_sub(std::mem::replace(&mut self.backlog, bytes), Relaxed);
+        let bytes_max = bytes_max.load(Relaxed);
+        let room = bytes_max.saturating_sub(held.load(Relaxed)) + bytes_max / 4;
+        backlog.load(Relaxed).saturating_sub(room)
+    }
+
     /// Histories have a quarter as much again, in equal parts, so that they never keep an alert out.
     pub fn history_bytes_max(&self) -> usize {
         self.quota.bytes_max.load(Relaxed) / 4 / self.quota.shards.load(Relaxed)
@@ -78,6 +101,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.resize(0);
+        self.resize_backlog(0);
         self.quota.shards.fetch_sub(1, Relaxed);
     }
 }

@@ -18,8 +18,6 @@ pub type BorrowedLabels<'a> = Vec<(&'a str, &'a str)>;
 /// An answer, with its rows sorted out for the rules that share it.
 pub struct Readings<'t> {
     table: &'t Table,
-    /// Some of the window's rows had expired.
-    pub has_lost_rows: bool,
     /// The key that tells the rules' rows apart, if each is for one service.
     service_key: Option<usize>,
     by_service: HashMap<&'t str, Vec<&'t Row>>,
@@ -28,10 +26,18 @@ pub struct Readings<'t> {
 /// What one evaluation found for one rule.
 pub struct Reading<'t> {
     pub table: &'t Table,
-    pub has_lost_rows: bool,
+    pub loss: Option<Loss>,
     pub rows: &'t [&'t Row],
     /// The name of each label, and its place among a row's keys.
     names: BTreeMap<String, usize>,
+}
+
+/// When some of a window's rows expired, or were purged.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Loss {
+    BeforeJudging,
+    /// It was judged whole, and is read again for its late rows.
+    SinceJudging,
 }
 
 impl<'t> Readings<'t> {
@@ -44,7 +50,6 @@ impl<'t> Readings<'t> {
         Self {
             table,
             service_key,
-            has_lost_rows: false,
             by_service: rows.into_group_map_by(|row| service(row).unwrap_or_default()),
         }
     }
@@ -60,7 +65,7 @@ impl<'t> Readings<'t> {
             table: self.table,
             rows: rows.map_or(&[], Vec::as_slice),
             names,
-            has_lost_rows: self.has_lost_rows,
+            loss: None,
         }
     }
 }

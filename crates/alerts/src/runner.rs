@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use futures::TryFutureExt;
 use itertools::Itertools;
 use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
 use tokio::{
@@ -12,9 +13,10 @@ use tokio::{
 use crate::{
     alert::Alert,
     late,
+    many_groups::Answer,
     node::{Question, SearchError},
     quota::Quota,
-    reading::{Reading, Readings},
+    reading::{Loss, Reading, Readings},
     rule::{Rule, question},
     shard::{Context, Member},
 };
@@ -221,12 +223,22 @@ impl Searcher {
             let is_shared = question.services.as_ref().is_some_and(|it| it.len() > 1);
             // It also bounds the answers that are held.
             let _place = self.quota.searches.acquire().await;
-            match self.context.node.search(question).await {
+            let known = || {
+                let of_member = |it: &&Member| it.with(|state, _| state.groups(&it.rule));
+                part.iter().filter_map(of_member).flatten().collect()
+            };
+            let node = &*self.context.node;
+            let answer =
+                Answer::to(node, question).and_then(|it| it.with_groups(node, &first.rule, known));
+            match answer.await {
                 Ok(table) => {
-                    let mut readings = Readings::new(&table, &first.rule);
-                    readings.has_lost_rows = self.has_lost_rows(&first.rule, end);
+                    let readings = Readings::new(&table, &first.rule);
+                    let losses = [false, true].map(|it| self.loss(&first.rule, end, it));
                     for member in part {
-                        take(member, &readings.of(&member.rule));
+                        let was_judged = member.with(|state, _| state.has_judged(end));
+                        let mut reading = readings.of(&member.rule);
+                        reading.loss = losses[usize::from(was_judged == Some(true))];
+                        take(member, &reading);
                         tokio::task::consume_budget().await;
                     }
                 }
@@ -240,17 +252,20 @@ impl Searcher {
         errors
     }
 
-    /// Whether rows of the window have expired that it would have had if it had been judged in time.
-    fn has_lost_rows(&self, rule: &Rule, end: Nanos) -> bool {
+    /// Whether rows of the window are gone that it had, or would have had, when it was due.
+    fn loss(&self, rule: &Rule, end: Nanos, was_judged: bool) -> Option<Loss> {
         let (node, window) = (&self.context.node, rule.definition.window.0);
+        let (tenant, signal) = (&rule.tenant, rule.definition.signal.into());
+        let is_purged =
+            (node.purged(tenant, signal).iter()).any(|it| it.min < end && end - window <= it.max);
+        let mut cuts =
+            (node.expired_before(tenant, signal).into_iter()).filter(|it| end - window < *it);
+        if was_judged {
+            return (is_purged || cuts.next().is_some()).then_some(Loss::SinceJudging);
+        }
         let newest = node.now().map_or(end, |it| rule.last_due(it));
-        let cuts =
-            |time: &Nanos| end - window < *time && (*time <= newest - window || end <= *time);
-        end < newest
-            && (node
-                .expired_before(&rule.tenant, rule.definition.signal.into())
-                .iter())
-            .any(cuts)
+        let has_expired = cuts.any(|it| it <= newest - window || end <= it);
+        (end < newest && (is_purged || has_expired)).then_some(Loss::BeforeJudging)
     }
 
     /// If the rule's search has been edited, asks the new one for the times in which its groups last had rows.

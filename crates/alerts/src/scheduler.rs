@@ -200,6 +200,8 @@ impl Scheduler<'_> {
         for copy in on_disk.drain(..) {
             if let Some(shard) = self.hold(&copy.path.as_str().into(), true) {
                 shard.absorb(&copy, now);
+                // It may have no rules, and so be in none of the `assignments`.
+                self.context.look_again.notify_one();
             }
         }
         self.assign(assignments, now);

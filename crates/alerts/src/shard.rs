@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use object_store::path::Path;
 use parking_lot::Mutex;
 use serde_json::{json, value::to_raw_value};
-use stratum_model::{DAY, HOUR, Nanos, Tenant};
+use stratum_model::{DAY, HOUR, Nanos, Tenant, nanos};
 use stratum_saved::{Library, id_of};
 use tokio::{
     sync::{Notify, watch},
@@ -20,6 +20,7 @@ use crate::{
     quota::{Quota, Reservation},
     reading::Labels,
     rule::{Rule, fingerprint},
+    runner::FAILURE_GRACE,
     state::{RuleState, Stamp, State},
 };
 
@@ -63,6 +64,8 @@ pub struct Held {
     pub assignment: Option<Arc<Assignment>>,
     /// The bucket's copy has been merged into it, if there is one.
     pub is_loaded: bool,
+    /// Since when the bucket has not given its copy, or an object of level 1 has not been migrated.
+    pub waiting_since: Option<Instant>,
     /// The bucket's copy may have changed since.
     pub must_read: bool,
     /// When it is to be written, if it has anything that the bucket lacks.
@@ -103,6 +106,7 @@ impl Shard {
             memory: Reservation::new(quota),
             assignment: None,
             is_loaded: false,
+            waiting_since: None,
             must_read: true,
             write_at: None,
             is_being_written: false,
@@ -185,6 +189,23 @@ impl Held {
         self.write_at = Some(self.write_at.map_or(at, |it| it.min(at)));
     }
 
+    /// Notes why the `receiver` did not confirm the last request, or that it did. Returns whether that is news.
+    pub fn note_refusal(&mut self, receiver: &str, why: Option<String>) -> bool {
+        let is_news = self.state.refusals.remove(receiver).is_some() != why.is_some();
+        (self.state.refusals).extend(why.map(|it| (receiver.to_owned(), it)));
+        if is_news {
+            self.touch();
+        }
+        is_news
+    }
+
+    /// Whether the rules are judged without the stored states, which the bucket has long listed and not given.
+    pub fn has_given_up_waiting(&self) -> bool {
+        let listed_at = self.assignment.as_ref().and_then(|it| it.listed_at);
+        (self.waiting_since.zip(listed_at))
+            .is_some_and(|(since, listed)| nanos(listed - since) >= FAILURE_GRACE)
+    }
+
     fn change<T>(
         &mut self,
         name: &str,
@@ -238,7 +259,7 @@ impl Held {
                 .filter(|it| it.evaluated != 0)
             {
                 Some(state) => !state.is_of(rule),
-                None => !assignment.awaits_migration,
+                None => !assignment.awaits_migration || self.has_given_up_waiting(),
             }
         });
         let gone = self.state.rules.iter().filter(|(name, state)| {
@@ -268,8 +289,15 @@ impl Held {
         let snapshot = context.node.arrivals(None).map(|it| it.snapshot);
         let evaluated = std::mem::take(&mut self.state.unlisted_evaluated);
         let is_damaged = std::mem::take(&mut self.state.is_damaged);
+        let is_whole = self.is_loaded && !assignment.awaits_migration;
+        let waited = self.waiting_since.map_or(0, |it| nanos(it.elapsed()));
         for rule in changed {
             self.change(&rule.name, |state, _| {
+                if state.evaluated == 0 && !is_whole {
+                    state.is_provisional = true;
+                    state.evaluated =
+                        rule.last_due(rule.saved_at.clamp(now - waited, now)) - rule.every();
+                }
                 if state.evaluated == 0 && is_damaged {
                     state.fail(
                         rule,
@@ -284,14 +312,19 @@ impl Held {
             });
         }
         for name in gone {
-            self.change(&name, |state, _| state.delete());
+            self.change(&name, |state, _| state.delete(now));
         }
     }
 
     /// Drops what has been delivered, and counts what is left. `own` are this node's receivers.
     pub fn tidy(&mut self, own: &[String], now: Nanos) {
+        let knows_receivers = self.is_loaded || self.has_given_up_waiting();
+        let is_whole = self.is_loaded && self.waiting_since.is_none();
         let State {
-            rules, receivers, ..
+            rules,
+            receivers,
+            refusals,
+            ..
         } = &mut self.state;
         let absence_max = match own {
             [] => ABSENCE_OF_ALL_MAX,
@@ -300,19 +333,17 @@ impl Held {
         };
         receivers.extend(own.iter().map(|it| (it.clone(), now)));
         receivers.retain(|_, seen| now - *seen <= absence_max);
-        // Until then, not all receivers are known.
-        if self.is_loaded {
-            let is_delivered = |alert: &Alert| {
-                (receivers.keys()).all(|it| alert.receipt(it).is_some_and(|it| it.has_end))
-            };
+        refusals.retain(|it, _| own.contains(it));
+        if knows_receivers {
+            let is_delivered = |alert: &Alert| !receivers.keys().any(|it| alert.is_owed_to(it));
             rules.retain(|_, rule| {
+                rule.is_provisional &= !is_whole;
                 rule.ended.retain(|it| !is_delivered(it));
                 rule.ended.shrink_to(2 * rule.ended.len());
                 !(rule.is_deleted && rule.alerts().next().is_none())
             });
         }
-        self.memory
-            .resize(rules.values().map(RuleState::bytes).sum());
+        self.state.fit(&mut self.memory, own);
         self.state.trim_histories(self.memory.history_bytes_max());
     }
 }
@@ -322,7 +353,8 @@ impl Member {
     pub fn with<T>(&self, change: impl FnOnce(&mut RuleState, &mut Reservation) -> T) -> Option<T> {
         let mut held = self.shard.held.lock();
         let state = held.state.rules.get(&self.rule.name)?;
-        if !(held.is_loaded && held.assignment.is_some() && state.is_of(&self.rule)) {
+        let is_ready = held.is_loaded || held.has_given_up_waiting();
+        if !(is_ready && held.assignment.is_some() && state.is_of(&self.rule)) {
             return None;
         }
         let (evaluated, write_at) = (state.evaluated, held.write_at);

@@ -8,7 +8,7 @@ use stratum_model::{MINUTE, Nanos};
 use stratum_search::format_time;
 
 use crate::{
-    alert::{Alert, Durability, PastFiring, bytes_of, labels_of},
+    alert::{Alert, Cause, Durability, PastFiring, bytes_of, labels_of},
     reading::Labels,
     rule::Rule,
     windows::Windows,
@@ -28,6 +28,8 @@ pub struct State {
     pub rules: BTreeMap<String, RuleState>,
     /// Those that are owed each alert, and when an owner last had them.
     pub receivers: BTreeMap<String, Nanos>,
+    /// Those that did not confirm the last request, each with the reason.
+    pub refusals: BTreeMap<String, String>,
     /// Up to this window, release 0.2 judged the rules that it does not list.
     #[serde(skip)]
     pub unlisted_evaluated: Nanos,
@@ -44,6 +46,14 @@ pub struct Stamp {
     pub changes: u64,
 }
 
+impl Stamp {
+    /// That of a migration or a purge.
+    pub const OF_NO_OWNER: Self = Self {
+        writer: 0,
+        changes: 0,
+    };
+}
+
 /// Of the rule with one name, through all its revisions.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -55,6 +65,10 @@ pub struct RuleState {
     pub seen_by: Option<(u64, Nanos)>,
     /// The `every` and the `delay` by which `evaluated` has moved.
     pub schedule: (Nanos, Nanos),
+    /// The rule's own.
+    pub labels: Labels,
+    /// It was begun afresh while the rule's stored state could not be read, and yields to that.
+    pub is_provisional: bool,
     /// It stays only until its alerts have been delivered.
     pub is_deleted: bool,
     /// Counts the changes that must be written at once.
@@ -62,6 +76,8 @@ pub struct RuleState {
 
     /// The end of the last window that was judged or put off.
     pub evaluated: Nanos,
+    /// The same of another copy, whose alerts it has taken over.
+    pub evaluated_by_rival: Nanos,
     /// The last window before it had this `condition`.
     pub edited: Nanos,
     /// Some window has been judged by this `condition`.
@@ -72,7 +88,9 @@ pub struct RuleState {
     pub settled: Nanos,
     /// Those that were put off, or have gained rows.
     pub unjudged: Windows,
-    /// Up to this snapshot, the windows that gained rows have been noted there.
+    /// Of those, the ones that have never been judged.
+    pub put_off: Windows,
+    /// Up to this snapshot, the windows that gained rows have been noted.
     pub snapshot: Option<u64>,
 
     pub series: Vec<Series>,
@@ -83,6 +101,10 @@ pub struct RuleState {
     pub past: BTreeSet<PastFiring>,
     /// For people to read, oldest first.
     pub history: VecDeque<Alert>,
+    /// The groups whose alerts quoted a purged value, and when.
+    pub erased: BTreeMap<u64, Nanos>,
+    /// How many of `ended` were given up since a receiver began to refuse them.
+    pub dropped: usize,
 
     /// The [`Alert::ended_by`] of the alerts that end now.
     #[serde(skip)]
@@ -177,6 +199,7 @@ impl RuleState {
             began: time,
             ended: time,
             ended_by: 0,
+            labels: 0,
         };
         self.past.range(at(Nanos::MIN)..=at(Nanos::MAX))
     }
@@ -186,6 +209,21 @@ impl RuleState {
         let series = self.series.iter().map(Series::bytes);
         let past = self.past.len() * size_of::<PastFiring>();
         past + series.chain(self.alerts().map(Alert::bytes)).sum::<usize>()
+    }
+
+    /// Those whose absence from an answer the `rule` would take for silence.
+    pub fn groups(&self, rule: &Rule) -> BTreeSet<Labels> {
+        let watched = self
+            .series
+            .iter()
+            .filter(|it| rule.minds_silence() && !it.labels.is_empty());
+        watched.map(|it| it.labels.clone()).collect()
+    }
+
+    /// Whether the window that ends at `end` has had its verdict, so that only late rows can change that.
+    pub fn has_judged(&self, end: Nanos) -> bool {
+        (end < self.evaluated || end == self.evaluated && self.is_judged)
+            && !self.put_off.contains(end)
     }
 
     pub fn is_of(&self, rule: &Rule) -> bool {
@@ -217,6 +255,7 @@ impl RuleState {
         }
         (self.seen_by).get_or_insert((rule.selection, rule.definition.window.0));
         (self.revision, self.condition) = (rule.revision, rule.condition);
+        self.labels.clone_from(&rule.definition.labels);
         self.is_deleted = false;
         self.changes += 1;
 
@@ -235,12 +274,12 @@ impl RuleState {
             };
             std::mem::replace(alert, new)
         }));
-        self.withdraw(withdrawn);
+        self.withdraw(withdrawn, now);
     }
 
     /// Ends its alerts, and forgets its groups.
-    pub fn delete(&mut self) {
-        self.withdraw(self.firing().cloned().collect());
+    pub fn delete(&mut self, now: Nanos) {
+        self.withdraw(self.firing().cloned().collect(), now);
         *self = Self {
             // A deletion is a revision too.
             revision: self.revision + 1,
@@ -253,9 +292,14 @@ impl RuleState {
     }
 
     /// Ends alerts that their rule no longer has.
-    fn withdraw(&mut self, alerts: Vec<Alert>) {
+    fn withdraw(&mut self, alerts: Vec<Alert>, now: Nanos) {
         for alert in alerts {
-            self.end(alert.without_hold(), self.evaluated);
+            // A later end would pass for a firing in windows that have yet to be judged.
+            let at = match alert.cause {
+                Cause::Condition => self.evaluated,
+                Cause::Failure => now,
+            };
+            self.end(alert.without_hold(), at);
         }
     }
 
@@ -269,7 +313,8 @@ impl RuleState {
 
     /// Keeps an alert that no longer fires, for its receivers and for the record.
     pub fn keep_ended(&mut self, mut alert: Alert) {
-        if !self.history.iter().any(|it| it.key() == alert.key()) {
+        let is_erased = self.erased.get(&alert.group) >= Some(&alert.began);
+        if !is_erased && !self.history.iter().any(|it| it.key() == alert.key()) {
             let place = self.history.partition_point(|it| it.ended <= alert.ended);
             self.history.insert(place, alert.notice(alert.ended));
             self.history
@@ -314,7 +359,7 @@ impl RuleState {
         // A clock that was ahead must not keep the rule waiting until that time comes.
         if self.evaluated > now + MINUTE {
             self.evaluated = last_due - rule.every();
-            self.settled = self.settled.min(self.evaluated);
+            (self.settled, self.evaluated_by_rival) = (self.settled.min(self.evaluated), 0);
         }
         let next = rule.last_end(self.evaluated) + rule.every();
         let oldest = rule.last_end(last_due - rule.catch_up_max().min(now));
@@ -327,10 +372,12 @@ impl RuleState {
             return Some(next.max(oldest));
         }
         let doubts_failure = self.failure.is_some() && !self.is_failure_confirmed;
-        if doubts_failure && self.evaluated != last_due {
+        // After an edit of `every`, the last window may end at no multiple of it.
+        let is_due = self.evaluated + rule.definition.delay() <= now;
+        if doubts_failure && !is_due {
             self.end_failure(now);
         }
-        ((doubts_failure || !self.is_judged) && self.evaluated == last_due).then_some(last_due)
+        ((doubts_failure || !self.is_judged) && is_due).then_some(self.evaluated)
     }
 
     /// Leaves the window that ends at `end` for later, with all others but the last that is due.
@@ -339,7 +386,11 @@ impl RuleState {
             .evaluated
             .max(end)
             .max(rule.last_due(now) - rule.every());
-        self.unjudged.insert(end..self.evaluated + rule.every());
+        // One that is judged for an edit, between two of the rule's own, stays due.
+        let ends =
+            rule.last_end(end - 1) + rule.every()..rule.last_end(self.evaluated) + rule.every();
+        self.unjudged.insert(ends.clone());
+        self.put_off.insert(ends);
         self.forget_pending();
     }
 
@@ -358,6 +409,10 @@ impl RuleState {
             self.settled = self.settled.max(*ends.select_nth_unstable(excess).1);
         }
         self.past.retain(|it| it.ended > self.settled);
+        if !self.erased.is_empty() {
+            let firing = BTreeSet::from_iter(self.firing().map(|it| it.group));
+            (self.erased).retain(|group, time| *time > self.settled || firing.contains(group));
+        }
         let last = rule.last_end(self.settled);
         let first = self.unjudged.ends(rule.every()).next();
         if let Some(first) = first.filter(|it| *it <= last) {
@@ -368,6 +423,7 @@ impl RuleState {
 
     pub fn mark_judged(&mut self, ends: std::ops::Range<Nanos>) {
         self.unjudged.remove(ends.clone());
+        self.put_off.remove(ends.clone());
         self.arrived.remove(ends);
     }
 

@@ -1,7 +1,7 @@
 //! The rules' states as the API shows them. Any node reads them from the bucket, and asks their owners for what
 //! the bucket has not taken.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
 use schemars::JsonSchema;
@@ -18,7 +18,7 @@ use crate::{
     reading::Labels,
     rule::Rule,
     state::RuleState,
-    stored::{self, Layout, Unavailable},
+    stored::{self, Layout},
 };
 
 const READS_MAX: usize = 32;
@@ -29,6 +29,8 @@ pub struct RuleStatus {
     pub state: State,
     /// A recent window had no value to judge: nothing matched, or the measure's field was missing.
     pub no_data: bool,
+    /// Why a receiver has not confirmed one of its alerts, which is being sent again.
+    pub delivery_error: Option<String>,
     /// With the alert that says why, if the rule is failing.
     pub firing: Vec<ShownAlert>,
     /// The labels of the groups that meet the condition, and wait for the rule's `for`.
@@ -120,13 +122,16 @@ pub async fn statuses(
     let by_name = node.keeps_states_by_name().then_some(Layout::ByName);
     for layout in by_name.into_iter().chain([Layout::BySearch]) {
         let found = with_states(node, library, layout, std::mem::take(&mut rules)).await;
-        for (rule, state) in found.map_err(|_| "the bucket does not give the rule's state")? {
+        for (rule, state, delivery_error) in found {
             match state.evaluated != 0 || state.failure.is_some() {
-                true => all.push(status(
-                    &rule.name,
-                    &state,
-                    [0, rule.condition].contains(&state.condition),
-                )),
+                true => all.push(RuleStatus {
+                    delivery_error,
+                    ..status(
+                        &rule.name,
+                        &state,
+                        [0, rule.condition].contains(&state.condition),
+                    )
+                }),
                 false => rules.push(rule),
             }
         }
@@ -144,30 +149,32 @@ pub async fn statuses(
     Ok(all)
 }
 
+/// Gives each rule its state, and its [`RuleStatus::delivery_error`].
 async fn with_states(
     node: &dyn Node,
     library: &Library,
     layout: Layout,
     rules: Vec<Rule>,
-) -> Result<Vec<(Rule, RuleState)>, Unavailable> {
+) -> Vec<(Rule, RuleState, Option<String>)> {
     let now = node.now().unwrap_or_default();
     let homes = (rules.into_iter())
         .into_group_map_by(|it| layout.home(&it.tenant, &id_of(&it.name), &it.shared_search));
     let read = |(path, rules): (Path, Vec<Rule>)| async move {
-        let found = stored::read(library.objects(), &path).await?;
-        let state = found.map(|it| decode(&it.1, &[], now)).unwrap_or_default();
-        Ok((path.to_string(), state, rules))
+        let found = stored::read(library.objects(), &path).await;
+        let is_read = found.is_ok();
+        let state = found.ok().flatten().map(|it| decode(&it.1, &[], now));
+        (path.to_string(), state.unwrap_or_default(), rules, is_read)
     };
     let shards: Vec<_> = stream::iter(homes)
         .map(read)
         .buffer_unordered(READS_MAX)
-        .try_collect()
-        .await?;
+        .collect()
+        .await;
     let stamps = shards.iter().map(|it| (it.0.clone(), it.1.stamp)).collect();
     let mut copies =
         (node.copies(&stamps).await.into_iter()).into_group_map_by(|it| it.path.clone());
     let mut all = Vec::new();
-    for (path, mut state, rules) in shards {
+    for (path, mut state, rules, is_read) in shards {
         for copy in copies.remove(&path).unwrap_or_default() {
             state.merge(decode(copy.state.get().as_bytes(), &[], now), now);
         }
@@ -175,10 +182,20 @@ async fn with_states(
         unlisted.resume_at(state.unlisted_evaluated);
         for rule in rules {
             let own = state.rules.remove(&rule.name);
-            all.push((rule, own.unwrap_or_else(|| unlisted.clone())));
+            let mut own = own.unwrap_or_else(|| unlisted.clone());
+            if !is_read && own.failure.is_none() {
+                own.fail(
+                    &rule,
+                    &format!("the bucket does not give its state, {path}"),
+                    now,
+                );
+            }
+            let refusal =
+                (state.refusals.iter()).find(|it| own.alerts().any(|alert| alert.is_owed_to(it.0)));
+            all.push((rule, own, refusal.map(|it| it.1.clone())));
         }
     }
-    Ok(all)
+    all
 }
 
 fn unreadable(name: &str, why: impl ToString, node: &dyn Node) -> RuleStatus {
@@ -207,6 +224,7 @@ fn status(name: &str, rule: &RuleState, is_current: bool) -> RuleStatus {
         name: name.to_owned(),
         state,
         no_data: rule.has_no_data && is_current,
+        delivery_error: None,
         firing,
         pending,
         history: rule.history.iter().rev().map(ShownAlert::from).collect(),

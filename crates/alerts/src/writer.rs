@@ -99,14 +99,24 @@ impl Writer<'_> {
             )
         };
         for _ in 0..ATTEMPTS_MAX {
-            if std::mem::replace(&mut must_read, true) {
-                self.read(now).await?;
-            }
+            let read = match std::mem::replace(&mut must_read, true) {
+                true => self.read(now).await,
+                false => Ok(()),
+            };
             let json = {
                 let mut held = held.lock();
-                if let Some(assignment) = &assignment {
+                let is_waiting =
+                    read.is_err() || assignment.as_ref().is_none_or(|it| it.awaits_migration);
+                // In an outage of the whole bucket, the wait begins anew.
+                let is_listed = assignment.as_ref().is_some_and(|it| it.listed_at.is_some());
+                let since = held.waiting_since.filter(|_| is_listed);
+                held.waiting_since = is_waiting.then(|| since.unwrap_or_else(Instant::now));
+                if let Some(assignment) = &assignment
+                    && (read.is_ok() || held.has_given_up_waiting())
+                {
                     held.reconcile(tenant, assignment, self.context, now);
                 }
+                read?;
                 held.is_being_written |=
                     held.write_at.take_if(|it| *it <= Instant::now()).is_some();
                 if !held.is_being_written {
@@ -165,5 +175,8 @@ impl Writer<'_> {
 
 fn advance(held: &mut Held, from: Durability, to: Durability) {
     let alerts = held.state.alerts_mut().filter(|it| it.durability == from);
-    alerts.for_each(|it| it.durability = to);
+    for alert in alerts {
+        alert.durability = to;
+        alert.is_unsent &= to != Written;
+    }
 }

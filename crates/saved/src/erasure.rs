@@ -43,8 +43,8 @@ pub async fn erase(objects: &dyn ObjectStore, tenant: &Tenant, values: &[String]
     Ok(())
 }
 
-/// In any case, and not as a part of a longer word.
-fn quotes(json: &str, value: &str) -> bool {
+/// Whether some `json` has the `value`: in any case, and not as a part of a longer word.
+pub fn quotes(json: &str, value: &str) -> bool {
     let escaped = serde_json::Value::from(value.to_lowercase()).to_string();
     let (json, value) = (json.to_lowercase(), &escaped[1..escaped.len() - 1]);
     json.match_indices(value).any(|(at, _)| {

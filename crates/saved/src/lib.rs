@@ -15,6 +15,7 @@ pub use self::{
     alert_rule::{AlertRule, label_name},
     dashboard::Dashboard,
     document::{Document, Invalid, Kind, Length},
+    erasure::quotes,
     library::{Error, Expected, Library, Saved},
     revisions::id_of,
     search::SavedSearch,

@@ -250,15 +250,48 @@ impl Library {
             Err(error) => return Err(error.into()),
         }
         // A writer that was paused may have found its number free only because it was long outdated.
-        let all = revisions::list(&*self.objects, folder).await?;
-        let outdated = &all[..all.len().saturating_sub(REVISIONS_KEPT)];
+        let mut all = revisions::list(&*self.objects, folder).await?;
+        let is_recent = all
+            .iter()
+            .rev()
+            .take(REVISIONS_KEPT)
+            .any(|it| it.number == number);
+        let mut outdated =
+            Vec::from_iter(all.extract_if(.., |it| !is_recent && it.number == number));
+        outdated.extend(self.outdated(all).await);
         join_all(
             outdated
                 .iter()
                 .map(|it| self.objects.delete(&it.object.location)),
         )
         .await;
-        Ok(all[outdated.len()..].iter().any(|it| it.number == number))
+        Ok(is_recent)
+    }
+
+    /// Of `all` of a document's revisions, those that are neither among its last, nor among the last that differ.
+    async fn outdated(&self, all: Vec<Revision>) -> Vec<Revision> {
+        if all.len() <= REVISIONS_KEPT {
+            return Vec::new();
+        }
+        let read = |path: Path| async move {
+            let content = async { self.objects.get(&path).await?.bytes().await };
+            timeout(READ_TIMEOUT, content).await.ok()?.ok()
+        };
+        let contents = join_all(all.iter().map(|it| read(it.object.location.clone()))).await;
+        let (mut versions, mut later, mut outdated) = (0, None, Vec::new());
+        for (age, (revision, content)) in all.into_iter().zip(contents).rev().enumerate() {
+            // One that cannot be read may be anything, so it stays and pushes out no other.
+            if content.is_none() {
+                continue;
+            }
+            let is_repeated = content == later;
+            versions += usize::from(!is_repeated);
+            if age >= REVISIONS_KEPT && (is_repeated || versions > REVISIONS_KEPT) {
+                outdated.push(revision);
+            }
+            later = content;
+        }
+        outdated
     }
 
     async fn holds(&self, path: &Path, content: &[u8]) -> Result<bool, Error> {
@@ -438,15 +471,36 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the earlier version is gone")]
-    async fn known_issue_unchanged_saves_push_out_earlier_versions() {
+    async fn the_last_ten_versions_stay_however_often_each_is_saved() {
         let library = node(&Arc::default(), 1);
-        for value in [987_654].into_iter().chain([2; REVISIONS_KEPT]) {
-            put(&library, "a", value, Expected::Anything).await.unwrap();
+        let repeats = [1, 25, 2, 10, 1, 1, 9, 11, 3, 1, 1, 30, 1, 1];
+        for (value, repeats) in repeats.into_iter().enumerate() {
+            for _ in 0..repeats {
+                put(&library, "a", value, Expected::Anything).await.unwrap();
+                let mut kept = Vec::new();
+                for it in revisions::list(&*library.objects, "saved").await.unwrap() {
+                    let saved = library.read(&it).await.unwrap();
+                    kept.push(saved.json.get().parse::<usize>().unwrap());
+                }
+                assert!(kept.len() < 2 * REVISIONS_KEPT);
+                kept.dedup();
+                assert_eq!(kept, Vec::from_iter(value.saturating_sub(9)..=value));
+            }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the value is still stored")]
+    async fn known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value() {
+        let library = node(&Arc::default(), 1);
+        put(&library, "a", 4111, Expected::Anything).await.unwrap();
+        library
+            .erase(&Tenant::default(), &["4111".into()])
+            .await
+            .unwrap();
+        put(&library, "a", 0, Expected::Anything).await.unwrap();
         let all = revisions::list(&*library.objects, "saved").await.unwrap();
-        let are_alike = all.iter().all(|it| it.object.size == all[0].object.size);
-        assert!(!are_alike, "the earlier version is gone");
+        assert!(all[0].is_deletion(), "the value is still stored");
     }
 
     #[tokio::test(start_paused = true)]

@@ -55,20 +55,40 @@ impl Search {
 impl GroupField {
     /// One of a request's `filters`, for the rows that have this `value`.
     pub fn filter(&self, value: GroupValue) -> String {
+        as_filter(self.term(value), self.follows_parse)
+    }
+
+    /// The same for the rows of any of some `groups`, each of which has a value for each field.
+    pub fn filter_for_any<'a>(
+        groups: impl Iterator<Item = Vec<(&'a Self, GroupValue<'a>)>>,
+    ) -> String {
+        let groups = groups.collect_vec();
+        let terms = |group: &Vec<(&Self, _)>| group.iter().map(|it| it.0.term(it.1)).join(" ");
+        let any = groups
+            .iter()
+            .map(|it| format!("({})", terms(it)))
+            .join(" OR ");
+        as_filter(any, groups.iter().flatten().any(|it| it.0.follows_parse))
+    }
+
+    fn term(&self, value: GroupValue) -> String {
         let name = match is_plain_name(&self.name) {
             true => self.name.clone(),
             false => quote(&self.name),
         };
-        let term = match value {
+        match value {
             GroupValue::Absent => format!("-{name}:*"),
             GroupValue::Whole(text) if name == "pattern" => spell_pattern(text, &[]),
             GroupValue::Whole(text) => format!("{name}:{}", quote(text)),
             GroupValue::StartsWith(text) => format!("{name}:/^{}/", literal(text)),
-        };
-        match self.follows_parse {
-            true => format!("| where {term}"),
-            false => term,
         }
+    }
+}
+
+fn as_filter(condition: String, follows_parse: bool) -> String {
+    match follows_parse {
+        true => format!("| where {condition}"),
+        false => condition,
     }
 }
 

@@ -36,12 +36,20 @@ export function Alerts() {
   ) : (
     rules.error && <Outdated error={rules.error} />
   );
+  const refusal = [...(statuses.data?.values() ?? [])].find(
+    (it) => it.delivery_error && (!params.name || it.name === params.name),
+  );
+  const undelivered = refusal && (
+    <p className="bad" role="alert">
+      A receiver does not confirm alerts, so they are being sent again. {refusal.delivery_error}
+    </p>
+  );
 
   if (params.name || params.q) {
     const stored = rules.data.find((it) => it.name === params.name);
     return (
       <div className="scrolls saved-page">
-        {unknown}
+        {unknown || undelivered}
         <OneRule key={id} id={id} stored={stored} status={stored && statusOf(stored.name)} />
       </div>
     );
@@ -68,7 +76,7 @@ export function Alerts() {
           New rule
         </Link>
       </div>
-      {unknown}
+      {unknown || undelivered}
       {rules.data.length === 0 && (
         <Notice title="There is no alert rule yet">Make one here, or from the bookmark beside any search.</Notice>
       )}

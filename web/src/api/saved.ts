@@ -67,6 +67,7 @@ export interface RuleStatus {
   name: string;
   state: "failing" | "firing" | "pending" | "new" | "ok";
   no_data: boolean;
+  delivery_error: string | null;
   firing: Alert[];
   history: Alert[];
 }

@@ -116,3 +116,77 @@ async fn no_label_is_empty_and_a_field_replaces_none_of_the_rules() {
         3
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_start_that_is_delivered_late_has_its_own_windows_value() {
+    let world = World::new(&[("cart", 100..900)]);
+    world.save("busy", json!({ "above": 5 })).await;
+    let _node = world.start("a");
+    world.at(50, |it| it.receivers_are_down = true).await;
+    world.at(200, |it| it.receivers_are_down = false).await;
+    world.until(210).await;
+    let received = world.received.lock();
+    let first = received
+        .iter()
+        .map(|it| &it.2.get("alerts").unwrap_or(&it.2)[0]);
+    let said = json!({ "value": "10", "summary": "10 is above 5, over 30s" });
+    assert_eq!(first.map(|it| &it["annotations"]).collect_vec(), [&said; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown() {
+    let burst = |it: i64| (&*it.to_string().leak(), 100 + 20 * it..101 + 20 * it);
+    let world = World::new(&(0..200).map(burst).chain([("early", 0..80)]).collect_vec());
+    world.save("busy", json!({ "above": 0 })).await;
+    let _node = world.start_with("a", 50_000, &[WEBHOOK, "http://chat.test/other"]);
+    world.at(50, |it| it.webhook_is_down = true).await;
+    world.until(4300).await;
+    let heard = world.heard();
+    assert_eq!(
+        heard
+            .iter()
+            .filter(|it| it.starts_with("resolved busy"))
+            .count(),
+        201
+    );
+    assert_eq!(
+        heard
+            .iter()
+            .filter(|it| it.ends_with("Failed"))
+            .collect_vec(),
+        ["firing StratumRuleFailed"]
+    );
+    assert_eq!(
+        world.status().await["delivery_error"],
+        "Webhook: it answered 503 Service Unavailable"
+    );
+
+    world.received.lock().clear();
+    world.conditions.lock().webhook_is_down = false;
+    world.until(4400).await;
+    for owed in [
+        "resolved busy early",
+        "firing busy 199",
+        "firing StratumRuleFailed",
+    ] {
+        assert!(world.heard().contains(&owed.into()), "{owed}");
+    }
+    let status = world.status().await;
+    assert_eq!(
+        json!([status["state"], status["delivery_error"]]),
+        json!(["ok", null])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the alert has lapsed")]
+async fn known_issue_alertmanager_ends_an_alert_while_no_query_node_runs() {
+    let world = World::new(&[("cart", 0..9000)]);
+    world.save("busy", json!({ "above": 5 })).await;
+    let node = world.start("a");
+    world.until(100).await;
+    assert_eq!(world.managed(), ["cart"]);
+    drop(node);
+    world.until(900).await;
+    assert_eq!(world.managed(), ["cart"], "the alert has lapsed");
+}

@@ -134,3 +134,24 @@ async fn a_rule_that_is_made_more_frequent_has_missed_no_window() {
     }
     assert_eq!(world.heard(), ["firing busy pay"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_is_made_less_frequent_is_judged_at_once() {
+    let world = World::new(&[("cart", 100..900)]);
+    let _node = world.start("a");
+    for (every, above, until, state) in [
+        ("10s", 5, 200, "firing"),
+        ("1d", 50, 230, "ok"),
+        ("1d", 5, 260, "firing"),
+    ] {
+        world
+            .save("busy", json!({ "above": above, "every": every }))
+            .await;
+        world.until(until).await;
+        assert_eq!(world.status().await["state"], state);
+        assert_eq!(
+            world.heard().pop().unwrap().starts_with("firing"),
+            state == "firing"
+        );
+    }
+}

@@ -163,6 +163,11 @@ async fn a_node_that_cannot_list_the_rules_says_so() {
     assert_eq!(world.managed_by("rule"), ["saved/alerts"]);
     world.until(100).await;
     assert!(world.managed().is_empty());
+    let end = time_of(&world.notices().pop().unwrap()["endsAt"]);
+    assert!(
+        end >= ORIGIN + 60 * stratum_model::SECOND,
+        "it ends too early"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -281,4 +286,73 @@ async fn known_issue_a_lone_node_that_loses_its_disk_in_an_outage_leaves_a_failu
         last, "resolved StratumRuleFailed",
         "the failure is never ended"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_resumes_repeats_nothing_to_a_webhook() {
+    for resumed in 400..410 {
+        let world = World::new(&[("cart", 50..150), ("pay", 200..230)]);
+        save_twelve(&world, "r", json!({ "above": 5 })).await;
+        let _nodes = ["a", "b"].map(|it| world.start(it));
+        world.until(75).await;
+        world.paused.lock().insert("b".into());
+        world.until(resumed).await;
+        world.paused.lock().clear();
+        world.until(800).await;
+        let each = ["firing cart", "resolved cart", "firing pay", "resolved pay"];
+        let heard = world.heard();
+        assert!(heard.iter().all_unique(), "{resumed}: {heard:?}");
+        assert_eq!((heard.len(), world.managed().len()), (12 * each.len(), 0));
+        let received = world.received.lock();
+        let managed = received.iter().filter_map(|it| it.2.as_array()).flatten();
+        let ends = managed.map(|it| (time_of(&it["endsAt"]) - ORIGIN) / stratum_model::SECOND);
+        assert_eq!(
+            ends.filter(|it| *it < 600).unique().collect_vec(),
+            [180, 260]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_are_judged_while_the_bucket_does_not_give_their_state() {
+    for is_migrated in [false, true] {
+        let lines = [
+            ("dead", -99..50),
+            ("cart", -99..200),
+            ("cart", 260..900),
+            ("pay", -99..350),
+        ];
+        let world = World::new(&lines);
+        world.at(0, |it| it.is_at_level_1 = is_migrated).await;
+        world.save("quiet", json!({ "below": 1 })).await;
+        let node = world.start("a");
+        world.until(100).await;
+        node.stop().await;
+        world.conditions.lock().is_at_level_1 = false;
+        let states = crate::stored::list(&world.bucket).await.unwrap();
+        (world.bucket).fail_only(states.keys().exactly_one().unwrap().as_ref());
+        let _node = world.start("a");
+        world.until(500).await;
+        assert_eq!(world.status().await["state"], "failing");
+        let mut story = vec![
+            "firing quiet dead",
+            "firing quiet cart",
+            "resolved quiet cart",
+            "firing quiet pay",
+        ];
+        let conditions = || {
+            world
+                .heard()
+                .into_iter()
+                .filter(|it| it.contains("quiet"))
+                .collect_vec()
+        };
+        assert_eq!(conditions(), story, "{is_migrated}");
+
+        world.bucket.fail_only("nothing");
+        world.until(1000).await;
+        story.push("firing quiet cart");
+        assert_eq!(conditions(), story, "{is_migrated}");
+        assert_eq!(world.managed(), ["cart", "dead", "pay"]);
+    }
 }

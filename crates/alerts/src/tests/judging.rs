@@ -262,3 +262,79 @@ async fn known_issue_a_rule_whose_field_is_misspelt_tells_nobody() {
     world.until(900).await;
     assert!(!world.heard().is_empty(), "nobody is told");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rules_services_do_not_lessen_the_groups_that_may_fire() {
+    let name = |number: u32| &*format!("service-{number}").leak();
+    let world = World::new(&Vec::from_iter((0..5000).map(|it| (name(it), -99..99))));
+    let services = Vec::from_iter((0..40).map(|it| format!("service-{it}*")));
+    world
+        .save("busy", json!({ "above": 0, "services": services }))
+        .await;
+    let _node = world.start_with("a", 64 << 20, &[WEBHOOK]);
+    world.until(9).await;
+    assert_eq!(world.heard().len(), 5000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_value_leaves_the_history_and_its_owner_does_not_write_it_back() {
+    let world = World::new(&[("card-a", 20..30), ("card-b", 20..300), ("card-c", 20..30)]);
+    world
+        .save(
+            "busy",
+            json!({ "query": "| stats count() by card", "above": 0 }),
+        )
+        .await;
+    let _nodes = ["a", "b"].map(|it| world.start(it));
+    world.until(200).await;
+    let (library, values) = (world.library(), ["card-a", "card-b"].map(String::from));
+    crate::erase(library.objects(), &Tenant::default(), &values, world.now())
+        .await
+        .unwrap();
+    world.until(900).await;
+    assert_eq!(world.heard().len(), 6);
+    let states = crate::stored::list(&world.bucket).await.unwrap();
+    let stored = crate::stored::read(&world.bucket, states.keys().exactly_one().unwrap()).await;
+    let json = String::from_utf8(stored.unwrap().unwrap().1).unwrap();
+    assert_eq!(
+        ["card-a", "card-b", "card-c"].map(|it| json.contains(it)),
+        [false, false, true]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a window is searched twice")]
+async fn known_issue_rules_that_share_a_search_run_it_on_each_node() {
+    let world = World::new(&[("cart", -99..900)]);
+    for number in 0..20 {
+        world
+            .save(&format!("r{number}"), json!({ "above": 100 + number }))
+            .await;
+    }
+    let _nodes = ["a", "b"].map(|it| world.start(it));
+    world.until(100).await;
+    assert!(
+        world.questions.lock().iter().map(|it| it.to).all_unique(),
+        "a window is searched twice"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the firing is missed")]
+async fn known_issue_a_long_preview_misses_a_brief_firing() {
+    let node = TestNode(World::new(&[("cart", 100..130)]), String::new());
+    let rule = AlertRule::parse(&with_defaults(json!({ "above": 0 })).to_string()).unwrap();
+    let would = preview(
+        &node,
+        Tenant::default(),
+        rule,
+        ORIGIN,
+        ORIGIN + stratum_model::DAY,
+    )
+    .await;
+    assert_ne!(
+        json!(would.unwrap())["alerts"],
+        json!([]),
+        "the firing is missed"
+    );
+}

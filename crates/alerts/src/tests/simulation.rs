@@ -1,11 +1,12 @@
 //! Random edits, late records and faults, against a plain model of the rules.
 //!
-//! At rest, each receiver has heard every firing that the model has, and no other. Its last word is the model's.
+//! At rest, each receiver has heard every firing that the model has, and no other. Each start, value and end
+//! is one that the model's lines bear out, and its last word is the model's.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use stratum_model::SECOND;
+use stratum_model::{Nanos, SECOND};
 use tokio::time::sleep;
 
 use super::*;
@@ -22,6 +23,8 @@ const RULES: [(&str, i64, i64); 4] = [
 const LIMIT: i64 = 12;
 const FAULTS_END: i64 = 1500;
 const END: i64 = 2700;
+/// Each showed a bug that none of the first sixty did.
+const SEEDS_OF_BUGS: [u64; 4] = [104, 138, 174, 281];
 
 /// `STRATUM_SEEDS=100..900` asks for others.
 #[test]
@@ -32,19 +35,23 @@ fn receivers_hear_what_a_plain_model_has() {
         .map(|it| it.parse().unwrap())
         .collect_tuple()
         .unwrap();
-    let fails = |seed: &u64| {
+    let fails = |&(seed, has_pauses): &(u64, bool)| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_time().start_paused(true).build().unwrap();
         std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            runtime.block_on(simulate(*seed))
+            runtime.block_on(simulate(seed, has_pauses))
         }))
         .is_err()
     };
-    let failed = (first..end).filter(fails).collect_vec();
+    let failed = (first..end)
+        .chain(SEEDS_OF_BUGS)
+        .cartesian_product([false, true])
+        .filter(fails)
+        .collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
 }
 
-async fn simulate(seed: u64) {
+async fn simulate(seed: u64, has_pauses: bool) {
     let dice = &mut SmallRng::seed_from_u64(seed);
     let world = World::new(&[
         ("steady", -99..9999),
@@ -72,6 +79,9 @@ async fn simulate(seed: u64) {
     }
     let mut nodes = NODES.map(|it| Some(world.start(it)));
     world.until(30).await;
+    if has_pauses {
+        tokio::spawn(pause_nodes(world.clone(), SmallRng::seed_from_u64(!seed)));
+    }
     while world.second() < FAULTS_END {
         sleep(Duration::from_millis(dice.random_range(1..25_000))).await;
         let node = dice.random_range(0..NODES.len());
@@ -97,6 +107,17 @@ async fn simulate(seed: u64) {
     world.until(END as u64).await;
     check_firings(&world, seed);
     check_last_words(&world, seed).await;
+}
+
+/// A node that resumes is the rival of whichever has taken its shards.
+async fn pause_nodes(world: Arc<World>, mut dice: SmallRng) {
+    while world.second() < FAULTS_END - 150 {
+        let node = *NODES.choose(&mut dice).unwrap();
+        world.paused.lock().insert(node.into());
+        sleep(Duration::from_millis(dice.random_range(1..120_000))).await;
+        world.paused.lock().clear();
+        sleep(Duration::from_millis(dice.random_range(1..60_000))).await;
+    }
 }
 
 /// Saves one of [`RULES`], or after those a rule for silence, with changes that leave its firings as they are.
@@ -157,38 +178,98 @@ fn model(world: &World, service: &str, every: i64, hold: i64) -> Vec<Range<i64>>
     runs.filter_map(firing).collect()
 }
 
+fn second(time: &Value) -> i64 {
+    (time_of(time) - ORIGIN) / SECOND
+}
+
+/// The counts that the window which ends at `end` has had since then, as late lines came.
+fn counts_of(world: &World, service: &str, end: i64) -> Vec<i64> {
+    let times = Vec::from_iter(world.lines.lock().iter().map(|it| it.stored.max(end)));
+    let count = |at| world.counts(end - 30..end, at).get(service).copied();
+    Vec::from_iter(times.into_iter().map(|at| count(at).unwrap_or(0)))
+}
+
+/// Compares the times and the value of one notification to the webhook with the `expected` firings.
+fn check_notice(world: &World, notice: &Value, every: i64, expected: &[Range<i64>], context: &str) {
+    let service = notice["labels"]["service"].as_str().unwrap();
+    let fires = |window: &i64| expected.iter().any(|it| it.contains(window));
+    let start = second(&notice["startsAt"]);
+    assert!(fires(&start), "false start {start}: {context}");
+    if notice["status"] == "firing" {
+        let value = notice["annotations"]["value"].as_str().unwrap();
+        assert!(
+            counts_of(world, service, start).contains(&value.parse().unwrap()),
+            "false value {value} at {start}: {context}"
+        );
+        return;
+    }
+    let end = second(&notice["endsAt"]);
+    // New labels end the alerts of that rule while they fire.
+    let may_be_relabelled = notice["labels"]["alertname"] == "twin";
+    let was_healthy = counts_of(world, service, end).iter().any(|it| *it <= LIMIT);
+    assert!(
+        may_be_relabelled || start < end && end % every == 0 && was_healthy,
+        "early end {start}..{end}: {context}"
+    );
+    // An alert goes on firing through the windows that are put off, and so may span two of the model's.
+    let was_put_off = |window: &i64| world.overdue.lock().iter().any(|it| it.contains(window));
+    assert!(
+        (start..end)
+            .step_by(every as usize)
+            .all(|it| fires(&it) || was_put_off(&it)),
+        "late end {start}..{end}: {context}"
+    );
+}
+
+/// Whether Alertmanager was told of this very start, and then held it for a second.
+fn is_managed(world: &World, periods: &[Range<Nanos>], start: &Value) -> bool {
+    world.received.lock().iter().any(|(_, at, body)| {
+        let is_start = |it: &Value| {
+            (&it["startsAt"], &it["labels"]) == (&start["startsAt"], &start["labels"])
+                && time_of(&it["endsAt"]) > *at
+        };
+        periods
+            .iter()
+            .any(|it| it.contains(at) && it.end - at >= SECOND)
+            && body.as_array().into_iter().flatten().any(is_start)
+    })
+}
+
 fn check_firings(world: &World, seed: u64) {
     let (notices, managed) = (world.notices(), world.managed_periods());
-    let second = |time: &Value| (time_of(time) - ORIGIN) / SECOND;
     for ((name, every, hold), service) in RULES.into_iter().cartesian_product(SERVICES) {
         let is_own = |labels: &Value| labels["alertname"] == name && labels["service"] == service;
         let own = || notices.iter().filter(|it| is_own(&it["labels"]));
         let starts = own().filter(|it| it["status"] == "firing");
-        let starts = starts.map(|it| second(&it["startsAt"])).collect_vec();
+        let starts = starts.into_group_map_by(|it| second(&it["startsAt"]));
         let expected = model(world, service, every, hold);
-        let context = format!("seed {seed}, {name} {service}: {starts:?} for {expected:?}");
+        let context = format!(
+            "seed {seed}, {name} {service}: {:?} for {expected:?}",
+            starts.keys()
+        );
+        own().for_each(|it| check_notice(world, it, every, &expected, &context));
         for firing in &expected {
-            // While a rule fails, an alert goes on firing, and so may span two of the model's.
             let spans_it = |it: &Value| {
-                second(&it["startsAt"]) < firing.end && firing.start < second(&it["endsAt"])
+                let start = second(&it["startsAt"]);
+                starts.contains_key(&start)
+                    && start < firing.end
+                    && firing.start < second(&it["endsAt"])
             };
             assert!(
-                starts.iter().any(|it| firing.contains(it))
+                starts.keys().any(|it| firing.contains(it))
                     || own().filter(|it| it["status"] == "resolved").any(spans_it),
                 "missed: {context}"
             );
-            let mut periods = managed.iter().filter(|it| is_own(it.0)).flat_map(|it| it.1);
+        }
+        for (second, starts) in &starts {
+            let is_held = |it: &&Value| {
+                (managed.get(&it["labels"])).is_some_and(|periods| is_managed(world, periods, it))
+            };
             assert!(
-                periods.any(|it| it.end - it.start.max(ORIGIN + firing.start * SECOND) >= SECOND),
-                "not managed: {context}"
+                starts.iter().any(is_held),
+                "not managed {second}: {context}"
             );
         }
-        assert!(
-            starts
-                .iter()
-                .all(|start| expected.iter().any(|it| it.contains(start))),
-            "false: {context}"
-        );
     }
     let false_ends = [
         "resolved busy steady",

@@ -144,3 +144,52 @@ async fn rows_that_have_expired_are_not_taken_for_silence() {
         assert_eq!(world.heard().join(", "), expected);
     }
 }
+
+/// A healthy service loses most of its past lines, and then a late line of another has those windows judged again.
+async fn heard_after_a_removal(
+    is_purged: bool,
+    is_ratio: bool,
+    late: std::ops::Range<i64>,
+) -> Vec<String> {
+    let world = World::new(&[
+        ("cart", -99..900),
+        ("cart", 300..900),
+        ("cart", -99..300),
+        ("pay", -99..900),
+        ("pay", -99..900),
+    ]);
+    world.conditions.lock().is_ratio = is_ratio;
+    world.save("odd", json!({ "below": 40, "above": 70 })).await;
+    let _node = world.start("a");
+    world.until(400).await;
+    match is_purged {
+        true => world.conditions.lock().purged = Some(world.lines.lock().remove(2).seconds),
+        false => world.conditions.lock().retention_seconds = Some(212),
+    }
+    world.lines.lock().push(Lines {
+        service: "pay",
+        seconds: late,
+        stored: 410,
+    });
+    world.until(600).await;
+    world.heard()
+}
+
+#[tokio::test(start_paused = true)]
+async fn windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show() {
+    for is_purged in [true, false] {
+        assert_eq!(
+            heard_after_a_removal(is_purged, false, 205..206).await,
+            [""; 0]
+        );
+        let heard = heard_after_a_removal(is_purged, false, 205..260).await;
+        assert_eq!(heard, ["firing odd pay", "resolved odd pay"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge has tripped it")]
+async fn known_issue_a_late_row_has_a_ratio_judged_by_what_a_purge_left() {
+    let heard = heard_after_a_removal(true, true, 205..206).await;
+    assert!(heard.is_empty(), "the purge has tripped it");
+}

@@ -34,6 +34,10 @@ pub struct World {
     started: Instant,
     pub lines: Mutex<Vec<Lines>>,
     pub conditions: Mutex<Conditions>,
+    /// Nothing leaves or reaches these nodes, and they cannot tell the time.
+    pub paused: Mutex<BTreeSet<String>>,
+    /// For each search that ran out of time, the seconds from its window's end until then.
+    pub overdue: Mutex<Vec<Range<i64>>>,
     live: Mutex<BTreeMap<String, (Arc<Control>, bool)>>,
     disks: Mutex<BTreeMap<(String, String), StateCopy>>,
     pub questions: Mutex<Vec<Question>>,
@@ -55,11 +59,15 @@ pub struct Conditions {
     pub is_stale: bool,
     /// The measure meets only values that are no numbers.
     pub has_texts: bool,
+    /// It has no value for a group without rows.
+    pub is_ratio: bool,
     /// A search takes so much longer. From 30 on it runs out of time.
     pub search_seconds: u64,
     /// A search that reads lines of this service is refused.
     pub too_large: Option<&'static str>,
     pub retention_seconds: Option<i64>,
+    /// The seconds of the lines that a test has taken away.
+    pub purged: Option<Range<i64>>,
     pub bucket_is_down: bool,
     pub bucket_is_full: bool,
     /// These nodes reach the receivers, and nothing else.
@@ -67,6 +75,7 @@ pub struct Conditions {
     /// These reach the bucket too.
     pub cut_from_peers: BTreeSet<String>,
     pub receivers_are_down: bool,
+    pub webhook_is_down: bool,
     pub replies_are_lost: bool,
     pub request_bytes_max: Option<usize>,
 }
@@ -104,7 +113,10 @@ impl TestNode {
     fn reachable(&self) -> BTreeMap<String, (Arc<Control>, bool)> {
         let (mut all, conditions) = (self.0.live.lock().clone(), self.0.conditions.lock());
         all.retain(|it, _| {
-            *it == self.1 || !(conditions.is_alone(it) || conditions.is_alone(&self.1))
+            *it == self.1
+                || !(self.0.is_paused(it)
+                    || conditions.is_alone(it)
+                    || conditions.is_alone(&self.1))
         });
         all
     }
@@ -113,7 +125,7 @@ impl TestNode {
 #[async_trait]
 impl Node for TestNode {
     fn now(&self) -> Option<Nanos> {
-        Some(self.0.now())
+        (!self.0.is_paused(&self.1)).then(|| self.0.now())
     }
 
     fn address(&self) -> &str {
@@ -121,12 +133,14 @@ impl Node for TestNode {
     }
 
     async fn evaluators(&self) -> Vec<String> {
+        self.0.resumed(&self.1).await;
         let notifying = self.reachable().into_iter().max_set_by_key(|it| it.1.1);
         notifying.into_iter().map(|it| it.0).collect()
     }
 
     /// It counts by service, under the name of the last word, and knows no filter but `-service:NAME`.
     async fn search(&self, question: Question) -> Result<Table, SearchError> {
+        self.0.resumed(&self.1).await;
         let (conditions, second) = (self.0.conditions.lock().clone(), self.0.second());
         let [from, to] = [question.from, question.to].map(|it| (it - ORIGIN) / SECOND);
         let from = conditions
@@ -138,9 +152,11 @@ impl Node for TestNode {
                 && (question.services.as_ref()).is_none_or(|it| it.iter().any(|it| it == service))
         });
         sleep(Duration::from_millis(10 + 1000 * conditions.search_seconds)).await;
+        self.0.resumed(&self.1).await;
         if conditions.is_stale || conditions.bucket_is_down || conditions.is_alone(&self.1) {
             return Err(SearchError::Unavailable("stale".into()));
         } else if conditions.search_seconds >= 30 {
+            self.0.overdue.lock().push(to..self.0.second());
             return Err(SearchError::TimedOut("too late".into()));
         } else if conditions
             .too_large
@@ -161,7 +177,7 @@ impl Node for TestNode {
             measure: "count".into(),
             is_duration: false,
             finds_no_number: conditions.has_texts,
-            value_without_rows: Some(0.0),
+            value_without_rows: (!conditions.is_ratio).then_some(0.0),
             rows: counts.into_iter().map(row).collect(),
         })
     }
@@ -191,11 +207,20 @@ impl Node for TestNode {
         Vec::from_iter(retention.map(|it| self.0.now() - it * SECOND))
     }
 
+    fn purged(&self, _: &Tenant, _: Signal) -> Vec<TimeRange> {
+        let purged = self.0.conditions.lock().purged.clone();
+        Vec::from_iter(purged.map(|it| TimeRange {
+            min: ORIGIN + it.start * SECOND,
+            max: ORIGIN + (it.end - 1) * SECOND,
+        }))
+    }
+
     fn keeps_states_by_name(&self) -> bool {
         !self.0.conditions.lock().is_at_level_1
     }
 
     async fn copies(&self, wanted: &Stamps) -> Vec<StateCopy> {
+        self.0.resumed(&self.1).await;
         let others = self.reachable().into_iter().filter(|it| it.0 != self.1);
         others.flat_map(|it| it.1.0.copies(wanted)).collect()
     }
@@ -229,6 +254,8 @@ impl World {
             started,
             lines,
             conditions,
+            paused: Mutex::default(),
+            overdue: Mutex::default(),
             live,
             disks,
             questions,
@@ -242,6 +269,16 @@ impl World {
 
     pub fn second(&self) -> i64 {
         self.started.elapsed().as_secs() as i64
+    }
+
+    fn is_paused(&self, address: &str) -> bool {
+        self.paused.lock().contains(address)
+    }
+
+    pub async fn resumed(&self, address: &str) {
+        while self.is_paused(address) {
+            sleep(Duration::from_millis(500)).await;
+        }
     }
 
     /// Of the lines in these `seconds` that are stored by the second `at`.
@@ -303,12 +340,18 @@ impl World {
             },
             url: url.parse().unwrap(),
         };
-        let world = self.clone();
+        let (world, sender) = (self.clone(), address.to_owned());
         let notifier = Notifier {
             receivers: urls.iter().map(receiver).collect(),
             site: "http://stratum.test".into(),
             post: Arc::new(move |url, body| {
-                Box::pin(world.clone().receive(url.path().into(), body))
+                let (world, sender) = (world.clone(), sender.clone());
+                Box::pin(async move {
+                    world.resumed(&sender).await;
+                    let reply = world.receive(url.path().into(), body).await;
+                    world.resumed(&sender).await;
+                    reply
+                })
             }),
         };
         let node = || TestNode(self.clone(), address.into());
@@ -328,9 +371,9 @@ impl World {
         }
     }
 
-    async fn receive(self: Arc<Self>, path: String, body: Value) -> Result<StatusCode, String> {
+    async fn receive(&self, path: String, body: Value) -> Result<StatusCode, String> {
         let conditions = self.conditions.lock().clone();
-        if conditions.receivers_are_down {
+        if conditions.receivers_are_down || conditions.webhook_is_down && WEBHOOK.ends_with(&path) {
             return Ok(StatusCode::SERVICE_UNAVAILABLE);
         } else if conditions
             .request_bytes_max

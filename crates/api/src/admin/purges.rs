@@ -174,9 +174,12 @@ async fn begin(
         begun.sample.retain(|_| request.dry_run && may_read);
         if !request.dry_run {
             // First, since a purge that resumes after a crash no longer knows what it sought.
-            library.erase(tenant, &search.sought_values()).await?;
+            let values = search.sought_values();
+            library.erase(tenant, &values).await?;
+            let erased = stratum_alerts::erase(library.objects(), tenant, &values, now.time).await;
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
             tracing::warn!(%tenant, id = begun.purge.id, rows = begun.purge.rows, "began a purge");
+            erased.map_err(Failure::unavailable)?;
         }
         Ok(Json(begun))
     };

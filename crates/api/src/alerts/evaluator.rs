@@ -134,6 +134,17 @@ impl Node for Evaluator {
             .collect()
     }
 
+    fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<TimeRange> {
+        let snapshot = self.node.catalog().ok().and_then(|it| it.local_snapshot());
+        let purges = snapshot.iter().flat_map(|it| it.purges(tenant));
+        let ranges = purges.filter(|it| it.signal == signal).flat_map(|purge| {
+            // Its times include the moment at which it was asked for.
+            let asked_at = purge.purge_time();
+            (purge.times.ranges().iter()).filter(move |it| (it.min, it.max) != (asked_at, asked_at))
+        });
+        ranges.copied().collect()
+    }
+
     fn keeps_states_by_name(&self) -> bool {
         (self.node.catalog()).is_ok_and(|it| it.level() >= Level::ALERTS_BY_NAME)
     }

@@ -280,3 +280,41 @@ async fn silence_and_hidden_groups_are_judged_whatever_the_steps() {
         assert_eq!(Vec::from_iter(services), expected, "{rule}");
     }
 }
+
+#[tokio::test]
+async fn a_rule_for_silence_with_a_limit_is_judged_among_any_number_of_groups() {
+    use crate::records::{SECOND, rfc3339};
+
+    let (bed, minute) = (Bed::single().await, 60 * SECOND);
+    let start = (now() / minute - 5) * minute;
+    let of_user = |time, user: &str| crate::search::line(time, "info", "call", &[("user", user)]);
+    // In the second minute `ann` falls silent, and `bob` only drops out of the first two.
+    for (time, busiest) in [
+        (start, &[("ann", 9), ("bob", 8)][..]),
+        (start + minute, &[("bob", 2), ("cy", 9), ("di", 8)]),
+    ] {
+        let rare = (0..100_001).map(|it| format!("u{it}"));
+        let busy = busiest.iter().flat_map(|it| vec![it.0.to_owned(); it.1]);
+        let logs = (time..)
+            .zip(rare.chain(busy))
+            .map(|it| of_user(it.0, &it.1));
+        bed.store(&logs_of("web", logs)).await;
+    }
+    let query = "| stats count() by user | sort -count | limit 2";
+    let rule = json!({ "query": query, "window": "1m", "every": "1m", "below": 5 });
+    let request =
+        json!({ "rule": rule, "from": rfc3339(start + minute), "to": rfc3339(start + 2 * minute) });
+    let reply = bed
+        .client(0)
+        .post("/api/v1/alerts/preview")
+        .json(&request)
+        .send()
+        .await;
+    let preview: Value = reply.unwrap().json().await.unwrap();
+    let users = preview["alerts"]
+        .as_array()
+        .into_iter()
+        .flatten()
+        .map(|it| &it["labels"]["user"]);
+    assert_eq!(Vec::from_iter(users), ["ann"], "{preview}");
+}

@@ -1,0 +1,70 @@
+//! Alerts that are over, and wait only for receivers that refuse them.
+//!
+//! They take no room from new alerts, which the other receivers must still hear. They have what those leave of the
+//! quota, and a little more. Beyond that the oldest are given up, and their rules say so.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+
+use crate::{
+    alert::Alert,
+    quota::Reservation,
+    state::{RuleState, State},
+};
+
+/// `own` are this node's receivers.
+fn is_refused(alert: &Alert, own: &[String], refusals: &BTreeMap<String, String>) -> bool {
+    let mut waiting = own.iter().filter(|it| alert.is_owed_to(it)).peekable();
+    waiting.peek().is_some() && waiting.all(|it| refusals.contains_key(it))
+}
+
+impl State {
+    /// Counts what it holds, and trims the backlog to the room that there is.
+    pub fn fit(&mut self, memory: &mut Reservation, own: &[String]) {
+        let Self {
+            rules, refusals, ..
+        } = self;
+        let ended = rules.values().flat_map(|it| &it.ended);
+        let backlog = ended
+            .filter(|it| is_refused(it, own, refusals))
+            .collect_vec();
+        let mut bytes = backlog.iter().map(|it| it.bytes()).sum();
+        memory.resize(rules.values().map(RuleState::bytes).sum::<usize>() - bytes);
+        let excess = memory.resize_backlog(bytes);
+        // A receiver that has a start must get its end.
+        let is_spare = |alert: &Alert| {
+            is_refused(alert, own, refusals)
+                && own
+                    .iter()
+                    .filter_map(|it| alert.receipt(it))
+                    .all(|it| it.has_end)
+        };
+        let mut freed = 0;
+        let oldest = backlog
+            .into_iter()
+            .filter(|it| is_spare(it))
+            .sorted_by_key(|it| it.ended);
+        let too_many = oldest.take_while(|it| {
+            freed += it.bytes();
+            freed - it.bytes() < excess
+        });
+        let (last, bytes_max) = (
+            too_many.last().and_then(|it| it.ended),
+            bytes.saturating_sub(excess),
+        );
+        for rule in rules.values_mut() {
+            let before = rule.ended.len();
+            rule.ended.retain(|it| {
+                let is_dropped = bytes > bytes_max && it.ended <= last && is_spare(it);
+                bytes -= if is_dropped { it.bytes() } else { 0 };
+                !is_dropped
+            });
+            rule.dropped = match refusals.is_empty() && rule.failure.is_some() {
+                true => 0,
+                false => rule.dropped + before - rule.ended.len(),
+            };
+        }
+        memory.resize_backlog(bytes);
+    }
+}
