@@ -70,7 +70,6 @@ Each was seen once, or only read.
 - rsyslog loses the lines that a proxy answers with its own 502. Octet-counted syslog without a priority is no longer framed. A limit of 1,024 open files admits only 64 senders of syslog.
 - `has_dropped_rows` still ignores retention rules. `recover --keep-all` may take in leftover rows that match a purge made after a restore.
 - A successful look at usage shows a service's patterns, and leaves no audit event. A hanging mount of the file of keys may stop revocations in silence. `key new --expires 6m` means minutes.
-- `stratum search -n 3` ignores the limit with `stats`. `fields attributes` is empty. `/difference` offers terms that find nothing for an empty JSON key.
 - `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.
 - Purged records return from very small pieces of a retry, on 040acfe7 too. A damaged file of another service may block a follower. The replacement of a slow registrar has had no independent test.
 - After an interrupted restore, `verify` says "no catalog" until a node has started.

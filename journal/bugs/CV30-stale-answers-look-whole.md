@@ -1,7 +1,7 @@
 # CV30: Stale answers of Jaeger's API look whole
 
 - **State:** partly fixed
-- **Test:** `cli::answers::every_command_and_route_says_that_it_is_stale`
+- **Test:** `cli::answers::every_command_and_route_says_that_it_is_stale`, `cli::answers::known_issue_a_stale_list_of_version_3_looks_whole`
 
 An independent reading of the journal and the manual listed it. A node that was cut off said "trace not found" of an acknowledged trace. Version 3 and the lists were marked only in a header, which no UI shows.
 

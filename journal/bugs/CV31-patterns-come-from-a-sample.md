@@ -1,10 +1,14 @@
 # CV31: Beyond a million logs, a rare pattern is not listed
 
-- **State:** open
-- **Test:** none
+- **State:** partly fixed
+- **Test:** `causes::a_rare_pattern_is_listed_among_a_million_rows`
 
-An independent reading of the journal and the manual listed it. `/patterns` then lists only the patterns of a sample, and `/difference` and "Find the cause" are estimates.
+An independent reading of the journal and the manual listed it. `/patterns` listed only the patterns of a sample, and `/difference` and "Find the cause" are estimates.
 
-Each is marked where it is read. By the code, the web UI, the command line and the tools for assistants all show `only_commonest` and `sampled`. Nothing was changed.
+**Fix.** If the count of all rows leaves some in no pattern, one more scan counts just those by their texts, and their patterns are listed too. `only_commonest` is then false.
 
-Listing every pattern needs them to be taken from the summaries' templates, with a bound on their number. That was not tried. A test needs over a million logs, and there is none.
+**Left.** It stays true if those are over 2,000 patterns, or do not come in half of the time that is left. `/difference` and "Find the cause" still sample, and say so. No test shows that they miss a burst: which rows they draw is not specified, so it would assert an accident.
+
+**Cost.** One more scan for most such requests. It was not timed.
+
+The test fails on e4404e80 and passes now.

@@ -1,7 +1,7 @@
 # KN40: Some short pasted lines do not find themselves
 
 - **State:** partly fixed
-- **Test:** `search_corners::a_pasted_line_finds_itself`
+- **Test:** `search_corners::a_pasted_line_finds_itself`, `search_corners::known_issue_a_short_pasted_line_is_read_as_a_search`
 
 An independent reading of the journal and the manual listed it. `INFO {host:a, service:b}` found nothing, since `service:b}` at its end was taken for a filter.
 

@@ -90,7 +90,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV28](CV28-lokis-400-after-a-commit.md) | One expired line makes `winston-loki` store its batch again and again | fixed |
 | [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | open |
 | [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed |
-| [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | open |
+| [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | partly fixed |
 | [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | open |
 | CV33 | Another engine that reads all of `data/` counts merged files twice | open |
 | [FW1](FW1-a-failed-write-stores-a-file-again.md) | A full disk makes the follower store a file again and again | fixed |
@@ -190,9 +190,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN47](KN47-timeouts-lose-a-firing.md) | Five minutes of timeouts lose a rule's firing | fixed |
 | [KN48](../testing-promises.md) | One run of the checker missed 17 alerts, for a cause that was not confirmed | open |
 | [KN49](N-a-frozen-leader-confirms-an-old-snapshot.md) | A node that is frozen with all its clocks can give a stale answer that is older than the limit | proved impossible |
-| [KN50](../testing-web.md) | "Find the cause" can blame an hourly job's usual errors in a young store | open |
 | [KN51](KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | open |
 | [KN52](KN52-a-killed-node-hides-a-change.md) | A killed node may have made a change unrecorded | partly fixed |
+| [KN50](KN50-a-rare-job-is-blamed.md) | "Find the cause" can blame an hourly job's usual errors in a young store | open |
 | [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
 | [KN54](KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
 | [KN55](../safe-defaults.md) | A folder that release 0.1 made stays open to every local user | open |
@@ -367,7 +367,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
-| [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | open |
+| [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | fixed |
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | open; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | open; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
@@ -487,6 +487,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-the-limits-of-rules-were-narrowed.md) | Rules that worked in 0.2 fail for their groups or their `services` | fixed; caused by a fix |
 | [N](N-a-shared-search-runs-on-each-node.md) | Rules that share a search run it once on each query node | open; caused by a fix |
 | [N](N-a-migration-deletes-a-newer-state.md) | The move to level 2 deletes a state that its last owner has just written | fixed; caused by a fix |
+| [N](N-three-small-faults-of-searches.md) | `search -n` with `stats`, `fields attributes`, and an empty key in `/difference` | fixed |
 | [N](N-unchanged-saves-erase-the-history.md) | Ten unchanged saves push out a document's earlier versions | fixed; caused by a fix |
 | [N](N-utf-16-without-a-mark-is-stored-garbled.md) | Lines in UTF-16 without a byte order mark are stored garbled | fixed |
 

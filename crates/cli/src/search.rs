@@ -28,7 +28,7 @@ const TABLE_ROWS: usize = 1000;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Prints only the newest so many; 0 for all [default: 100 on a terminal, or with --follow and
+    /// Prints only the newest so many, or the first groups; 0 for all [default: 100 on a terminal, or with --follow and
     /// no --since; else all]
     #[arg(short = 'n', long)]
     limit: Option<usize>,
@@ -195,7 +195,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Prints all groups, or at most `limit` rows. With 0 it prints all of those too.
+/// Prints at most `limit` rows, and all groups unless `--limit` is given. With 0 it prints all.
 async fn table(client: &Client, args: &Args, mut request: Value, limit: usize) -> Result<()> {
     let limit = if limit == 0 { usize::MAX } else { limit };
     request["limit"] = limit.min(TABLE_ROWS).into();
@@ -212,6 +212,10 @@ async fn table(client: &Client, args: &Args, mut request: Value, limit: usize) -
     }
     if answer.rows.is_empty() {
         return Err(Failure::NothingFound("nothing matches".into()));
+    }
+    if args.limit.is_some() && answer.rows.len() > limit {
+        answer.rows.truncate(limit);
+        answer.more = true;
     }
     // A table has no cursor, so a longer one is read again in pages.
     let mut count = answer.rows.len();

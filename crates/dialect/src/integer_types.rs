@@ -168,11 +168,14 @@ impl Search<'_> {
                         | "abs"
                         | "array_append"
                         | "array_concat"
+                        | "array_except"
+                        | "array_intersect"
                         | "array_prepend"
                         | "array_remove"
                         | "array_remove_all"
                         | "array_replace"
                         | "array_replace_all"
+                        | "array_union"
                         | "coalesce"
                         | "gcd"
                         | "greatest"
@@ -185,7 +188,22 @@ impl Search<'_> {
                 it.args.iter().collect()
             }
             Expr::ScalarFunction(it)
-                if matches!(it.name(), "array_element" | "array_slice" | "nullif") =>
+                if matches!(
+                    it.name(),
+                    "array_distinct"
+                        | "array_element"
+                        | "array_max"
+                        | "array_min"
+                        | "array_pop_back"
+                        | "array_pop_front"
+                        | "array_remove_n"
+                        | "array_repeat"
+                        | "array_reverse"
+                        | "array_slice"
+                        | "array_sort"
+                        | "flatten"
+                        | "nullif"
+                ) =>
             {
                 vec![it.args.first()?]
             }

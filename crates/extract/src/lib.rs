@@ -18,7 +18,7 @@ mod quoted;
 mod regexes;
 mod subnet;
 
-use std::{borrow::Cow, convert::Infallible, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, MapArray, StringViewArray, StringViewBuilder},
@@ -45,7 +45,7 @@ pub const LOTS: usize = 1 << 16;
 /// A regular expression that could take too long over so much text is refused before any is read.
 const REGEX_TEXT_BYTES_MIN: usize = 64 << 10;
 
-/// What to take out of a value, which is a text for all but [`Self::Values`].
+/// What to take out of a value, which is a text for all but [`Self::Values`] and [`Self::AsJson`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Extraction {
     /// The text with its values masked, as `stratum_patterns` does it.
@@ -64,6 +64,8 @@ pub enum Extraction {
     /// Of an attribute map: its values, on lines of their own. Among others a value is not read as
     /// JSON, so one that is comes again with its escapes decoded.
     Values,
+    /// An attribute map as a JSON object.
+    AsJson,
     /// The digits of the nanoseconds in a text such as `1.5s`.
     Nanoseconds,
     /// Such a text as a number of this unit: `1500` for `ms`.
@@ -88,17 +90,19 @@ stratum_wire::oneof!(Extraction {
     9 Lot,
     10 Duration(unit),
     11 Level,
+    12 AsJson,
 });
 
 impl Extraction {
     /// The functions that SQL lacks otherwise, and how many constant texts follow the value.
-    pub const FUNCTIONS: [(&str, usize); 9] = [
+    pub const FUNCTIONS: [(&str, usize); 10] = [
         ("log_pattern", 0),
         ("first_pattern", 1),
         ("json_field", 1),
         ("logfmt_field", 1),
         ("exceptions", 0),
         ("values_text", 0),
+        ("json_text", 0),
         ("nanoseconds_text", 0),
         ("duration_text", 1),
         ("level_name", 0),
@@ -114,6 +118,7 @@ impl Extraction {
             ("regexp_match", &[regex]) => Self::Regex(regex.into()),
             ("exceptions", []) => Self::Exceptions,
             ("values_text", []) => Self::Values,
+            ("json_text", []) => Self::AsJson,
             ("nanoseconds_text", []) => Self::Nanoseconds,
             ("duration_text", &[unit]) => Self::Duration(unit.into()),
             ("level_name", []) => Self::Level,
@@ -131,11 +136,17 @@ impl Extraction {
             Self::Regex(_) => "regexp_match",
             Self::Exceptions => "exceptions",
             Self::Values => "values_text",
+            Self::AsJson => "json_text",
             Self::Nanoseconds => "nanoseconds_text",
             Self::Duration(_) => "duration_text",
             Self::Level => "level_name",
             Self::Lot => "md5",
         }
+    }
+
+    /// Whether its value is an attribute map, and no text.
+    pub fn takes_a_map(&self) -> bool {
+        matches!(self, Self::Values | Self::AsJson)
     }
 
     /// Those of its function, after the value.
@@ -144,6 +155,7 @@ impl Extraction {
             Self::Pattern
             | Self::Exceptions
             | Self::Values
+            | Self::AsJson
             | Self::Nanoseconds
             | Self::Level
             | Self::Lot => Vec::new(),
@@ -186,7 +198,7 @@ impl Extractor {
         })
     }
 
-    /// Takes string views, or for [`Extraction::Values`] maps of texts, and gives string views.
+    /// Takes string views, or maps of texts if it [`Extraction::takes_a_map`], and gives string views.
     pub fn apply(&self, values: &ArrayRef) -> ArrayRef {
         let Ok(found) = self.apply_while(values, || Ok::<_, Infallible>(()));
         found
@@ -200,7 +212,10 @@ impl Extractor {
         mut check: impl FnMut() -> Result<(), E>,
     ) -> Result<ArrayRef, E> {
         if let Some(maps) = values.as_map_opt() {
-            return Ok(Arc::new(values_of(maps)));
+            return Ok(Arc::new(match self.extraction {
+                Extraction::AsJson => json_of(maps),
+                _ => values_of(maps),
+            }));
         }
         let (mut found, mut scratch) = (
             StringViewBuilder::with_capacity(values.len()),
@@ -224,7 +239,7 @@ impl Extractor {
                 Extraction::Json(path) => json::field(text, path).map(Cow::Owned),
                 Extraction::Logfmt(key) => logfmt::field(text, key),
                 Extraction::Exceptions => json::exceptions(text).map(Cow::Owned),
-                Extraction::Regex(_) | Extraction::Values => None,
+                Extraction::Regex(_) | Extraction::Values | Extraction::AsJson => None,
                 Extraction::Nanoseconds => as_duration(text).map(|it| it.to_string().into()),
                 Extraction::Duration(unit) => duration::in_unit(text, unit).map(Cow::Owned),
                 Extraction::Level => Level::from_text(text).map(|it| it.name().into()),
@@ -239,6 +254,27 @@ impl Extractor {
 pub fn lot_of(text: &str) -> String {
     let digest = Md5::digest(text);
     format!("{:02x}{:02x}", digest[0], digest[1])
+}
+
+fn json_of(maps: &MapArray) -> StringViewArray {
+    let [keys, values] = [maps.keys(), maps.values()]
+        .map(|it| cast(it, &DataType::Utf8View).expect("an attribute is text"));
+    let (keys, values) = (keys.as_string_view(), values.as_string_view());
+    let entry = |at: usize| {
+        (
+            keys.value(at),
+            values.is_valid(at).then(|| values.value(at)),
+        )
+    };
+    let object = |(row, bounds): (usize, &[i32])| {
+        let entries = BTreeMap::from_iter((bounds[0] as usize..bounds[1] as usize).map(entry));
+        (maps.is_valid(row)).then(|| serde_json::to_string(&entries).expect("its keys are texts"))
+    };
+    maps.value_offsets()
+        .windows(2)
+        .enumerate()
+        .map(object)
+        .collect()
 }
 
 fn values_of(maps: &MapArray) -> StringViewArray {

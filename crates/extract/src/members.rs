@@ -148,15 +148,17 @@ pub fn members_of_line<'a>(line: &'a str, path: &str) -> Vec<Member<'a>> {
     found
 }
 
-/// Shows `visit` every value in a list or a map that is neither, with its path after `name`.
+/// Shows `visit` every value in a list or a map that is neither, with its path after `name`. No path ends in
+/// an empty key, so a map stands for its value under that.
 pub fn for_each_leaf(name: &str, value: &str, visit: &mut impl FnMut(&str, Member)) {
     fn descend(path: &str, json: &str, depth: usize, visit: &mut impl FnMut(&str, Member)) {
         match json.as_bytes()[0] {
             _ if depth > DEPTH_MAX => {}
             b'n' => {}
             b'[' => children(json).for_each(|item| descend(path, item, depth + 1, visit)),
-            b'{' => entries(json).for_each(|(key, value)| {
-                descend(&format!("{path}.{key}"), value, depth + 1, visit)
+            b'{' => entries(json).for_each(|(key, value)| match key.is_empty() {
+                true => visit(path, Member::new(json, None)),
+                false => descend(&format!("{path}.{key}"), value, depth + 1, visit),
             }),
             _ => visit(path, Member::new(json, None)),
         }

@@ -195,7 +195,7 @@ impl Scalar {
             Self::Member(members) if members.map().is_some() => !members.are_all_values(),
             Self::Member(members) => takes(members.within(), &[Utf8View])?,
             Self::Text(of) | Self::RoundedDown(of) => takes(of, &[Int64])?,
-            Self::Extract(of, Extraction::Values) => {
+            Self::Extract(of, extraction) if extraction.takes_a_map() => {
                 matches!(of.as_column(), Some(Column::Whole(_)))
             }
             Self::Lower(of) | Self::Extract(of, _) => takes(of, &[Utf8View])?,

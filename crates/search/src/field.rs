@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::{Nanos, Signal};
 use stratum_plan::{
-    AttributeMap, EVERY_KEY, Extraction, Fixed, MemberTest, Members, Predicate, Scalar,
+    AttributeMap, Column, EVERY_KEY, Extraction, Fixed, MemberTest, Members, Predicate, Scalar,
     table::SCOPE_ATTRIBUTES,
 };
 
@@ -185,6 +185,14 @@ impl Names {
             (None, column) => return column,
         };
         Field::Anywhere(prefix, key, formats)
+    }
+
+    /// What `fields` shows for it. There the name of a map also stands for all of that, in the last place.
+    pub fn shown_value(&self, name: &str) -> Scalar {
+        let maps = [AttributeMap::Attributes, AttributeMap::Resource].into_iter();
+        let whole = maps.filter(|it| it.name() == name && !self.is_parsed(name));
+        let whole = whole.map(|it| Scalar::Column(Column::Whole(it)).extract(Extraction::AsJson));
+        first_of([self.value(name)].into_iter().chain(whole).collect())
     }
 
     /// From the first place that has it. Here `time` is a name too.

@@ -89,7 +89,7 @@ impl Pipeline {
                     fields = Some(
                         shown
                             .iter()
-                            .map(|it| (it.text.clone(), names.value(&it.text)))
+                            .map(|it| (it.text.clone(), names.shown_value(&it.text)))
                             .collect(),
                     );
                 }

@@ -417,14 +417,25 @@ impl Search {
             keys.insert(
                 0,
                 match among {
-                    Some(all) => self
-                        .masked()
-                        .extract(Extraction::FirstPattern(all.join(LINE_BREAK))),
+                    Some(all) => self.first_pattern(all),
                     None => self.masked(),
                 },
             );
         }
         request
+    }
+
+    /// As [`Self::patterns`] without a list, for the rows that match none of the `listed`.
+    pub fn other_patterns(&self, times: TimeRange, steps: Steps, listed: &[String]) -> ScanRequest {
+        let mut request = self.patterns(times, steps, None);
+        let is_listed = Predicate::Exists(self.first_pattern(listed));
+        request.predicate =
+            Predicate::all([request.predicate, Predicate::NotTrue(is_listed.into())]);
+        request
+    }
+
+    fn first_pattern(&self, among: &[String]) -> Scalar {
+        (self.masked()).extract(Extraction::FirstPattern(among.join(LINE_BREAK)))
     }
 
     /// The time and the masked text of each row, or only of each error, newest first.

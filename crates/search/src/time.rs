@@ -38,9 +38,11 @@ pub fn format_time(time: Nanos) -> String {
 
 /// The range widened to whole periods, as coarse as its length allows. So it loses no row, and an
 /// end that was now lies a little ahead. Rounding it again changes nothing.
-pub fn round_outward(times: TimeRange) -> TimeRange {
+///
+/// Its length is counted only `until` that time.
+pub fn round_outward(times: TimeRange, until: Nanos) -> TimeRange {
     let widened = |parts: Nanos| {
-        let leeway = (times.max - times.min).saturating_add(1) / parts;
+        let leeway = (times.max.min(until) - times.min).saturating_add(1) / parts;
         let period = PERIODS
             .into_iter()
             .rfind(|&period| period <= leeway)
@@ -147,10 +149,13 @@ mod tests {
             (30 * DAY, HOUR, 6 * HOUR),
         ] {
             let min = 100 * DAY - 1;
-            let times = round_outward(TimeRange {
-                min,
-                max: min + length - 1,
-            });
+            let times = round_outward(
+                TimeRange {
+                    min,
+                    max: min + length - 1,
+                },
+                Nanos::MAX,
+            );
             assert_eq!(
                 (times.min, times.max + 1),
                 (100 * DAY - period, 100 * DAY + length)
@@ -169,9 +174,9 @@ mod tests {
             bars in 10..1000usize,
         ) {
             let asked = TimeRange { min, max: min + length - 1 };
-            let (times, leeway) = (round_outward(asked), (length / 60).max(10 * SECOND));
+            let (times, leeway) = (round_outward(asked, Nanos::MAX), (length / 60).max(10 * SECOND));
             prop_assert!(times.covers(asked) && asked.min - times.min <= leeway && times.max - asked.max <= leeway);
-            prop_assert_eq!(round_outward(times), times);
+            prop_assert_eq!(round_outward(times, Nanos::MAX), times);
             let steps = Steps::rounded(times, bars);
             let count = steps.starts().count();
             prop_assert!(count <= bars && (3 * count >= bars || steps.length == 10 * SECOND));

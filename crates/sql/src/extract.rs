@@ -38,7 +38,7 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     Extraction::FUNCTIONS
         .into_iter()
         .map(|(name, constants)| {
-            let types = match name == Extraction::Values.name() {
+            let types = match Extraction::named(name, &[]).is_some_and(|it| it.takes_a_map()) {
                 true => vec![whole_map().data_type()],
                 false => vec![DataType::Utf8View; 1 + constants],
             };

@@ -324,6 +324,16 @@ fn noise_is_no_suspect() {
 }
 
 #[test]
+#[should_panic(expected = "the job is blamed")]
+fn known_issue_a_job_that_ran_only_once_before_is_a_suspect() {
+    let order = |second, _| Order {
+        pay_fails: (100..160).contains(&(second % 600)),
+        ..Order::default()
+    };
+    assert_eq!(suspects(order), [""; 0], "the job is blamed");
+}
+
+#[test]
 fn each_incident_in_a_long_selection_is_found_with_its_times() {
     let order = |second, _| Order {
         pay_fails: (610..650).contains(&second),

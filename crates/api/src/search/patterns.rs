@@ -4,13 +4,19 @@
 //! merges the texts, and the counts of a pattern's texts are added up. So every count is exact.
 //!
 //! Millions of rows have too many different texts to hold, most of them rare. Then the patterns are
-//! found in a sample, and the scan counts every row by the first of those that it matches. The counts
-//! are still exact, but a pattern that the sample lacks is not listed.
+//! found in a sample, and the scan counts every row by the first of those that it matches. If some
+//! rows match none, one more scan counts those by their texts, unless they too are too many. All counts are still exact.
 
-use std::{cmp::Reverse, collections::HashMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use arrow::{
-    array::{AsArray, RecordBatch},
+    array::{AsArray, RecordBatch, StringViewArray},
+    compute::{concat_batches, filter_record_batch, is_not_null},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
 use http::StatusCode;
@@ -20,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use stratum_memory::checkpoint;
 use stratum_model::{Signal, TimeRange};
 use stratum_patterns::{Group, overlap};
+use stratum_plan::ScanRequest;
 use stratum_search::{Search, Steps, format_time, spell_pattern};
 
 use super::context::{Route, SearchContext, on_own_thread};
@@ -58,7 +65,7 @@ pub(super) struct PatternsReply {
     patterns: Vec<Pattern>,
     /// How many there are, listed or not.
     distinct: usize,
-    /// The patterns are those of a sample. Their counts are exact, but some rows are in none of them.
+    /// There are too many patterns to find all. The counts are exact, but some rows are in none of them.
     only_commonest: bool,
     /// Of the first step of `counts`.
     start: String,
@@ -116,8 +123,11 @@ impl Route for PatternsRequest {
             None => {
                 let listed = find_in_sample(&mut context).await?;
                 let patterns = Vec::from_iter(listed.iter().map(|it| it.pattern.clone()));
+                let others = context.search.other_patterns(times, steps, &patterns);
                 let request = move |it: &Search| it.patterns(times, steps, Some(&patterns));
-                (context.scan_matches(request).await?, Some(listed))
+                let table = context.scan_matches(request).await?;
+                let whole = with_others(&mut context, &table, others).await;
+                (whole.unwrap_or(table), Some(listed))
             }
         };
         let limit = self.limit.unwrap_or(100).min(PATTERNS_MAX);
@@ -126,6 +136,38 @@ impl Route for PatternsRequest {
         };
         context.respond_after(work).await
     }
+}
+
+/// The `counted` rows, but with the answer to `others` in place of those that match no listed pattern.
+async fn with_others(
+    context: &mut SearchContext,
+    counted: &RecordBatch,
+    others: ScanRequest,
+) -> Option<RecordBatch> {
+    if counted.column(0).null_count() == 0
+        || context.is_preview()
+        || context.search.unresolved().is_some()
+    {
+        return None;
+    }
+    context.is_preliminary = true;
+    let others = context
+        .try_scan(others.limited_to(GROUPS_MAX + 1), Duration::MAX)
+        .await;
+    context.is_preliminary = false;
+    let mut columns = others
+        .filter(|it| it.num_rows() <= GROUPS_MAX)?
+        .columns()
+        .to_vec();
+    // Now only a row without a body has no text, and that is not left out.
+    let texts = columns[0]
+        .as_string_view()
+        .iter()
+        .map(Option::unwrap_or_default);
+    columns[0] = Arc::new(StringViewArray::from_iter_values(texts));
+    let others = RecordBatch::try_new(counted.schema(), columns).ok()?;
+    let listed = filter_record_batch(counted, &is_not_null(counted.column(0)).ok()?).ok()?;
+    concat_batches(counted.schema_ref(), &[listed, others]).ok()
 }
 
 async fn has_many_rows(context: &mut SearchContext, steps: Steps) -> bool {
@@ -182,16 +224,33 @@ fn commonest(tables: &[RecordBatch]) -> Vec<Group> {
         .take(COUNTED_PATTERNS_MAX);
     let mut listed = Vec::<Group>::new();
     for (_, mut group) in groups.sorted_by_key(|it| it.0) {
-        checkpoint();
         // They may overlap in texts that the sample lacks.
-        let earlier = listed.iter().map(|it| &it.pattern);
-        group.exceptions = earlier
-            .filter(|it| overlap(it, &group.pattern))
-            .cloned()
-            .collect();
-        listed.extend(group.is_short_enough().then_some(group));
+        group.exceptions.clear();
+        listed.extend(after(group, &listed));
     }
     listed
+}
+
+/// The `group` without the rows that the `earlier` ones take, unless a search for that would be too long.
+fn after(mut group: Group, earlier: &[Group]) -> Option<Group> {
+    checkpoint();
+    let earlier = earlier.iter().map(|it| &it.pattern);
+    (group.exceptions).extend(earlier.filter(|it| overlap(it, &group.pattern)).cloned());
+    group.is_short_enough().then_some(group)
+}
+
+/// The patterns of those `texts` that are none of the `listed`.
+fn other_groups(texts: &[&str], listed: &[Group]) -> Vec<Group> {
+    let listed = HashSet::<_>::from_iter(listed.iter().map(|it| &*it.pattern));
+    let others = texts
+        .iter()
+        .copied()
+        .enumerate()
+        .filter(|it| !listed.contains(it.1));
+    let (places, others): (Vec<_>, Vec<_>) = others.unzip();
+    let mut groups = stratum_patterns::group(&others);
+    (groups.iter_mut().flat_map(|it| &mut it.members)).for_each(|it| *it = places[*it]);
+    groups
 }
 
 /// `table` is the answer to [`Search::patterns`], for the `listed` ones if it was given any.
@@ -231,7 +290,7 @@ fn reply(
         totals[step] += count;
     }
     let (texts, cells): (Vec<_>, Vec<_>) = texts.into_iter().unzip();
-    let only_commonest = listed.is_some();
+    let mut only_commonest = listed.is_some() && table.column(0).null_count() > 0;
     let groups = match listed {
         None => stratum_patterns::group(&texts),
         Some(listed) => {
@@ -242,7 +301,29 @@ fn reply(
                     ..group
                 })
             };
-            listed.into_iter().filter_map(counted).collect()
+            let mut others = match only_commonest {
+                true => Vec::new(),
+                false => other_groups(&texts, &listed),
+            };
+            only_commonest |= others.len() > COUNTED_PATTERNS_MAX;
+            // Errors are rare, and matter most.
+            others.sort_by_cached_key(|group| {
+                let cells = group.members.iter().flat_map(|&it| &cells[it]);
+                let rows: u64 = cells.clone().map(|it| it.1).sum();
+                (
+                    Reverse((cells.clone().any(|it| it.2), rows)),
+                    group.pattern.clone(),
+                )
+            });
+            others.truncate(COUNTED_PATTERNS_MAX);
+            let others = Vec::from_iter(others.into_iter().map(|it| after(it, &listed)));
+            only_commonest |= others.iter().any(Option::is_none);
+            listed
+                .into_iter()
+                .map(counted)
+                .chain(others)
+                .flatten()
+                .collect()
         }
     };
     let distinct = groups.len();

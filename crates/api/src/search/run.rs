@@ -10,7 +10,7 @@
 use schemars::JsonSchema;
 use serde::Deserialize;
 use stratum_catalog::Catalog;
-use stratum_model::{HOUR, Signal, SnapshotNumber, Tenant, TimeRange};
+use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_query::{Engine, QueryError, Watch};
 use stratum_search::{
     Mistake, Search, WholeLine, ending_early, is_round, parse_time, round_outward,
@@ -225,7 +225,13 @@ impl<T: Route> Request<T> {
             end.unwrap_or(now.time) == now.end && self.snapshot.is_none() && !search.names_an_id();
         let cheap = engine.cheap_end(tenant, search.signal(), now.time);
         let cheap = self.watch.as_ref().map_or(cheap, |watch| watch.end(cheap));
-        let times = round_outward(ending_now_unless_told(asked, now));
+        // While clocks disagree, `now-30s` may end days ahead. That earns its start no more leeway.
+        let until = if now.end > now.time {
+            now.time
+        } else {
+            Nanos::MAX
+        };
+        let times = round_outward(ending_now_unless_told(asked, now), until);
         cheap
             .filter(|_| may_end_early)
             .map_or(times, |it| ending_early(times, it))

@@ -366,6 +366,41 @@ async fn the_patterns_of_a_million_rows_are_found_in_a_sample_and_counted_in_all
 }
 
 #[tokio::test]
+async fn a_rare_pattern_is_listed_among_a_million_rows() {
+    let (bed, time) = (Bed::single().await, now() - 1200 * SECOND);
+    for first in (0..1_100_000).step_by(100_000) {
+        let logs = (first..first + 100_000).map(|number| {
+            let body = match number {
+                100_000 => "the key was rotated",
+                130_000 => "shutting down",
+                160_000 => "",
+                _ => "it took 5 ms",
+            };
+            log(time + number * MS, body)
+        });
+        bed.store(&logs_of("web", logs)).await;
+    }
+    let request = json!({ "from": rfc3339(time), "timeout_ms": 300_000 });
+    let answer = ask(&bed, "/patterns", request).await;
+    let found = answer["patterns"].as_array().unwrap().iter();
+    assert_eq!(
+        json!([
+            answer["only_commonest"],
+            Vec::from_iter(found.map(|it| [&it["pattern"], &it["count"]]))
+        ]),
+        json!([
+            false,
+            [
+                ["it took <*> ms", 1_099_997],
+                ["", 1],
+                ["shutting down", 1],
+                ["the key was rotated", 1]
+            ]
+        ])
+    );
+}
+
+#[tokio::test]
 async fn rows_are_found_by_the_structure_of_their_traces() {
     let (bed, time) = (Bed::single().await, now() - 60 * SECOND);
     // Each trace is `order` above `pay` above `db`, with `mail` beside `pay`. They share span ids.

@@ -609,3 +609,59 @@ async fn every_route_answers_after_a_step_that_may_parse_a_service() {
         }
     }
 }
+
+#[tokio::test]
+async fn fields_shows_a_whole_map_unless_a_field_has_its_name() {
+    let bed = bed_with(&[("a", "user", "bob"), ("b", "resource", "pods")]).await;
+    let expected = json!([
+        [r#"{"resource":"pods"}"#, "pods"],
+        [r#"{"user":"bob"}"#, r#"{"service.name":"app"}"#]
+    ]);
+    for steps in ["", "| sort -body", "| sort attributes.resource"] {
+        let query = format!("{steps} | fields attributes, resource");
+        assert_eq!(table(&bed, "logs", &query).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn each_difference_finds_its_rows_though_a_key_is_empty() {
+    let (bed, time) = (Bed::single().await, now());
+    let odd = [
+        ("", "w"),
+        ("a", r#"{"": "x"}"#),
+        ("b", r#"{"": {"": ["y"]}}"#),
+        ("c", r#"[{"": {"d": "z"}}]"#),
+    ];
+    let usual = (0..100).map(|it| line(time - 7 * MINUTE + it, "info", "paid", &[]));
+    let unusual = (0..100).map(|it| line(time - MINUTE + it, "info", "paid", &odd));
+    bed.store(&logs_of("app", usual.chain(unusual))).await;
+    let answer = ask(&bed, "/difference", json!({ "from": "now-5m" })).await;
+    let differences = answer["differences"].as_array().unwrap();
+    assert_eq!(differences.len(), odd.len(), "{answer}");
+    for it in differences {
+        let rows = ask(&bed, "/histogram", json!({ "filters": [it["term"]] })).await;
+        assert_eq!(rows["total"], 100, "{it}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "ls -la")]
+async fn known_issue_a_short_pasted_line_is_read_as_a_search() {
+    check_bodies(
+        &bed_with(&[("ls -la", "", "")]).await,
+        "ls -la",
+        &["ls -la"],
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the fraction is dropped")]
+async fn known_issue_a_sum_of_a_maps_bigints_divides_as_an_integer() {
+    let sql = "SELECT sum(n) / 2 = 1.5 FROM (SELECT (map('a', 3::bigint))['a'] AS n) AS t";
+    assert_eq!(
+        Bed::single().await.rows(sql).await,
+        json!([[true]]),
+        "the fraction is dropped"
+    );
+}

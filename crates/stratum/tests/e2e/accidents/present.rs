@@ -201,3 +201,22 @@ async fn an_answer_is_stale_if_a_rule_hides_its_records_by_only_one_of_two_clock
     assert_eq!(json!(answer.rows), json!([[0]]));
     assert!(!is_stale(&bed, "SELECT count(*) FROM spans").await);
 }
+
+#[tokio::test]
+async fn a_clock_that_is_far_ahead_does_not_coarsen_a_rounded_start() {
+    let mut bed = Bed::start([node_with_grace("all", "5m")]).await;
+    // Whatever the time, a start that is rounded to the hour takes in one of these for one of the ranges.
+    let earlier = (0..720).map(|it| log(now() - it * 10 * SECOND, "earlier"));
+    bed.store(&logs_of("app", earlier)).await;
+    stop(&mut bed).await;
+    bed.bucket.shift_clock(20 * 86_400).await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    until_logged(&bed, "the bucket's clock disagrees").await;
+    bed.store(&logs_of("app", [log(0, "unstamped")])).await;
+    for minutes in [1, 5] {
+        let request = json!({ "from": format!("now-{minutes}m"), "round": true });
+        let bodies = cells(&ask(&bed, "", request).await, "/body");
+        assert_eq!(bodies[0], "unstamped");
+        assert!(bodies.len() <= 6 * minutes + 3, "{} rows", bodies.len());
+    }
+}

@@ -325,3 +325,41 @@ async fn a_waterfall_has_the_stored_statuses_and_parents_and_says_what_it_lacks(
     );
     assert!(drawn.err.contains("the parent of 1 span is not stored"));
 }
+
+#[tokio::test]
+async fn a_limit_holds_for_groups_too() {
+    let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
+    let shell = Shell { bed, folder };
+    shell
+        .store_bodies(["a", "a", "a", "b", "b", "c"].map(String::from))
+        .await;
+    for (limit, expected, is_cut) in [
+        ("2", "a\t3\nb\t2\n", true),
+        ("3", "b\t2\nc\t1\n", false),
+        ("0", "b\t2\nc\t1\n", false),
+    ] {
+        let outcome = shell
+            .run(&["search", "-n", limit, "| stats count() by body"])
+            .await;
+        assert!(outcome.out.ends_with(expected), "{outcome:?}");
+        assert_eq!(outcome.err.contains("more rows match"), is_cut);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "only a header says so")]
+async fn known_issue_a_stale_list_of_version_3_looks_whole() {
+    let nodes = [node("query"), node("catalog,ingest")].map(|it| it.flag("stale-limit", "10m"));
+    let mut bed = Bed::start(nodes).await;
+    bed.store(&spans_of("web", [span(1, 1, "call", now())]))
+        .await;
+    assert_eq!(bed.count("spans").await, 1);
+    bed.cluster.nodes[1].kill();
+    let ask = async || bed.client(0).get("/api/v3/services").send().await.unwrap();
+    let reply = eventually("it is cut off", ask, |it| {
+        it.headers().contains_key("stratum-stale")
+    })
+    .await;
+    let body = reply.text().await.unwrap();
+    assert!(body.contains("could not confirm"), "only a header says so");
+}
