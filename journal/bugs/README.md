@@ -347,11 +347,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [TC4](TC4-a-bad-sector-in-one-rule-silences-all.md) | A bad sector in one rule silences every alert | same as AL6 |
 | [TC5](TC5-a-typo-in-the-keys-gives-a-new-key-a-401.md) | A mistake elsewhere in the file of keys gives a new key a 401 | fixed |
 | [TC6](TC6-a-flipped-bit-in-the-catalogs-manifest.md) | One flipped bit in the catalog's manifest doubles retries | open |
-| [TC7](TC7-a-disk-outage-doubles-retries.md) | An outage of the disk counts as lost ids | open |
+| [TC7](TC7-a-disk-outage-doubles-retries.md) | An outage of the disk counts as lost ids | fixed |
 | [TC8](TC8-backups-keep-a-repaired-rules-old-text.md) | Backups keep the old text of a rule that was removed and saved again | fixed |
 | [TD1](TD1-the-upgrade-drops-a-rule-for-the-trail.md) | The upgrade drops an operator's own rule for the audit trail | fixed; caused by a fix |
 | [TD2](TD2-the-upgrade-expires-records.md) | The upgrade alone expires records that the stored rules kept | fixed; caused by a fix |
-| [TD3](TD3-a-backup-no-longer-mends-the-manifests-copy.md) | A backup no longer mends a damaged copy of the manifest | open; caused by a fix |
+| [TD3](TD3-a-backup-no-longer-mends-the-manifests-copy.md) | A backup no longer mends a damaged copy of the manifest | fixed; caused by a fix |
 | [TE1](TE1-a-failing-userinfo-locks-everyone-out.md) | Nobody can sign in if the provider's userinfo fails | fixed; caused by a fix |
 | [TE2](TE2-the-trail-does-not-read-a-batch.md) | The trail does not read an MCP batch | fixed; caused by a fix |
 | [TE3](TE3-a-shorter-period-pages-for-the-past.md) | Shortening a rule's `every` pages for the past | fixed; caused by a fix |
@@ -369,9 +369,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | fixed |
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | open; caused by a fix |
-| [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | open; caused by a fix |
+| [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
-| [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | open; caused by a fix |
+| [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | fixed; caused by a fix |
 | [TK3](TK3-a-link-names-no-tenant.md) | A link names no tenant, and shows another's rows | fixed |
 | [TK4](TK4-an-open-page-lacks-a-new-rule.md) | The Alerts page, left open, never shows a rule that was saved since | fixed |
 | [TK5](TK5-late-rows-are-missing-from-a-live-csv.md) | In Live, listed rows are missing from the CSV and the link | fixed |

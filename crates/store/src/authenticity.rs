@@ -35,8 +35,9 @@ use object_store::{
 use parking_lot::Mutex;
 
 use crate::{
-    error::{is_unanswered, without_echo},
+    error::without_echo,
     etag_spelling::EtagSpelling,
+    meaning::is_unanswered,
     providers::{Client, Provider},
 };
 
@@ -217,18 +218,6 @@ fn outage(path: &Path, doubt: &str) -> Error {
     }
 }
 
-/// The client fails a reply that ignores its range or has no length, as a page may, before its form can
-/// be judged. Such an error has no status, and says nothing of the object.
-fn unless_refused_by_client(path: &Path, error: Error) -> Error {
-    let has_status = error.to_string().contains("status code: ");
-    match error {
-        Error::Generic { .. } if !has_status && !is_unanswered(&error) => {
-            outage(path, &without_echo(&error.to_string()))
-        }
-        error => error,
-    }
-}
-
 #[async_trait]
 impl ObjectStore for Authentic {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
@@ -249,8 +238,7 @@ impl ObjectStore for Authentic {
                 }
             }
             reply => reply,
-        };
-        let reply = reply.map_err(|error| unless_refused_by_client(path, error))?;
+        }?;
         let statement = Statement {
             content_type: (reply.attributes.get(&Attribute::ContentType)).map(AsRef::as_ref),
             tag: reply.meta.e_tag.as_deref(),

@@ -63,38 +63,6 @@ impl From<object_store::Error> for StoreError {
     }
 }
 
-/// The codes by which a store speaks of one object. Any other is about the caller or
-/// the service: throttling, an expired token, a wrong clock.
-const CODES_OF_AN_OBJECT: [&str; 10] = [
-    "NoSuchKey",
-    "BlobNotFound",
-    "BlobAlreadyExists",
-    "InvalidRange",
-    "InvalidObjectState",
-    "BlobArchived",
-    "AccessDenied",
-    "InternalError",
-    // Ceph's for an I/O error.
-    "UnknownError",
-    "XMinioObjectTampered",
-];
-
-/// Whether `error` is an outage, and so says nothing of any object. It is, unless the bucket's own reply is
-/// known to mean that the object is absent or cannot be read. A failure of its key service is not.
-pub fn is_unanswered(error: &object_store::Error) -> bool {
-    let cause = error.to_string();
-    if let Some((_, reply)) = cause.split_once("status code: ") {
-        let is_outage = ["408", "429", "502", "503", "504"]
-            .iter()
-            .any(|it| reply.starts_with(it));
-        let has_code = |code| reply.contains(&format!("<Code>{code}<"));
-        return is_outage || reply.contains("kms:") || !CODES_OF_AN_OBJECT.iter().any(has_code);
-    }
-    let error: &(dyn std::error::Error + 'static) = error;
-    std::iter::successors(Some(error), |it| it.source())
-        .any(|it| it.is::<object_store::client::HttpError>())
-}
-
 pub(crate) fn says_no_bucket(reply: &str) -> bool {
     reply.contains("<Code>NoSuchBucket<") || reply.contains("<Code>ContainerNotFound<")
 }

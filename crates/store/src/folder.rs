@@ -33,11 +33,13 @@ use object_store::{
     Result, UploadPart, local::LocalFileSystem, path::Path,
 };
 use parking_lot::Mutex;
-use stratum_model::{Kind, ObjectName};
+use stratum_model::Kind;
 
 use crate::{
-    folder_disk, folder_hang, folder_links, folder_listing::FolderListing, folder_sectors,
-    folder_write,
+    folder_disk, folder_hang, folder_links,
+    folder_listing::FolderListing,
+    folder_sectors, folder_write,
+    layout::{Holds, StoreFolder},
 };
 
 /// Any one of them may be lost, or be set aside by a recovery.
@@ -398,8 +400,7 @@ impl ObjectStore for Folder {
         if found.is_err() {
             self.root.confirm().await?;
         }
-        // The objects that the catalog lists are retried first (`Bucket::read_around_bad_sectors`).
-        if is_head || ObjectName::parse(path.as_ref()).is_some() {
+        if is_head || is_waited_for(path) {
             return found;
         }
         read_control_object(found?).await
@@ -437,6 +438,12 @@ impl ObjectStore for Folder {
     }
 }
 
+/// Whether its readers try again for a while, since an error may pass. Zeros would end that wait.
+fn is_waited_for(path: &Path) -> bool {
+    let holds = StoreFolder::of_path(path.as_ref()).map(StoreFolder::holds);
+    matches!(holds, Some(Holds::Records | Holds::Derived | Holds::Ids))
+}
+
 /// A bad sector reads as zeros, so that it counts as damage and not as an outage.
 async fn read_control_object(found: GetResult) -> Result<GetResult> {
     let GetResultPayload::File(file, path) = found.payload else {
@@ -445,9 +452,9 @@ async fn read_control_object(found: GetResult) -> Result<GetResult> {
     let range = found.range.clone();
     let read = tokio::task::spawn_blocking(move || {
         let bytes = folder_sectors::read_open(&file, &path, range);
-        bytes.map_err(|error| Error::Generic {
+        bytes.map_err(|source| Error::Generic {
             store: "folder",
-            source: format!("cannot read {}: {error}", path.display()).into(),
+            source: Unread { path, source }.into(),
         })
     });
     let bytes = stream::iter([Ok(read.await??.into())]);
@@ -455,6 +462,13 @@ async fn read_control_object(found: GetResult) -> Result<GetResult> {
         payload: GetResultPayload::Stream(bytes.boxed()),
         ..found
     })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read {path}: {source}")]
+struct Unread {
+    path: PathBuf,
+    source: io::Error,
 }
 
 impl fmt::Display for Folder {

@@ -4,18 +4,24 @@
 //! delete the original's files. Hence a store leaves its path in each directory that it links to, and
 //! refuses one that is another store's. A store may have been renamed since, so it leaves its inode too.
 //! A directory that is mounted counts as a link.
+//!
+//! A full copy of such a directory is nobody's, though it has a copy of that mark. So a second file says
+//! which file the mark is.
 
 use std::{
     ffi::OsStr,
     fs, io,
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
-use crate::{folder_disk::lies_elsewhere, layout::StoreFolder};
+use crate::{folder_disk::lies_elsewhere, folder_write, layout::StoreFolder};
 
 /// Holds the store's inode, a space, and its path.
 const OWNER: &str = ".stratum-owner";
+/// Holds the [`identity`] of that file. Release 0.2 wrote none.
+const ORIGINAL: &str = ".stratum-original";
 
 /// Fails if a link in `root` leads to a directory of another store.
 pub(crate) fn check(root: &Path) -> io::Result<()> {
@@ -34,6 +40,9 @@ pub(crate) fn claim(root: &Path) -> io::Result<()> {
             // It may be somebody else's link, to where nothing can be written.
             fs::write(link.join(OWNER), mark).ok();
         }
+        if let Some(identity) = identity(&link).filter(|it| original(&link).as_ref() != Some(it)) {
+            folder_write::write(&link.join(ORIGINAL), &identity.into(), true).ok();
+        }
     }
     Ok(())
 }
@@ -46,7 +55,28 @@ fn links(root: &Path) -> Vec<PathBuf> {
         .collect()
 }
 
+/// The mark's inode and, since two new disks number theirs alike, its time of birth. No copy keeps either.
+fn identity(link: &Path) -> Option<String> {
+    let mark = fs::metadata(link.join(OWNER)).ok()?;
+    let born = mark
+        .created()
+        .unwrap_or(UNIX_EPOCH)
+        .duration_since(UNIX_EPOCH);
+    Some(format!(
+        "{} {}",
+        mark.ino(),
+        born.unwrap_or_default().as_nanos()
+    ))
+}
+
+fn original(link: &Path) -> Option<String> {
+    fs::read_to_string(link.join(ORIGINAL)).ok()
+}
+
 fn owner(link: &Path) -> Option<(u64, PathBuf)> {
+    if original(link).is_some_and(|it| Some(it) != identity(link)) {
+        return None;
+    }
     let mark = fs::read(link.join(OWNER)).ok()?;
     let (inode, path) = mark.split_at(mark.iter().position(|it| *it == b' ')?);
     let inode = str::from_utf8(inode).ok()?.parse().ok()?;
@@ -125,5 +155,36 @@ mod tests {
         assert!(refusal.contains(OWNER), "{refusal}");
         fs::remove_file(path("disk/data").join(OWNER)).unwrap();
         open("copy").unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_copy_with_a_disk_of_its_own_is_not_refused_and_then_guards_that() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name: &str| dir.path().join(name);
+        let open = |name| Store::open(path(name).to_str().unwrap());
+        let copy = |from, to| {
+            let mut command = std::process::Command::new("cp");
+            assert!(
+                command
+                    .arg("-a")
+                    .args([from, to].map(path))
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        };
+        for name in ["old/disk", "old/store/catalog"] {
+            fs::create_dir_all(path(name)).unwrap();
+        }
+        symlink("../disk", path("old/store/data")).unwrap();
+        let old = open("old/store").unwrap().raw();
+        old.put(&"data/00/x".into(), "".into()).await.unwrap();
+        copy("old", "new");
+        let new = open("new/store").unwrap().raw();
+        new.put(&"data/00/y".into(), "".into()).await.unwrap();
+
+        copy("new/store", "new/twin");
+        fs::rename(path("new/store"), path("new/moved")).unwrap();
+        open("new/twin").unwrap_err();
     }
 }

@@ -1,17 +1,27 @@
 //! Tells a file's bad sectors from an outage of its disk. Both give `EIO`.
 //!
 //! A part of a file is bad if it cannot be read, twice, though after each try a file beside it can be
-//! written and synced. Such a part reads as zeros. Checksums then find it as they find any other damage,
-//! and the rest of the file can still be used.
+//! written, synced and read back. Such a part reads as zeros. Checksums then find it as they find any
+//! other damage, and the rest of the file can still be used.
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path};
 
-use nix::libc::{EBADMSG, EIO};
+use nix::libc::{EACCES, EBADMSG, EIO, EPERM};
 
 use crate::folder_write;
 
 /// Each read of a bad sector may take seconds, so they are not sought one by one.
 const PART_BYTES: usize = 64 << 10;
+
+/// The second is a file system's for a wrong checksum.
+const OF_A_SECTOR: [i32; 2] = [EIO, EBADMSG];
+const OF_RIGHTS: [i32; 2] = [EACCES, EPERM];
+
+/// Whether a read of the file at `path` has just failed with `errno` by a fault of that file alone.
+pub(crate) fn is_fault_of(path: &Path, errno: i32) -> bool {
+    (OF_A_SECTOR.contains(&errno) || OF_RIGHTS.contains(&errno))
+        && folder_write::probe_beside(path).is_ok()
+}
 
 /// Fails unless all that cannot be read is shown to be bad.
 pub(crate) fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -39,7 +49,7 @@ fn read_with(
     for _ in 0..2 {
         for (part, offset) in std::mem::take(&mut unread) {
             match read_at(part, offset) {
-                Err(error) if matches!(error.raw_os_error(), Some(EIO | EBADMSG)) => {
+                Err(error) if OF_A_SECTOR.map(Some).contains(&error.raw_os_error()) => {
                     part.fill(0);
                     unread.push((part, offset));
                 }

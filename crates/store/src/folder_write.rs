@@ -39,12 +39,20 @@ pub(crate) fn write(path: &Path, payload: &PutPayload, may_replace: bool) -> io:
     Ok(tag)
 }
 
-/// Shows that the disk of `path` works. A read could be answered from memory.
+/// Shows that the disk of `path` can be written and read. A file that is there already, or the absence
+/// of one, could be read from memory.
 pub(crate) fn probe_beside(path: &Path) -> io::Result<()> {
     let (mut file, staged) = stage(path)?;
-    let synced = file.write_all(b"probe").and_then(|()| file.sync_all());
+    let mut probe = || {
+        file.write_all(b"probe")?;
+        file.sync_all()?;
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        fs::read(&staged).map(drop)
+    };
+    let probed = probe();
     fs::remove_file(staged).ok();
-    synced
+    probed
 }
 
 fn stage(path: &Path) -> io::Result<(File, PathBuf)> {

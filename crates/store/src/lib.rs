@@ -33,6 +33,7 @@ mod hedge;
 mod join;
 mod layout;
 mod losses;
+mod meaning;
 mod outage;
 mod probe;
 mod providers;
@@ -61,8 +62,9 @@ use crate::{
 pub use crate::{
     cache::CacheConfig,
     doctor::{Finding, Verdict},
-    error::{Result, StoreError, is_unanswered, without_echo},
+    error::{Result, StoreError, without_echo},
     layout::{Holds, Side, StoreFolder},
+    meaning::Meaning,
     reads::{Reads, Standing},
     tier::{Tier, TierRead},
     waits::{Spent, Wait, Waiting, Waits},
@@ -167,6 +169,15 @@ impl Store {
     /// its own first attempt.
     pub fn raw(&self) -> Arc<dyn ObjectStore> {
         self.bucket.backend.control.clone()
+    }
+
+    /// Judges the `error` that a read of `path` through [`Store::raw`] has just given.
+    pub async fn meaning_of(
+        &self,
+        path: &object_store::path::Path,
+        error: &object_store::Error,
+    ) -> Meaning {
+        meaning::of(&self.bucket.backend, path, error).await
     }
 
     /// Whether the bucket has been seen to take only one write a second to a name.

@@ -10,16 +10,25 @@ use crate::{
     error::{CatalogError, Result},
     image::Image,
     leader::rows,
-    system::StoreBucket,
+    system::{ClusterManifest, StoreBucket},
 };
 
 /// Each has up to 50 MB.
 const ID_OBJECTS_AT_ONCE_MAX: usize = 8;
 const READS_MAX: usize = 5;
 
-/// Says what is wrong with each side object, and with each object of a backup's ids if it `reads_ids`.
+/// Says what is wrong with the manifest's copy, with each side object, and with each object of a backup's
+/// ids if it `reads_ids`.
 pub async fn verify_unlisted(store: Store, reads_ids: bool) -> Result<Vec<String>> {
     let bucket = &StoreBucket::new(store);
+    let mut problems = side_objects_and_ids(bucket, reads_ids).await?;
+    let cure = "Delete it, and a node or `stratum backup` writes it again";
+    let copy = ClusterManifest::damaged_copy(bucket).await?;
+    problems.extend(copy.map(|it| format!("{it} is damaged. {cure}.")));
+    Ok(problems)
+}
+
+async fn side_objects_and_ids(bucket: &StoreBucket, reads_ids: bool) -> Result<Vec<String>> {
     loop {
         let Some(image) = image_of_backup(bucket).await? else {
             read_every_row(bucket).await?;

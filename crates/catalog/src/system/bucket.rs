@@ -286,7 +286,7 @@ impl Bucket for StoreBucket {
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {
-        Arc::new(IdSegments::new(self.store.raw(), self.folder().is_none()))
+        Arc::new(IdSegments::new(self.store.clone()))
     }
 
     fn folder(&self) -> Option<&Path> {

@@ -47,7 +47,7 @@ async fn read(
 ) -> Result<Option<Bytes>, Unavailable> {
     let path = file.object.to_string().into();
     for _ in 0..ATTEMPTS {
-        match get_range(&*store.raw(), &path, extent.range()).await? {
+        match get_range(store, &path, extent.range()).await? {
             Some(bytes) if extent.matches(&bytes) => return Ok(Some(bytes)),
             _ => segments.check_no_stand_in().await?,
         }

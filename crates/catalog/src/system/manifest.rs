@@ -39,6 +39,12 @@ pub struct ClusterManifest {
     pub settings: Settings,
 }
 
+/// The one field that every format will have.
+#[derive(Deserialize)]
+struct Versioned {
+    format: u32,
+}
+
 impl ClusterManifest {
     pub fn new(settings: Settings, level: Level) -> Self {
         Self {
@@ -170,6 +176,17 @@ impl ClusterManifest {
         Ok(())
     }
 
+    /// The path of the copy that nodes do not read, if that is damaged.
+    pub async fn damaged_copy(bucket: &dyn Bucket) -> Result<Option<String>> {
+        let Some(path) = store_id::check_unmixed(bucket).await? else {
+            return Ok(None);
+        };
+        let found = bucket.read(&path).await?;
+        Ok(found
+            .is_some_and(|it| Self::is_damaged(&it.0))
+            .then_some(path))
+    }
+
     /// Whether it is too old for this release to lead, even at the base level.
     pub fn is_of_older_format(&self) -> bool {
         self.format < format_at(Level::BASE)
@@ -200,8 +217,8 @@ impl ClusterManifest {
         Ok(())
     }
 
-    /// Gives the `bucket` both copies, in place of any of a lower format. It lowers none, however late a
-    /// write lands.
+    /// Gives the `bucket` both copies, in place of any that is damaged or of a lower format. It lowers none,
+    /// however late a write lands.
     pub async fn raise_in(&self, bucket: &dyn Bucket) -> Result<()> {
         // The one that is read first comes last, so that an attempt that is cut short is made again.
         for path in [&self.copy_path(), PATH] {
@@ -211,7 +228,7 @@ impl ClusterManifest {
             }
             let Some((found, tag)) = found else { continue };
             // This fails if a later release has raised it further.
-            if Self::parse(path, &found)?.format < self.format {
+            if Self::is_damaged(&found) || Self::parse(path, &found)?.format < self.format {
                 bucket.replace(path, self.encode(), tag).await?;
             }
         }
@@ -260,12 +277,14 @@ impl ClusterManifest {
             .transpose()
     }
 
+    /// One of another format may have other fields.
+    fn is_damaged(bytes: &[u8]) -> bool {
+        let is_foreign = |it: Versioned| !(FORMAT_OLDEST..=FORMAT_NEWEST).contains(&it.format);
+        serde_json::from_slice::<Self>(bytes).is_err()
+            && !serde_json::from_slice(bytes).is_ok_and(is_foreign)
+    }
+
     fn parse(path: &str, bytes: &[u8]) -> Result<Self> {
-        /// The one field that every format will have.
-        #[derive(Deserialize)]
-        struct Versioned {
-            format: u32,
-        }
         let damaged = |error| {
             CatalogError::Unusable(format!(
                 "{path} is damaged ({error}): delete it, and try again. It is written anew from \

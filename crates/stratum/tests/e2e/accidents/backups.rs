@@ -486,6 +486,19 @@ async fn a_lost_document_stays_in_the_backup_and_a_damaged_one_is_named_and_mend
 }
 
 #[tokio::test]
+async fn a_damaged_copy_of_the_manifest_is_named_and_mended() {
+    let (bed, to, backup) = store_and_backup().await;
+    let (path, manifest) = (backup.iter().find(|it| it.0.starts_with("catalog/store/"))).unwrap();
+    bed.put(&format!("copy/{path}"), manifest[..40].to_vec())
+        .await;
+    let damaged = holding(&backup_in(&bed).await).await;
+    back_up(&bed.cluster, to, &bed).await;
+    assert_eq!(backup_in(&bed).await[path], *manifest);
+    let (code, said) = run(&damaged, "verify", &[]).await;
+    assert!(code == 1 && said.contains(path), "{said}");
+}
+
+#[tokio::test]
 async fn lost_tombstones_fail_the_run() {
     let bed = Bed::start([node(UNMERGING)]).await;
     bed.store(&leaky("pay", now(), 100)).await;

@@ -4,6 +4,7 @@ mod backups;
 mod clock;
 mod conditions;
 mod copies;
+mod failing_disk;
 mod folder;
 mod grace;
 mod histories;
@@ -17,7 +18,7 @@ mod registrars;
 mod resending;
 pub mod salvage;
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::{cell::Cell, collections::BTreeMap, path::Path, process::Command};
 
 use stratum_lab::client::{Ack, Fleet};
 use stratum_lab::cluster::{NodeSpec, Store};
@@ -32,6 +33,18 @@ type Objects = BTreeMap<String, Vec<u8>>;
 /// It deletes within seconds whatever needs no grace, so that a test soon sees what is kept.
 fn node_with_grace(roles: &str, grace: &str) -> NodeSpec {
     forgetful_node(roles).env("STRATUM_GRACE", grace)
+}
+
+/// Has the node preload a library of this C `source`, which is built in the folder `disk` and finds that in `$DISK`.
+fn on_disk(node: NodeSpec, disk: &Path, source: &str) -> NodeSpec {
+    std::fs::write(disk.join("disk.c"), source).unwrap();
+    let compiled = Command::new("cc")
+        .args(["-shared", "-fPIC", "-o", "disk.so", "disk.c"])
+        .current_dir(disk)
+        .status();
+    assert!(compiled.unwrap().success());
+    node.env("LD_PRELOAD", disk.join("disk.so").to_string_lossy())
+        .env("DISK", disk.to_string_lossy())
 }
 
 /// Stores the logs numbered from `10 * batch`, ten of them.

@@ -4,12 +4,12 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use serde_json::json;
 use stratum_lab::client::Export;
 use stratum_lab::cluster::{Cluster, Store};
 
+use super::on_disk;
 use crate::bed::{BINARY, eventually, forgetful_node, node};
 use crate::records::{CENSUS, census_of, now, numbered};
 
@@ -62,16 +62,6 @@ impl<'a> Durable<'a> {
     }
 }
 
-fn build_library(disk: &Path) -> PathBuf {
-    fs::write(disk.join("disk.c"), include_str!("power_cut.c")).unwrap();
-    let compiled = Command::new("cc")
-        .args(["-shared", "-fPIC", "-o", "disk.so", "disk.c"])
-        .current_dir(disk)
-        .status();
-    assert!(compiled.unwrap().success());
-    disk.join("disk.so")
-}
-
 /// All the exports but the last were acknowledged. That one may have been under way.
 async fn check_restart(store: PathBuf, exports: &[Export]) {
     let cluster = Cluster::start(BINARY, Store::folder(store), [node("all")]);
@@ -89,9 +79,7 @@ async fn what_was_acknowledged_had_been_synced() {
     let dir = dir.path().canonicalize().unwrap();
     let [disk, top] = ["disk", "top"].map(|name| dir.join(name));
     fs::create_dir(&disk).unwrap();
-    let spec = forgetful_node("all")
-        .env("LD_PRELOAD", build_library(&disk).to_string_lossy())
-        .env("DISK", disk.to_string_lossy());
+    let spec = on_disk(forgetful_node("all"), &disk, include_str!("power_cut.c"));
     let cluster = Cluster::start(BINARY, Store::folder(top.join("new/store")), [spec]);
     let mut cluster = cluster.await.unwrap();
     let journal = || fs::read_to_string(disk.join("journal")).unwrap();
