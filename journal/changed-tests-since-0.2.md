@@ -12,7 +12,7 @@ The list was made from every changed or removed line of test code, and from a co
 | The alerts' simulation: an alert may span two of the model's firings | **Looser than its comment** | It is new. The comment says "while a rule fails", but the code allows it always, and no end is compared with the model's. One alert from the first firing to the last would pass. Mend: allow a span only if a fault covers the gap |
 | The same: Alertmanager need hold an alert for a second | **Too loose** | Nothing bounds the period's start, so a period of any *later* firing satisfies every earlier one. The manual promises a minute for an alert that was already over. `alertmanager_holds_a_late_alert…` checks the lengths, but for one node and one firing. Mend: demand an alert with each `startsAt` that the webhook heard |
 | `removal::model`, which allows a reply of equal records | **Looser than its comment** | It is new, and its rows are compared exactly. But it allows that reply for spans, uids and keys too, and where no rule rejects anything. Those must get a plain 200 (K30). Mend: allow it only for logs known by their times, of which a rule has rejected some |
-| The checker's `lose_catalog`, which accepts exit code 3 | Rightly changed, **a little too wide** | An unconfirmed upload used to give the same warning with 0, and each record is still counted. But lost records and lost tombstones give 3 too, and would pass beside that warning. Mend: also demand that their two headings are absent |
+| The checker's `lose_catalog`, which accepts exit code 3 | Rightly changed, **a little too wide** | An unconfirmed upload used to give the same warning with 0, and each record is still counted. But lost records and lost tombstones give 3 too, and would pass beside that warning. Mended: it also demands that their two headings are absent |
 | Syslog's `fuzz_frames` | **Weaker** | Frames are now trimmed at their ends, but the test ignores tabs, line breaks, form feeds and NULs everywhere. So it would miss their loss within a message. Mend: also demand that each frame is an unbroken slice of the stream |
 | Syslog's `the_two_framings…` and `idle_connections…` | As strict | The trimming only moved into `Frames`. The second now counts by the body |
 | `nesting_is_bounded` | Rightly changed | The limit rose from 100 to 400, and the test still goes one past it. Changes of the catalog are held to 90, so 0.2 can read them |

@@ -6,7 +6,6 @@ What testers and reviewers saw or suspected after c796b1d, and what nobody has y
 - One run logged a false "missing" file, probably because the disk of `data/` was unmounted and mounted again within one read.
 - Where files have no time of birth, `stratum ingest` doubles more copies, mirrors and archives that kept their time. With `TMPDIR` on bindfs, seven tests of the loader of 9246220c failed for that, all for doubled lines. They passed on ext4 and tmpfs.
 - In random set operations, `-(time - time::date)` and an output with the name of another column now and then got a 400 in DataFusion's words. `f = 1 OR …` with 300 terms over a subquery takes seconds to plan, and took 0.1 s on c796b1d.
-- On a disk of 12 MiB, with a grace of 20 s, the catalog used up its reserve and could write no more. At 24 MiB the runbook's steps worked.
 - Once, on a very busy machine, a leader that had lost its peers was ready for 5.45 s ([seed 74050](lab-runs.md)).
 - `stddev` in a sliding window takes about eight times as long.
 - JSON members, and two distinct counts in one query, take 2 to 4 times as long as on c796b1d. `DISTINCT … LIMIT` reads every row.

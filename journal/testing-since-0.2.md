@@ -68,8 +68,8 @@ Each was seen once, or only read.
 
 - With a limited key, one foreign document gets a whole bulk or Loki batch a 403, on which shippers drop it. The follower passes over a forbidden service's lines for good, even if the key is widened later.
 - rsyslog loses the lines that a proxy answers with its own 502. Octet-counted syslog without a priority is no longer framed. A limit of 1,024 open files admits only 64 senders of syslog.
-- `has_dropped_rows` still ignores retention rules. `recover --keep-all` may take in leftover rows that match a purge made after a restore.
+- `has_dropped_rows` still ignores retention rules. `recover --keep-all` may take in leftover rows that match a purge made after a restore. By reading, that is only until the purge is erased, which deletes the tenant's leftovers, and only rows that the store never had: tombstones are applied to the rest.
 - A successful look at usage shows a service's patterns, and leaves no audit event. A hanging mount of the file of keys may stop revocations in silence. `key new --expires 6m` means minutes.
 - `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.
 - Purged records return from very small pieces of a retry, on 040acfe7 too. A damaged file of another service may block a follower. The replacement of a slow registrar has had no independent test.
-- After an interrupted restore, `verify` says "no catalog" until a node has started.
+- After an interrupted restore, `verify` said "no catalog" until a node had started. That is [fixed](bugs/N-verify-refuses-a-half-restored-backup.md).

@@ -88,11 +88,11 @@ A row without a file of its own links to where it was first described. Where suc
 | CV26 | A log whose uid or key recurs is taken for a retry | as promised |
 | [CV27](CV27-the-collector-drops-large-or-early-logs.md) | The supplied Collector acknowledges large and early logs that are then dropped | partly fixed |
 | [CV28](CV28-lokis-400-after-a-commit.md) | One expired line makes `winston-loki` store its batch again and again | fixed |
-| [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | open |
+| [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | partly fixed |
 | [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed |
 | [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | partly fixed |
 | [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | open |
-| CV33 | Another engine that reads all of `data/` counts merged files twice | open |
+| [CV33](CV33-other-engines-count-merged-files-twice.md) | Another engine that reads all of `data/` counts merged files twice | proved impossible |
 | [FW1](FW1-a-failed-write-stores-a-file-again.md) | A full disk makes the follower store a file again and again | fixed |
 | [FW2](FW2-a-new-key-skips-rotated-files.md) | A follower with a new key skips what was rotated under the old one | fixed |
 | [FW3](FW3-the-follower-keeps-a-disk-full.md) | The follower keeps a full disk full | fixed |
@@ -158,9 +158,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN15](N-endpoint-pointed-at-a-copy.md) | A leader cannot tell its bucket from an exact clone | proved impossible |
 | [KN16](../last-commit.md) | A restore that rolls back only `data/commits/` looks like a crash | proved impossible |
 | [KN17](RC3-recover-drops-one-of-two-histories.md) | `recover --keep-all` cannot tell apart equal records of release 0.1 in two histories | proved impossible |
-| [KN18](KN18-a-backup-in-a-new-leaders-first-second.md) | A backup in a new leader's first second lacks the last request of a partly restored store | partly fixed |
-| [KN19](KN19-a-lost-file-is-not-put-back.md) | A lost file is not put back from its sound local copy | partly fixed |
-| [KN20](KN20-an-empty-page-passes-for-an-upload.md) | A gateway's empty 200 passes for an upload | partly fixed |
+| [KN18](KN18-a-backup-in-a-new-leaders-first-second.md) | A backup in a new leader's first second lacks the last request of a partly restored store | fixed |
+| [KN19](KN19-a-lost-file-is-not-put-back.md) | A lost file is not put back from its sound local copy | fixed |
+| [KN20](KN20-an-empty-page-passes-for-an-upload.md) | A gateway's empty 200 passes for an upload | fixed |
 | [KN21](KN21-bind-mounts-are-not-guarded.md) | The guards of a folder miss bind mounts | fixed |
 | [KN22](KN22-uids-of-kubernetes-logs-across-releases.md) | A retry across releases doubles Kubernetes logs with uids | open |
 | [KN23](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A reload stores untimed text again that was copied, packed or touched, so as to lose none | proved impossible |
@@ -173,7 +173,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN30](N-a-half-written-line-is-doubled.md) | A line whose unseen writer pauses within it is stored half, and then whole | proved impossible |
 | [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | open |
 | [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed |
-| [KN33](N-an-upload-outlives-its-retry.md) | `recover --keep-all` can double many records, with exit code 3 | open |
+| [KN33](KN33-keep-all-can-double-records.md) | `recover --keep-all` can double many records, with exit code 3 | open |
 | [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |
 | [KN35](../feature-level.md) | A retry of what a release of format 3 stored is doubled | open |
 | [KN36](N-a-receipt-has-one-range.md) | A grace that is longer than the retention, and a raised retention, can double a much retried request | open |
@@ -195,7 +195,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN50](KN50-a-rare-job-is-blamed.md) | "Find the cause" can blame an hourly job's usual errors in a young store | open |
 | [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
 | [KN54](KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
-| [KN55](../safe-defaults.md) | A folder that release 0.1 made stays open to every local user | open |
+| [KN55](KN55-a-folder-of-0.1-stays-open.md) | A folder that release 0.1 made stays open to every local user | fixed |
 | [KN56](KN56-queries-time-out-in-the-storm.md) | In the storm benchmark about half of the queries time out, which is more than with release 0.1 | open |
 | [KN57](../true-rate.md) | At the full design load, everyday queries take seconds, and with exact bounds many time out | open |
 | [KN58](KN58-the-budgets-pass-the-first-alarm.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | fixed |
@@ -208,8 +208,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN65](N-the-leader-grows-in-a-soak.md) | Under steady queries, the heap grows by 1 to 2 MiB a minute | open |
 | [KN66](N-smallest-node-passes-its-memory.md) | Nodes of 256 MiB or less can reach about 310 MiB. Give a node 512 MiB | open |
 | [KN67](KN67-the-catalogs-entries-are-not-budgeted.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | partly fixed |
-| [KN68](U10-admitted-limits-of-leadership.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | open |
-| [KN69](../leads.md) | On a tiny full disk, the catalog can use up its reserve | open |
+| [KN68](KN68-two-leaders-without-conditions.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | open |
+| [KN69](KN69-a-tiny-disks-reserve.md) | On a tiny full disk, the catalog can use up its reserve | fixed |
 | [KN70](../admission.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | open |
 | [KN71](CL7-the-collector-on-a-narrow-link.md) | A Collector's backlog may never drain over a link of under 140 kbit/s for each queue | open |
 | [KN72](U09-unexplained-runs.md) | A few slow requests and panics in old runs were never explained | not reproduced |
@@ -221,9 +221,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN78](N-rare-statements-fail-unnamed.md) | A little valid SQL gets a 400 | open |
 | [KN79](../testing-upgrade.md) | Its cursors do not cross a rolling upgrade | of release 0.1 |
 | [KN80](N-a-query-waits-for-a-flood.md) | A client that connects as a flood of connections begins waits up to 3 s | open |
-| KN81 | In an outage of the bucket, a restarted node's first query takes up to 12 s to fail | open |
+| [KN81](KN81-the-first-query-of-an-outage-waits.md) | In an outage of the bucket, a restarted node's first query takes up to 12 s to fail | partly fixed |
 | [KN82](KN82-6m-is-six-minutes.md) | A retention of `6m` is six minutes to the API and to `serve` | fixed |
-| [KN83](../leads.md) | A leader that stops cleanly may log an error, though nothing is lost | open |
+| [KN83](KN83-a-clean-stop-logs-an-error.md) | A leader that stops cleanly may log an error, though nothing is lost | fixed |
 | [KN84](../other-stores.md) | No cloud's own storage has been used | open |
 | [KN85](../real-machines.md) | No test has lasted over an hour | open |
 | [KN86](../id-window-attack.md) | The id window has never passed in real time | open |
@@ -240,7 +240,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN97](../testing-loader.md) | The follower has not run on XFS, btrfs, NFS or macOS | open |
 | [KN98](../id-window.md) | A late backlog with millisecond times has not been measured | open |
 | [KN99](../testing-queries.md) | The window had no independent test while short of memory | open |
-| [KN100](NX16-slatedb-opens-though-fenced.md) | SlateDB's own fix for opening though fenced is not taken in yet | open |
+| [KN100](KN100-slatedbs-own-fix.md) | SlateDB's own fix for opening though fenced is not taken in yet | same as NX16 |
 | [LG1](LG1-a-step-reads-a-minor-column.md) | A step reads an OTLP column where 0.1 read the attribute | fixed |
 | [LG2](LG2-where-matches-a-hidden-field.md) | A filter after `parse` still matches the stored field that the line hides | fixed |
 | [LG3](LG3-any-value-misses-a-keys-unit.md) | `*:>1s` misses numbers in a key's unit | fixed |
@@ -281,7 +281,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [OP12](OP12-doctor-passes-stale-reads.md) | `doctor` passes a bucket whose reads are stale | fixed |
 | [OP13](OP13-a-backup-mingles-with-other-files.md) | A backup mingles with other files beside a folder called `backup` | fixed |
 | [OP14](OP14-a-paused-recover-brings-back-an-old-retention.md) | A paused `recover` stops the store, and brings back an old retention | fixed |
-| [OP15](OP15-upgrade-overlooks-nodes-without-a-leader.md) | `upgrade` overlooks old nodes while none of them leads | partly fixed |
+| [OP15](OP15-upgrade-overlooks-nodes-without-a-leader.md) | `upgrade` overlooks old nodes while none of them leads | fixed |
 | [OP16](OP16-a-paused-backup-spoils-the-restored-store.md) | A paused backup spoils the restored store | fixed |
 | [OP17](OP17-a-backup-leaves-out-lost-tombstones.md) | A backup leaves out lost tombstones as if they could be rebuilt | fixed |
 | [OS1](OS1-a-409-counts-as-a-write.md) | One 409 from the bucket destroys a backup that exits with 0 | fixed |
@@ -334,7 +334,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TA2](TA2-idle-syslog-takes-every-descriptor.md) | Idle connections of syslog take every descriptor of a node | fixed |
 | [TA3](TA3-an-old-rule-refuses-writes-after-a-stop.md) | After five minutes off, a floor of an old rule refuses writes for a day | fixed |
 | [TA4](TA4-stalled-syslog-senders-lock-others-out.md) | Senders of syslog that fall silent within a message lock all others out | fixed |
-| TA5 | In a folder, a leader that cannot write or be reached is never replaced | open |
+| [TA5](TA5-a-folders-useless-leader-is-never-replaced.md) | In a folder, a leader that cannot write or be reached is never replaced | fixed |
 | [TA6](TA6-a-held-up-change-overrides-a-later-one.md) | A change of the retention that got a 503 overrides a later, confirmed one | fixed |
 | [TA7](TA7-a-full-disk-has-no-room-for-a-rewrite.md) | With a rule, a shorter retention frees nothing on a full disk | fixed |
 | [TB1](TB1-a-count-under-few-spans.md) | A count with `under:` times out when few spans have many below them | fixed |
@@ -377,6 +377,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TK5](TK5-late-rows-are-missing-from-a-live-csv.md) | In Live, listed rows are missing from the CSV and the link | fixed |
 | [TK6](TK6-a-panels-parsed-rows-lead-nowhere.md) | A panel's rows with `parse` lead to no record, and a parsed `time` breaks the dashboard | fixed |
 | [TK7](TK7-a-panel-shows-one-of-several-figures.md) | A panel whose `fields` hides its group shows one figure as the whole answer | fixed |
+| [TJ6](TJ6-a-backup-takes-an-emptied-revision-for-a-deletion.md) | A backup takes a revision that a purge has just emptied for a deletion | fixed; caused by a fix |
 | [WE1](WE1-a-link-gains-later-records.md) | A link that is copied after a click gains records written after the search | fixed |
 | [WE2](WE2-enter-takes-a-completion.md) | In the SQL editor, Enter takes a completion | fixed |
 | [WE3](WE3-an-old-sort-wins.md) | A click on a header sorts later results too | fixed |
@@ -405,7 +406,7 @@ A row without a file of its own links to where it was first described. Where suc
 | WP10 | Queries fail while the bucket refuses only data files | same as KN63 |
 | [WP11](N-exact-dependencies-fail-on-a-busy-store.md) | Jaeger's dependency graph fails | same as KN64 |
 | [WP12](../leads.md) | More queries fail in the storm | same as KN56 |
-| WP13 | The time of a failover has no stated bound on GCS and R2 | open |
+| [WP13](WP13-failover-on-gcs-and-r2.md) | The time of a failover has no stated bound on GCS and R2 | open |
 | [WP14](../admission.md) | Quiet services are refused in a flood | same as KN75 |
 | [WP15](../id-window.md) | Pages and tails break in a rolling upgrade | same as KN79 |
 | WP16 | Not every open bug has a test that is expected to fail | open |
@@ -437,24 +438,24 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT3](../id-window.md) | The property test of retries has two excuses | open |
 | [WT4](../testing-promises.md) | The checker fails on a busy machine | same as KN60 |
 | [WT5](../admission.md) | The overload scenario fails | same as KN74 |
-| [WT6](../testing-upgrade.md) | No upgrade test demands a plain 200 for a keyed retry | open |
-| [WT7](../testing-registrars.md) | The checker excuses refused cursors in an upgrade | open |
+| [WT6](WT6-no-keyed-retry-in-an-upgrade.md) | No upgrade test demands a plain 200 for a keyed retry | fixed |
+| [WT7](WT7-the-checker-excuses-refused-cursors.md) | The checker excuses refused cursors in an upgrade | fixed |
 | [WT8](../id-window.md) | The id window has few seeds | open |
 | [WT9](WT9-alerts-were-checked-at-a-low-rate.md) | Alerts were checked at an eighth of the rate, and without overload | fixed |
 | WT10 | Tests assert some undecidable losses and doubles as right | open |
 | [WT11](WT11-the-loaders-sweep-excuses-doubles.md) | The loader's sweep excuses more doubles | fixed |
-| [WT12](../testing-recovery.md) | A test of a partial restore was replaced by an easier one | open |
+| [WT12](WT12-an-easier-partial-restore.md) | A test of a partial restore was replaced by an easier one | fixed |
 | [WT13](../id-window.md) | Two tests of lost ids were loosened | open |
 | [WT14](../admission.md) | The simulation of compaction changed its sampling | open |
 | [WT15](../ledger.md) | The simulation exempts needless reads of rows | open |
 | [WT16](../id-window.md) | The simulated ingester asks the oracle | open |
-| WT17 | The test of a slow bucket lost its deadline | open |
+| [WT17](WT17-the-slow-buckets-deadline.md) | The test of a slow bucket lost its deadline | fixed |
 | [WT18](WT18-two-tests-got-easier-inputs.md) | Two tests got easier inputs | partly fixed |
 | [WT19](../id-window.md) | A test past the id window never passes it | open |
-| [WT20](../testing-upgrade.md) | Small files no longer reach the paths that some tests were for | open |
+| [WT20](WT20-small-files-miss-their-tests.md) | Small files no longer reach the paths that some tests were for | open |
 | [WT21](../id-window.md) | A judge allows more rejections, and is tested at that bound | as strict |
 | [WT22](../testing-web.md) | A test of suspects lost a case | open |
-| WT23 | The limit on hedged reads was raised | open |
+| [WT23](WT23-a-slow-bucket-gets-more-reads.md) | The limit on hedged reads was raised | fixed |
 | [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | partly fixed |
 | [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
 | [WT26](N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
@@ -468,6 +469,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-limited-caller-sees-a-relations-text.md) | A limited caller sees the text of an old rule with a relation | fixed; caused by a fix |
 | [N](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | Where ids are lost, a new log that equals a purged row is left out | open |
 | [N](N-a-regrouped-keyed-request-doubles-a-shared-record.md) | A regrouped request with a key doubles a record that two of its blocks share | open; caused by a fix |
+| [N](N-verify-refuses-a-half-restored-backup.md) | `verify` refuses a backup whose restore was cut short | fixed |
 | [N](N-a-second-keep-all-drops-an-equal-record.md) | A second attempt of `recover --keep-all` drops one of two equal records | fixed |
 | [N](N-the-follower-forgets-forbidden-lines.md) | The follower passes over a forbidden service's lines for good | fixed; caused by a fix |
 | [N](N-a-stalled-syslog-message-is-divided.md) | A message of syslog under 256 KiB is divided if its sender stalls | fixed; caused by a fix |

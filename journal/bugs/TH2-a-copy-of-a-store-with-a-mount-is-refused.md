@@ -15,7 +15,7 @@ A second file, `.stratum-original`, has the mark's own inode and time of birth. 
 
 The inode of `data/` would not do, since the root of every ext4 disk has the same. Nor would another field in the mark, whose whole rest 0.2 reads as a path.
 
-The test has a link in place of the mount, which takes the same path through the code. It was seen to fail without the fix.
+The test has a link in place of the mount, which takes the same path through the code. It was not run without the fix. With two real mounts, the server before the fix refused the copy, and this one takes writes in it.
 
 ## Limits
 A mark that only 0.2 has written has no second file, and is believed as before. A copy of a whole disk, block by block, keeps both numbers and is still refused, with the name of the file to delete.

@@ -176,7 +176,11 @@ pub fn evaluate_alerts(
         let (Ok(catalog), Ok(library)) = (node.catalog(), node.library().cloned()) else {
             return;
         };
-        if stop.run_until_cancelled(catalog.ready()).await.is_none() {
+        if stop
+            .run_until_cancelled(catalog.ready_as_a_store())
+            .await
+            .is_none()
+        {
             return;
         }
         // Until its peers look again, they judge this node's rules too.

@@ -35,6 +35,8 @@ pub struct Config {
     pub new_store_level: Level,
     /// Otherwise a place that holds no store is an error.
     pub may_create_store: bool,
+    /// Whether it creates none at a place whose name may be a slip for another store's.
+    pub refuses_slips: bool,
     /// Otherwise it does not lead a store of format 3, since that would shut its release out.
     pub may_raise_format: bool,
     /// Whether to have the leader look for this node's uploads before it adds them. Only tests that
@@ -73,6 +75,7 @@ impl Default for Config {
             new_store: Settings::default(),
             new_store_level: Level::NEWEST,
             may_create_store: true,
+            refuses_slips: false,
             may_raise_format: true,
             checks_uploads: true,
             id_memory_bytes: 256 << 20,

@@ -28,6 +28,17 @@ use crate::{
 
 const LISTING_TAGS: [&str; 3] = ["<ListBucket", "<IsTruncated", "<EnumerationResults"];
 const QUOTED_CHARS_MAX: usize = 300;
+/// Those with which S3, Azure and GCS answer an upload whose ETag is not its MD5.
+const HEADERS_OF_AN_UPLOAD: [&str; 4] = [
+    "x-amz-server-side-encryption",
+    "x-amz-server-side-encryption-customer-algorithm",
+    "x-ms-request-server-encrypted",
+    "x-goog-generation",
+];
+
+/// Marks the reply to an upload that has one of those.
+#[derive(Clone)]
+pub(crate) struct TellsHowItIsKept;
 
 /// Turns every 404 or 409 that is not about an object, and every page, into an error of the connection.
 #[derive(Debug)]
@@ -48,7 +59,7 @@ impl HttpService for Check404<HttpClient> {
             (request.method() == Method::PUT && !is_copy, lists(&request));
         let is_deletion = matches!(request.uri().query(), Some("delete" | "delete="));
         let is_creation = request.headers().contains_key(IF_NONE_MATCH);
-        let response = self.0.execute(request).await?;
+        let mut response = self.0.execute(request).await?;
         if is_deletion && response.status().is_success() {
             return unless_a_page(response, |text| text.contains("<Delete")).await;
         }
@@ -57,6 +68,9 @@ impl HttpService for Check404<HttpClient> {
             return unless_a_page(response, is_own).await;
         }
         if is_upload && response.status().is_success() {
+            if (HEADERS_OF_AN_UPLOAD.iter()).any(|it| response.headers().contains_key(*it)) {
+                response.extensions_mut().insert(TellsHowItIsKept);
+            }
             return unless_a_page(response, |text| text.trim().is_empty()).await;
         }
         if is_upload && response.status() == StatusCode::CONFLICT {

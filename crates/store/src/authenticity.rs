@@ -8,17 +8,10 @@
 //! types or of an object that was copied in, is known once a listing has borne one reply out. A listing
 //! cannot be mistaken for a page (`absence`). Until then such a reply is an outage.
 //!
-//! A page can have that form too, but not the MD5 of what was sent. So in a bucket that has given that as an ETag, an
-//! upload that gets another needs a listing each time.
+//! A page can have that form too, but it knows nothing of what was sent. So an upload counts only if its ETag is
+//! its MD5, if its reply [tells how it is kept](TellsHowItIsKept), or else if a listing bears it out.
 
-use std::{
-    collections::HashSet,
-    fmt,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{collections::HashSet, fmt, sync::Arc};
 
 use async_trait::async_trait;
 use chrono::TimeDelta;
@@ -35,6 +28,7 @@ use object_store::{
 use parking_lot::Mutex;
 
 use crate::{
+    absence::TellsHowItIsKept,
     error::without_echo,
     etag_spelling::EtagSpelling,
     meaning::is_unanswered,
@@ -103,8 +97,6 @@ pub(crate) struct Authentic {
     spelling: Arc<EtagSpelling>,
     /// Only the bucket's own replies add to it, and its forms are few.
     known: Mutex<HashSet<Form>>,
-    /// Whether an upload has had its MD5 as its ETag. None has under SSE-KMS, or on Azure.
-    gives_md5: AtomicBool,
     /// So that a burst of replies of one form makes one listing.
     turn: tokio::sync::Mutex<()>,
 }
@@ -127,9 +119,13 @@ impl Authentic {
             provider,
             spelling,
             known: Mutex::new([usual].into()),
-            gives_md5: AtomicBool::new(false),
             turn: Default::default(),
         }
+    }
+
+    /// Beyond the prefix too. Its replies are not judged.
+    pub fn whole_bucket(&self) -> &dyn ObjectStore {
+        &*self.bucket
     }
 
     /// Whether the bucket lists whole folders, but refuses to list by part of a name or from an
@@ -261,12 +257,10 @@ impl ObjectStore for Authentic {
             bytes,
         };
         let tag = u128::from_str_radix(bare(statement.tag), 16);
-        if md5.await.is_ok_and(|md5| tag == Ok(md5)) {
-            // An empty page may well have the MD5 of nothing.
-            self.gives_md5.fetch_or(bytes > 0, Relaxed);
-        } else if self.gives_md5.load(Relaxed)
-            && !matches!(self.is_borne_out(path, &statement).await, Ok(true))
-        {
+        let is_own = reply.extensions.get::<TellsHowItIsKept>().is_some()
+            || md5.await.is_ok_and(|md5| tag == Ok(md5))
+            || matches!(self.is_borne_out(path, &statement).await, Ok(true));
+        if !is_own {
             return Err(outage(path, "its ETag is not the MD5 of what was sent"));
         }
         self.check(path, statement).await?;

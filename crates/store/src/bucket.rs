@@ -200,13 +200,19 @@ impl Bucket {
                 Ok(Bytes::new())
             }
             Err(error @ StoreError::Unavailable(_)) => {
-                if self.backend.folder.is_none() && outage.answers() == answers {
-                    outage.suspect(self.backend.data.clone(), timeout);
+                if outage.answers() == answers {
+                    self.suspect_outage();
                 }
                 let around = self.read_around_bad_sectors(object, range).await;
                 around.ok_or(error)
             }
             result => result,
+        }
+    }
+
+    pub fn suspect_outage(&self) {
+        if self.backend.folder.is_none() {
+            (self.outage).suspect(self.backend.data.clone(), self.backend.timeout);
         }
     }
 

@@ -44,7 +44,9 @@ use crate::{
 
 /// Any one of them may be lost, or be set aside by a recovery.
 const MAIN_DIRECTORIES: [&str; 3] = ["cluster", "catalog", "data"];
-/// A disk keeps a twentieth of its bytes for the catalog, up to this.
+/// A disk keeps a twentieth of its bytes for the catalog, within these bounds. An idle catalog writes a block at
+/// each tick, and deletes those only after some twenty minutes.
+const RESERVE_BYTES_MIN: u64 = 2 << 20;
 const RESERVE_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Debug)]
@@ -109,7 +111,7 @@ pub enum Effect {
 
 impl Disk {
     fn check_room(&self, path: &std::path::Path, bytes: u64, effect: Effect) -> io::Result<()> {
-        let reserve = (self.bytes / 20).min(RESERVE_BYTES_MAX.into());
+        let reserve = (self.bytes / 20).clamp(RESERVE_BYTES_MIN.into(), RESERVE_BYTES_MAX.into());
         let kept = match effect {
             Effect::Grows => reserve,
             Effect::Shrinks => reserve / 2,
@@ -579,6 +581,16 @@ mod tests {
         std::os::unix::fs::symlink("/proc", dir.path().join("data")).unwrap();
         root.check_room(Kind::Data, u64::MAX, Effect::Grows)
             .unwrap();
+    }
+
+    #[test]
+    fn a_tiny_disk_keeps_more_than_a_twentieth() {
+        let disk = Disk {
+            bytes: 12 << 20,
+            free: 2 << 20,
+        };
+        disk.check_room("store".as_ref(), 1, Effect::Grows)
+            .unwrap_err();
     }
 
     #[test]

@@ -14,11 +14,14 @@ use std::{
 
 use nix::{fcntl::AtFlags, libc, sys::stat::fstatat};
 
+use crate::StoreFolder;
+
 const ROOT: u32 = 0;
 /// Bits of a mode.
 const STICKY: u32 = 0o1000;
 const GROUP: u32 = 0o070;
 const GROUP_WRITE: u32 = 0o020;
+const OTHERS: u32 = 0o007;
 const EXECUTE: u32 = 0o111;
 
 /// The group's bits stay, for a store that its operator shares with a group.
@@ -34,6 +37,27 @@ pub fn create_root(path: &Path) -> io::Result<()> {
         .recursive(true)
         .mode(0o700)
         .create(path)
+}
+
+/// Closes the directories of the store at `root` to other users if the one with its secret is open to them,
+/// as release 0.1 left it. Returns whether it was.
+pub fn close_to_others(root: &Path) -> io::Result<bool> {
+    let open = |folder: &StoreFolder| {
+        let path = root.join(folder.name());
+        let mode = fs::metadata(&path).ok()?.mode();
+        (mode & OTHERS != 0).then_some((path, mode))
+    };
+    // Last, so that an attempt that is cut short is made again.
+    let Some(last) = open(&StoreFolder::Cluster) else {
+        return Ok(false);
+    };
+    let rest = StoreFolder::ALL
+        .iter()
+        .filter(|it| **it != StoreFolder::Cluster);
+    for (path, mode) in rest.filter_map(open).chain([last]) {
+        fs::set_permissions(path, Permissions::from_mode(mode & !OTHERS))?;
+    }
+    Ok(true)
 }
 
 /// Makes a file that must not exist, and opens it for appending.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 /// How far one GET moves the threshold. It settles within some hundreds.
 const STEP: f64 = 0.03;
+/// Above it the whole bucket is slow, and gets no more repeats than the thrifty policy allows.
 const THRESHOLD_FIRST: Duration = Duration::from_millis(100);
 /// The first GET that may be repeated.
 const FIRST_REPEATED: f64 = 20.0;
@@ -108,7 +109,11 @@ impl Hedger {
         let change = STEP * (f64::from(is_late) - policy.late_share);
         let threshold = state.threshold.mul_f64(1.0 + change);
         state.threshold = threshold.clamp(policy.threshold_min, 20 * THRESHOLD_FIRST);
-        state.saved = (state.saved + policy.budget_share).min(policy.saved_max);
+        let share = match state.threshold > THRESHOLD_FIRST {
+            true => Policy::THRIFTY.budget_share,
+            false => policy.budget_share,
+        };
+        state.saved = (state.saved + share).min(policy.saved_max);
     }
 
     /// Returns whether a late GET may be repeated.
@@ -187,7 +192,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_bucket_that_is_slow_throughout_gets_no_more_than_the_budget() {
         assert!(run(Policy::THRIFTY, |_| 5000).await.0 <= 2100);
-        assert!(run(Policy::MODERATE, |_| 5000).await.0 <= 2600);
-        assert!(run(Policy::EAGER, |_| 5000).await.0 <= 3300);
+        assert!(run(Policy::MODERATE, |_| 5000).await.0 <= 2100);
+        assert!(run(Policy::EAGER, |_| 5000).await.0 <= 2100);
     }
 }

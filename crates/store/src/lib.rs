@@ -32,6 +32,7 @@ mod foreign;
 mod hedge;
 mod join;
 mod layout;
+mod lookalike;
 mod losses;
 mod meaning;
 mod outage;
@@ -226,6 +227,11 @@ impl Store {
         probe::check(&self.bucket.backend).await
     }
 
+    /// The URL of a place that has the object `sign`, and for which this one's may be a slip.
+    pub async fn lookalike(&self, sign: &str) -> Result<Option<String>> {
+        lookalike::find(&self.bucket.backend, sign).await
+    }
+
     /// Checks all that can be known of whether a store can live here.
     pub async fn examine(&self) -> Vec<Finding> {
         doctor::examine(&self.bucket.backend).await
@@ -387,6 +393,13 @@ impl Store {
     /// Asks the bucket, whatever is cached. As for [`Store::get`], a missing object is not reported.
     pub async fn head(&self, object: &ObjectName) -> Result<Stat> {
         self.bucket.head(object).await
+    }
+
+    /// Has the bucket probed, for a caller that has found it silent. If it is, no read waits out its retries.
+    pub fn suspect_outage(&self) {
+        self.readers
+            .iter()
+            .for_each(|it| it.bucket.suspect_outage());
     }
 
     /// Counts and logs an object that should have been there.

@@ -1,7 +1,8 @@
 //! Remembers that the bucket is down, so that only the first reads wait out their retries.
 //!
 //! 1. A read has used up its retries, and no other was answered meanwhile. That may be the fault of
-//!    one object, so the bucket is asked about a name that it does not have.
+//!    one object, so the bucket is asked about a name that it does not have. So it is if the catalog has
+//!    long found it silent.
 //! 2. If it gives no answer to that either, there is an outage. Each read then gets one attempt.
 //! 3. The outage ends with the first answer, to a read or to that question, which is asked again and again.
 

@@ -45,7 +45,7 @@ struct Delivery {
 }
 
 pub(crate) struct Reader {
-    bucket: Arc<Bucket>,
+    pub bucket: Arc<Bucket>,
     pub tier: Option<Arc<dyn Tier>>,
     runtime: Option<Handle>,
     /// For each extent on its way: the GET that brings it, and its place among that GET's extents.

@@ -45,6 +45,9 @@ pub struct Flags {
     /// AWS_*, GOOGLE_* or AZURE_* variables
     #[arg(long, env = "STRATUM_STORE", value_name = "URL", default_value = STORE_DEFAULT)]
     pub store: String,
+    /// Creates a store at an empty --store even if that looks like a slip for another store's name
+    #[arg(long, env = "STRATUM_NEW_STORE", value_parser = BoolishValueParser::new())]
+    pub new_store: bool,
     /// What this node does, as a comma list
     #[arg(
         long = "role",

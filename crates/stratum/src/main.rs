@@ -27,6 +27,10 @@ use tracing_subscriber::{
 
 use self::commands::{backup, doctor, key, recover, retention, upgrade, verify};
 
+/// The failures of SlateDB's tasks reach the catalog as results. Those that it only logs are of a flush that
+/// a stop cuts short, which loses nothing.
+const NODE_LOG: &str = "warn,stratum=info,slatedb::dispatcher=off";
+
 /// A store for logs and traces that lives in an object-storage bucket.
 #[derive(Parser)]
 #[command(version)]
@@ -71,7 +75,7 @@ fn main() -> ExitCode {
                 stratum_telemetry::layer("stratum", node, flags.trace_share, own_traces.sink())
             });
             tracing_subscriber::registry()
-                .with(logging("warn,stratum=info"))
+                .with(logging(NODE_LOG))
                 .with(tracing)
                 .init();
             serve::run(*flags, own_traces)

@@ -12,7 +12,7 @@ use stratum_compact::Compactor;
 use stratum_ingest::Ingester;
 use stratum_memory::Governor;
 use stratum_query::{Engine, TierConfig};
-use stratum_store::{CacheConfig, Store, StoreError};
+use stratum_store::{CacheConfig, Store, StoreError, folder_owner::close_to_others};
 use tokio::{
     net::{TcpListener, TcpSocket},
     signal::unix::{SignalKind, signal},
@@ -243,6 +243,15 @@ impl Server {
             catalog.shutdown().await;
             return Err(refusal);
         }
+        match store.folder().map_or(Ok(false), close_to_others) {
+            Ok(false) => {}
+            Ok(true) => {
+                tracing::warn!("the store was open to every local user, and is now closed to them")
+            }
+            Err(error) => {
+                tracing::warn!(%error, "the store is open to every local user: run `chmod -R o=` on it")
+            }
+        }
         let background_store = self.open_in_background()?;
         let (own, to_adopt) = (catalog.clone(), background_store.clone());
         self.background.transfers.spawn(async move {
@@ -391,6 +400,7 @@ impl Server {
             may_lead: flags.has(NodeRole::Catalog),
             is_visitor: false,
             may_create_store: true,
+            refuses_slips: !flags.new_store,
             may_raise_format: true,
             checks_uploads: true,
             holds_files: flags.roles.iter().any(|role| *role != NodeRole::Ingest),
@@ -468,6 +478,8 @@ impl Server {
             let idle_connections_max = affordable_idle_connections(self.memory_bytes);
             store = store.with_large_reads_apart(&self.flags.store, idle_connections_max)?;
         }
+        let outages = tell_of_outages(catalog.clone(), store.clone());
+        self.background.transfers.spawn(outages);
         let config = stratum_query::Config {
             memory: stratum_query::Budgets {
                 pool_bytes: shares.query_pool as usize,
@@ -530,6 +542,16 @@ async fn follow_query_nodes(catalog: Catalog, own: String, engine: Engine) {
             engine.set_peers(&own, &others.map(|node| node.address).collect::<Vec<_>>());
         }
         sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// The catalog notices one without a query, so the first query need not wait to find it out.
+async fn tell_of_outages(catalog: Catalog, store: Store) {
+    loop {
+        if catalog.is_in_outage() {
+            store.suspect_outage();
+        }
+        sleep(Duration::from_secs(1)).await;
     }
 }
 

@@ -2,9 +2,9 @@
 //!
 //! Without the tier, a query would meet the loss and report it, while the bucket still had the object's
 //! earlier version. So while a copy is being read, its home now and then makes one of those reads of the
-//! bucket too.
+//! bucket too. Of a data file that nobody reads, it reads the footer.
 //!
-//! A data file that is missing is put back from its copy. That PUT could land after a merge or a purge had deleted
+//! A data file that is missing or damaged is put back from its copy. That PUT could land after a merge or a purge had deleted
 //! the file, so it is undone unless the catalog still lists the file afterwards.
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ use stratum_model::{Entry, Extent, Kind};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::{
     sync::{OwnedSemaphorePermit, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 /// Most objects have been merged by then, which reads them whole.
@@ -38,8 +38,13 @@ pub(crate) async fn audit<'a>(
     sound_copy: impl Fn() -> BoxFuture<'a, Option<SoundCopy>>,
 ) {
     let mut pause = FIRST_PAUSE;
-    while tokio::join!(sleep(pause), last_read.changed()).1.is_ok() {
-        let extent = *last_read.borrow_and_update();
+    loop {
+        let extent = match tokio::join!(sleep(pause), timeout(PAUSE_MAX, last_read.changed())).1 {
+            Ok(Ok(())) => *last_read.borrow_and_update(),
+            Ok(Err(_)) => return,
+            Err(_) if entry.object.kind == Kind::Data => entry.footer,
+            Err(_) => continue,
+        };
         // Boxed, since every copy has this future.
         if Box::pin(is_lost(catalog, store, entry, extent)).await
             && entry.object.kind == Kind::Data
@@ -67,13 +72,14 @@ async fn is_lost(catalog: &Catalog, store: &Store, entry: &Entry, extent: Extent
         0 => (store.get_part(object, offset, length, &reads).await).map(drop),
         _ => (store.read_uncached(object, &[extent], &reads).await).map(drop),
     };
-    if let Err(missing @ StoreError::Missing(_)) = read
-        && is_listed(catalog, entry).await == Some(true)
-    {
-        store.report_loss(&missing);
-        return true;
+    match read {
+        Err(StoreError::Damaged(_)) => true,
+        Err(missing @ StoreError::Missing(_)) if is_listed(catalog, entry).await == Some(true) => {
+            store.report_loss(&missing);
+            true
+        }
+        _ => false,
     }
-    false
 }
 
 async fn put_back(catalog: Catalog, store: Store, entry: Entry, (bytes, _turn): SoundCopy) {

@@ -1,7 +1,8 @@
 //! Nodes with a tier each, on one catalog, over real connections.
 
 use axum::{Router, routing::post};
-use stratum_model::{Entry, Kind, Nanos, Part, Signal, TimeRange, Version};
+use stratum_format::{RowsBuilder, encode_file};
+use stratum_model::{Entry, Kind, Log, Nanos, Origin, Part, Signal, TimeRange, Version};
 use tokio::net::TcpListener;
 
 use super::*;
@@ -220,6 +221,44 @@ async fn the_loss_of_an_object_is_reported_though_its_copy_answers() {
     tokio::time::sleep(Duration::from_secs(90)).await;
     let reported = [lost, sound].map(|it| cluster.bucket.has_reported_loss_of(&it));
     assert_eq!(reported, [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_data_file_that_is_lost_or_damaged_is_put_back_though_nobody_reads_it() {
+    let cluster = Cluster::new().await;
+    let node = cluster.node(std::env::temp_dir()).await;
+    let mut rows = RowsBuilder::new(Signal::Logs);
+    rows.set_origin(&Origin::default());
+    let time = cluster.catalog.clock().unwrap().now;
+    rows.push_log(&Log {
+        time,
+        ..Log::default()
+    });
+    let file = encode_file(&[rows.finish()]).unwrap();
+    let new_object = |()| cluster.catalog.new_object(&Default::default(), Kind::Data);
+    let objects = [(); 2].map(new_object).map(Result::unwrap);
+    for object in &objects {
+        cluster
+            .bucket
+            .put(object, file.bytes.clone())
+            .await
+            .unwrap();
+        let commit = cluster
+            .catalog
+            .commit(file.entry(object.clone()), Default::default());
+        commit.await.unwrap();
+    }
+    node.until_it_is_home_to(2..3).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+
+    cluster.bucket.delete(&objects[..1]).await.unwrap();
+    let zeros = vec![0; file.bytes.len()];
+    cluster.bucket.put(&objects[1], zeros.into()).await.unwrap();
+    tokio::time::sleep(Duration::from_mins(5)).await;
+    for object in &objects {
+        let stored = cluster.bucket.get(object, file.bytes.len() as u64).await;
+        assert!(stored == Ok(file.bytes.clone()), "{object}");
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -119,7 +119,10 @@ impl SideObjects {
         {
             return Ok(Some(known.clone()));
         }
-        match bucket.read(&path).await? {
+        // A purge empties a revision that has been replaced, which would then pass for a deletion.
+        let is_as_listed =
+            |bytes: usize| name.side != Side::Revisions || bytes as u64 == listed.bytes;
+        match (bucket.read(&path).await?).filter(|it| is_as_listed(it.0.len())) {
             Some((content, _)) => Ok(Some(SideObject {
                 path,
                 content,
@@ -283,6 +286,18 @@ mod tests {
                 assert_eq!(!kept.is_empty(), is_reported, "{stored:?}");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_revision_that_is_emptied_after_its_listing_is_no_deletion() {
+        const PATH: &str = "saved/searches/shop/0a/0000000002.json";
+        let bucket = crate::system::StoreBucket::new(stratum_store::Store::in_memory());
+        bucket.write(PATH, "[2]".into()).await.unwrap();
+        let (listed, known) = (list(&bucket).await.unwrap(), SideObjects::default());
+        let fetch = || known.fetch(&bucket, Name::parse(PATH).unwrap(), &listed[0]);
+        assert_eq!(fetch().await.unwrap().unwrap().content, "[2]");
+        bucket.write(PATH, "".into()).await.unwrap();
+        assert!(fetch().await.unwrap_err().is_retryable());
     }
 
     #[test]

@@ -105,9 +105,16 @@ async fn read_metadata_db(
 
 pub async fn image_of_backup(bucket: &dyn Bucket) -> Result<Option<Image>> {
     match Folder::of_backup(bucket).await? {
-        Some(folder) if !bucket.has_metadata_db().await? => {
-            folder.read_image(bucket).await.map(Some)
-        }
+        Some(folder) if !has_head(bucket).await? => folder.read_image(bucket).await.map(Some),
         _ => Ok(None),
     }
+}
+
+/// A restore that was cut short may have left a metadata DB, but not its head.
+async fn has_head(bucket: &dyn Bucket) -> Result<bool> {
+    if !bucket.has_metadata_db().await? {
+        return Ok(false);
+    }
+    let metadata_db = bucket.read_metadata_db().await?;
+    Ok(metadata_db.get(&rows::HEAD_KEY).await?.is_some())
 }

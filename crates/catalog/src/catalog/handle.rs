@@ -54,9 +54,16 @@ impl Catalog {
         cancel: CancellationToken,
     ) -> Result<Self> {
         let bucket = Arc::new(StoreBucket::new(store));
-        let new_store =
-            (config.may_create_store).then_some((config.new_store, config.new_store_level));
-        let (mut manifest, is_new_store) = ClusterManifest::load(&*bucket, new_store).await?;
+        let (mut manifest, is_new_store) = match ClusterManifest::load(&*bucket, None).await {
+            Err(error) if error == CatalogError::no_store() && config.may_create_store => {
+                if config.refuses_slips {
+                    ClusterManifest::check_is_no_slip(&bucket.store).await?;
+                }
+                let new_store = (config.new_store, config.new_store_level);
+                ClusterManifest::load(&*bucket, Some(new_store)).await?
+            }
+            loaded => loaded?,
+        };
         // Another release may have created the store, and died before it led.
         config.new_store_level = manifest.level();
         if !config.may_raise_format && manifest.is_of_older_format() {
@@ -204,6 +211,24 @@ impl Catalog {
             .contact
             .wait_until(|contact| self.suffices(contact))
             .await;
+    }
+
+    /// As [`Catalog::ready`], for work that must not be done on a backup. It waits for its restore.
+    pub async fn ready_as_a_store(&self) {
+        self.ready().await;
+        if self.link.is_on_backup() {
+            self.link.contact.wait_until(|it| it.latest.is_some()).await;
+        }
+    }
+
+    /// Before a write that passes no leader.
+    pub fn check_is_no_backup(&self) -> Result<()> {
+        match self.link.is_on_backup() {
+            true => Err(CatalogError::unavailable(
+                "this is a backup, which only `stratum backup` changes",
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Waits until this node is ready, or has found that nobody can lead until an operator acts.

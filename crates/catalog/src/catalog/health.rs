@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use super::handle::Catalog;
 use crate::{
     error::{CatalogError, Result},
-    node::Health,
+    node::{Health, is_in_outage},
     protocol::NodeInfo,
 };
 
@@ -29,6 +29,11 @@ impl Catalog {
         self.link.readiness_asked.update(|it| *it = Some(now));
         let ailment = self.link.health.read(Health::ailment);
         ailment.map(|it| it.to_string())
+    }
+
+    /// Whether no leader has answered for so long that queries no longer wait for one.
+    pub fn is_in_outage(&self) -> bool {
+        is_in_outage(&self.link)
     }
 
     /// Gives up the lead if another node could take it, and goes on as a follower.

@@ -238,7 +238,11 @@ impl Lock {
         (host.since(since) >= CHALLENGE_WAIT).then_some(challenge)
     }
 
-    fn try_take(&mut self, kept_folder: Option<File>) -> io::Result<Option<Leadership>> {
+    fn try_take(
+        &mut self,
+        claim: Claim,
+        kept_folder: Option<File>,
+    ) -> io::Result<Option<Leadership>> {
         self.let_go();
         let folder = kept_folder.map_or_else(|| File::open(&self.folder), Ok)?;
         let old = self.open()?;
@@ -251,6 +255,11 @@ impl Lock {
                 }
             }
             Err(TryLockError::Error(error)) => return Err(error),
+            _ if matches!(claim, Claim::HeldBy(_)) => {
+                let file = self.replace(|| is_still_at(&mut Some(old), &self.path))?;
+                tracing::warn!("taking the lead from a node that cannot write");
+                file
+            }
             Ok(()) | Err(TryLockError::WouldBlock) => {
                 let Some(challenge) = self.ignored_challenge() else {
                     return Ok(None);
@@ -298,7 +307,7 @@ impl Elector for Lock {
     async fn look(&mut self, claim: Claim) -> Result<Found> {
         let kept_folder = self.kept_folder.take();
         self.context.bucket.check_in_place()?;
-        match (claim != Claim::Nothing).then(|| self.try_take(kept_folder)) {
+        match (claim != Claim::Nothing).then(|| self.try_take(claim, kept_folder)) {
             // Only to learn whether the leader runs.
             None if is_locked(&self.path) => _ = self.ignored_challenge(),
             None | Some(Ok(None)) => {}

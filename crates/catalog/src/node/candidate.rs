@@ -80,8 +80,7 @@ pub async fn stand_by(link: Arc<Link>, cancel: CancellationToken) {
 
 async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadership {
     let (host, may_lead) = (&*link.context.host, link.context.config.may_lead);
-    let may_complain =
-        may_lead && !link.context.config.is_visitor && link.context.bucket.folder().is_none();
+    let may_complain = may_lead && !link.context.config.is_visitor;
     let rested = host.now() + rest;
     let (mut search_began, mut complained) = (host.now(), host.now());
     let (mut found, mut read_only_since) = (None, None);
@@ -160,7 +159,7 @@ async fn may_depose(link: &Link, elector: &mut dyn Elector) -> bool {
 /// was first heard to, or this node last failed to.
 async fn can_write_instead(link: &Link, since: &mut Option<Instant>) -> bool {
     let (context, now) = (&link.context, link.context.host.now());
-    if !link.is_refused() || context.bucket.folder().is_some() {
+    if !link.is_refused() {
         *since = None;
         return false;
     }
@@ -228,11 +227,7 @@ async fn hold(
     };
     let unreachable = async {
         until_it_may_resign(resigned.unreachable).await;
-        match link
-            .local_leader()
-            .await
-            .filter(|_| link.context.bucket.folder().is_none())
-        {
+        match link.local_leader().await {
             Some(leader) => election::hear_complaint(&*link.context.bucket, &leader).await,
             None => std::future::pending().await,
         }

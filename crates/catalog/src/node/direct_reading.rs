@@ -9,8 +9,10 @@ use crate::state::State;
 
 #[derive(Default)]
 pub struct Leaderless {
-    /// Whether writes are refused, and the last reading worked.
+    /// Whether no node can lead, and the last reading worked.
     pub(super) is_on: AtomicBool,
+    /// Whether any reading was of a backup's snapshot.
+    pub(super) has_read_backup: AtomicBool,
     pub(super) last: Mutex<Option<Reading>>,
 }
 

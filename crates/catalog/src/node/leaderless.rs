@@ -1,4 +1,4 @@
-//! Answers queries while the bucket refuses writes and no node leads.
+//! Answers queries while no node leads, since the bucket refuses writes or holds a backup.
 //!
 //! Taking the lease and opening the metadata DB are writes, so a leader that dies at a quota has no
 //! successor. A node that finds itself in that state reads the metadata DB itself, which fences nobody.
@@ -7,17 +7,20 @@
 //!
 //! The state is kept apart from the replica, since it may end in a version that no leader has
 //! published.
+//!
+//! To lead a backup is to restore it. So a node that may not lead answers from its snapshot, and it stays a backup.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use stratum_model::Version;
+use stratum_model::{Nanos, Version};
 use tokio::time::{sleep, timeout};
 
 use super::{contact::Heard, direct_reading::Reading, link::Link};
 use crate::{
+    backup::folder::Folder,
     env::within,
     error::{CatalogError, Result},
-    leader::{CopyName, Known, LoggedFiles, Mark, RECOVERY_TIMEOUT, load, room},
+    leader::{Context, CopyName, Known, LoggedFiles, Mark, RECOVERY_TIMEOUT, load, room},
     protocol::Heartbeat,
     state::State,
 };
@@ -46,6 +49,10 @@ pub async fn watch_for_full_bucket(link: &Link) {
             *leaderless.last.lock().await = None;
         } else if !leaderless.is_on.load(Relaxed) {
             match within(RECOVERY_TIMEOUT, "reading the catalog", read(link, true)).await {
+                Ok(_) if link.is_on_backup() => {
+                    leaderless.is_on.store(true, Relaxed);
+                    tracing::warn!("this is a backup: serving only queries, from its snapshot");
+                }
                 Ok(_) => {
                     leaderless.is_on.store(true, Relaxed);
                     tracing::error!(
@@ -60,7 +67,18 @@ pub async fn watch_for_full_bucket(link: &Link) {
 }
 
 async fn can_nobody_lead(link: &Link) -> bool {
-    refuses_writes(link).await || lacks_logged_file(link).await == Ok(true)
+    matches!(finished_backup(link).await, Ok(Some(_)))
+        || refuses_writes(link).await
+        || lacks_logged_file(link).await == Ok(true)
+}
+
+/// `None` unless that is what the place holds, and this node will not restore it.
+async fn finished_backup(link: &Link) -> Result<Option<Folder>> {
+    if link.context.config.may_lead || link.contact.read(|it| it.latest.is_some()) {
+        return Ok(None);
+    }
+    let folder = Folder::of_backup(&*link.context.bucket).await?;
+    Ok(folder.filter(|it| it.snapshot().is_some()))
 }
 
 /// A new leader must first upload such a file, and the bucket may refuse data files alone.
@@ -115,16 +133,53 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
         return Ok(last.clone());
     }
     let (asked, host) = (context.host.now(), &context.host);
+    let known = last.as_ref().map(|it| it.state.clone());
+    let (state, version, is_in_doubt) = match finished_backup(link).await? {
+        Some(backup) => {
+            link.leaderless.has_read_backup.store(true, Relaxed);
+            let state = match known.filter(|it| Some(it.head().number()) == backup.snapshot()) {
+                Some(state) => state,
+                None => backup.read_image(&*context.bucket).await?.state(),
+            };
+            let version = state.version();
+            (state, version, false)
+        }
+        None => read_metadata_db(context, known).await?,
+    };
+    let heard = Heard {
+        heartbeat: Heartbeat {
+            version,
+            ..Heartbeat::of(&state, time(context), state.head().uptime)
+        },
+        asked,
+        answered: host.now(),
+    };
+    link.contact.update(|it| it.leaderless = Some(heard));
+    let reading = Reading {
+        state,
+        heard,
+        is_in_doubt,
+    };
+    Ok(last.insert(reading).clone())
+}
+
+/// Reading the bucket's clock takes a write. A folder's replies have no date, and its clock is the machine's.
+fn time(context: &Context) -> Nanos {
+    (context.bucket.last_date()).unwrap_or_else(|| context.host.wall_clock())
+}
+
+/// What came after the `last` reading. Also returns the version to answer from, and whether that is in doubt.
+async fn read_metadata_db(
+    context: &Context,
+    last: Option<State>,
+) -> Result<(State, Version, bool)> {
     let known = Known {
-        state: (last.as_ref().map(|it| it.state.clone())).or_else(|| context.replica.get()),
+        state: last.clone().or_else(|| context.replica.get()),
         is_recent: last.is_some(),
         version_min: Version(0),
     };
     let metadata_db = context.bucket.read_metadata_db().await?;
-    // Reading the bucket's clock takes a write. A folder's replies have no date, and its clock is
-    // the machine's.
-    let time = || (context.bucket.last_date()).unwrap_or_else(|| host.wall_clock());
-    let (state, _, mut copies, _) = load(context, &*metadata_db, known, time()).await?;
+    let (state, _, mut copies, _) = load(context, &*metadata_db, known, time(context)).await?;
     if state.version() == Version(0) {
         return Err(CatalogError::unavailable("no node has led this store yet"));
     }
@@ -147,19 +202,5 @@ async fn read(link: &Link, afresh: bool) -> Result<Reading> {
         version = Version(stored.0 - 1);
         is_in_doubt |= marked.max(context.replica.version()) > Some(version);
     }
-    let heard = Heard {
-        heartbeat: Heartbeat {
-            version,
-            ..Heartbeat::of(&state, time(), state.head().uptime)
-        },
-        asked,
-        answered: host.now(),
-    };
-    link.contact.update(|it| it.leaderless = Some(heard));
-    let reading = Reading {
-        state,
-        heard,
-        is_in_doubt,
-    };
-    Ok(last.insert(reading).clone())
+    Ok((state, version, is_in_doubt))
 }

@@ -1,6 +1,9 @@
 //! This node's way to the leader, wherever that is, and what it last heard from there.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use stratum_model::Tenant;
 use stratum_net::Peers;
@@ -152,6 +155,11 @@ impl Link {
         let heard = self.contact.read(Contact::newest);
         let heard = heard.map(|it| it.heartbeat.level);
         heard.max(self.context.replica.level()).unwrap_or_default()
+    }
+
+    /// Whether this node answers from a backup, and has heard of no leader that restored it.
+    pub fn is_on_backup(&self) -> bool {
+        self.leaderless.has_read_backup.load(Relaxed) && self.contact.read(|it| it.latest.is_none())
     }
 
     pub fn leads(&self) -> bool {

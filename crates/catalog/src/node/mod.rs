@@ -26,6 +26,6 @@ pub use instance_proof::prove_store_instances;
 pub use leaderless::watch_for_full_bucket;
 pub use link::Link;
 pub use reading::{
-    Wanted, confirm, heard_since_waking, is_in_history, snapshot, tentative_snapshot,
+    Wanted, confirm, heard_since_waking, is_in_history, is_in_outage, snapshot, tentative_snapshot,
 };
 pub use registrars::host_registrars;

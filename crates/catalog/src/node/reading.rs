@@ -11,7 +11,7 @@
 //! A query that gets no prompt answer takes a stale snapshot if one will do. If none will, it waits
 //! for the next that this node confirms, because a slow leader and a lost one look alike at first.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::{Either, select};
 use stratum_model::{SnapshotNumber, Version};
@@ -223,6 +223,13 @@ async fn with_root_cause(link: &Link, error: CatalogError) -> CatalogError {
     CatalogError::unavailable(
         "the bucket does not answer this node, and no snapshot can be confirmed without it",
     )
+}
+
+/// A node that reads without a leader is in none.
+pub fn is_in_outage(link: &Link) -> bool {
+    let failing_since = link.contact.read(|it| it.failing_since);
+    failing_since.is_some_and(|it| link.context.host.since(it) > OUTAGE_AFTER)
+        && !link.leaderless.is_on.load(Relaxed)
 }
 
 /// Fails unless the leader that was `heard` finds that it still has the lease.

@@ -236,9 +236,10 @@ async fn expect_new_file(cluster: &Cluster, limit: Duration, round_trip: Duratio
     const PAUSE: Duration = Duration::from_millis(100);
     let worker = cluster.member(INGEST).worker;
     let mut deadline = Instant::now() + limit;
+    let flush_limit = limit.min(9 * round_trip);
     for flushes in 1..=10 {
         let began = Instant::now();
-        let flush = timeout_at(deadline.min(began + 9 * round_trip), worker.ingest()).await;
+        let flush = timeout_at(deadline.min(began + flush_limit), worker.ingest()).await;
         let has_added = flush.expect("no file was added in time").unwrap();
         assert_eq!(worker.catalog.check_writable(), Ok(()));
         assert_eq!(terms(cluster), 1);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use stratum_store::Store;
 
 use crate::{
     env::{Bucket, Condition},
@@ -94,6 +95,21 @@ impl ClusterManifest {
                 result => return result,
             }
             tokio::time::sleep(Duration::from_millis(20 << attempts)).await;
+        }
+    }
+
+    /// Fails if the name of this empty place may be a slip for that of a store.
+    pub async fn check_is_no_slip(place: &Store) -> Result<()> {
+        match place.lookalike(PATH).await {
+            Ok(None) => Ok(()),
+            Ok(Some(store)) => Err(CatalogError::Unusable(format!(
+                "there is no store there, but there is one at {store}. Correct --store, or pass \
+                 --new-store to create a second one"
+            ))),
+            Err(error) => Err(CatalogError::Unavailable(format!(
+                "there is no store there, and it is not known whether one has a similar name. Pass \
+                 --new-store to create one all the same ({error})"
+            ))),
         }
     }
 

@@ -272,6 +272,8 @@ impl S3 for Protocol {
             &conditions,
         )?;
         Ok(S3Response::new(dto::PutObjectOutput {
+            // As S3 does where an ETag is no MD5.
+            server_side_encryption: Some(dto::ServerSideEncryption::from_static("aws:kms")),
             e_tag: Some(etag),
             ..Default::default()
         }))

@@ -13,6 +13,7 @@ use crate::meaning::is_unanswered;
 
 /// As S3 gives it.
 const TAG: &str = "etag: \"900150983cd24fb0d6963f7d28e17f72\"";
+const ENCRYPTED: &str = "x-amz-server-side-encryption: aws:kms";
 
 #[tokio::test]
 async fn every_upload_carries_a_digest_for_the_bucket_to_verify() {
@@ -201,7 +202,7 @@ async fn a_burst_leaves_only_so_many_connections_open() {
 }
 
 async fn served_by(reply: fn(usize, &str) -> Option<(u16, &'static str)>) -> Backend {
-    served_with(TAG.into(), reply).await
+    served_with(format!("{TAG}\r\n{ENCRYPTED}"), reply).await
 }
 
 /// Gives each request these `headers`, and what `reply` makes of the number of its connection and
@@ -319,7 +320,7 @@ async fn a_409_is_an_outage_unless_it_says_that_the_object_exists() {
 #[tokio::test]
 async fn the_doctor_fails_a_bucket_that_repeats_an_earlier_reply() {
     let backend = served_with(
-        format!("{TAG}\r\ncontent-range: bytes 2-4/10"),
+        format!("{TAG}\r\n{ENCRYPTED}\r\ncontent-range: bytes 2-4/10"),
         |_, request| match request.split(' ').next()? {
             "GET" if request.contains("/access ") => Some((206, "234")),
             "GET" | "HEAD" => Some((404, "<Error><Code>NoSuchKey</Code></Error>")),
@@ -423,6 +424,19 @@ async fn an_upload_does_not_count_if_its_tag_has_ceased_to_be_its_md5() {
     let client = served_with(tag.into(), reply).await.data;
     client.put(&"a".into(), "abc".into()).await.unwrap();
     client.put(&"b".into(), "rows".into()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn where_tags_are_no_md5s_an_empty_page_does_not_count_as_an_upload() {
+    let reply = |_, text: &str| match text.get(..3)? {
+        "GET" => Some((200, "<ListBucketResult></ListBucketResult>")),
+        "PUT" => Some((200, "")),
+        _ => None,
+    };
+    for (headers, counts) in [(TAG.into(), false), (format!("{TAG}\r\n{ENCRYPTED}"), true)] {
+        let client = served_with(headers, reply).await.data;
+        assert_eq!(client.put(&"a".into(), "rows".into()).await.is_ok(), counts);
+    }
 }
 
 #[tokio::test]

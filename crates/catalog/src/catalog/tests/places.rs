@@ -31,13 +31,17 @@ fn a_standby_takes_over_a_folder_from_a_paused_leader_which_then_follows() {
     assert_eq!(running.block_on(live(&second)).len(), 3);
 }
 
-/// No node can reach this leader.
+/// Its rival cannot reach it, and challenges it as any does. But a command does not ask it to resign.
 #[tokio::test(start_paused = true)]
 async fn a_folders_leader_that_runs_keeps_the_lead() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path().to_str().unwrap()).unwrap();
     let leader = Catalog::for_tests(store.clone()).await;
-    let rival = Catalog::start(store, Config::default(), CancellationToken::new());
+    let config = Config {
+        is_visitor: true,
+        ..Config::default()
+    };
+    let rival = Catalog::start(store, config, CancellationToken::new());
     let rival = rival.await.unwrap();
     tokio::time::sleep(Duration::from_secs(20)).await;
     assert!(leader.link.leads() && !rival.is_ready());

@@ -25,14 +25,6 @@ const DAMAGE_WORDS: [&str; 7] = [
     "checksum",
 ];
 
-/// How the new release and the old refuse each other's, as docs/upgrading.md says that they may.
-const OTHER_RELEASES_CURSOR: [&str; 2] = [
-    "of a release that reads this one differently",
-    "this is not a cursor",
-];
-/// No reader of the checker's keeps one for longer.
-const CURSOR_AGE_MAX_S: f64 = 30.0;
-
 pub fn check_writes(facts: &Facts, findings: &mut Findings) {
     let requests = equal_records::Requests::of(facts);
     for life in facts.batches.values() {
@@ -165,12 +157,6 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
                     }
                 }
             }
-            Reply::Failure {
-                status: 400 | 410,
-                error,
-                ..
-            } if OTHER_RELEASES_CURSOR.iter().any(|it| error.contains(it))
-                && may_span_releases(facts, reading) => {}
             Reply::Failure { status: 410, .. } if reading.pinned.is_some() => {
                 findings.expect(Promise::SnapshotLifetime, !is_alive(reading), evidence);
             }
@@ -202,16 +188,6 @@ pub fn check_readings(facts: &Facts, findings: &mut Findings) {
             Reply::Silence(_) => {}
         }
     }
-}
-
-/// Whether it went on from an earlier page, while both releases ran or just after.
-fn may_span_releases(facts: &Facts, reading: &Reading) -> bool {
-    let mut upgrades = (facts.faults.iter()).filter(|it| it.detail.starts_with("the upgrade of"));
-    reading.pinned.is_some()
-        && upgrades
-            .clone()
-            .any(|it| it.during.start < reading.during.end)
-        && upgrades.any(|it| reading.during.start < it.during.end + CURSOR_AGE_MAX_S)
 }
 
 pub fn speaks_of_damage(error: &str) -> bool {

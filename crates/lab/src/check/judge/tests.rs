@@ -645,7 +645,7 @@ fn a_request_of_several_batches_may_be_told_only_of_those_that_have_expired() {
 }
 
 #[test]
-fn a_cursor_may_be_refused_as_another_releases_only_around_an_upgrade() {
+fn an_upgrade_is_no_excuse_for_refusing_a_cursor() {
     let upgrade = || {
         Event::Fault(Fault {
             kind: FaultKind::RollingRestart,
@@ -655,7 +655,7 @@ fn a_cursor_may_be_refused_as_another_releases_only_around_an_upgrade() {
         })
     };
     let refused = |at| failed(at, Some(1), 400, "this is not a cursor");
-    check(&[upgrade(), refused(13.0)], &[]);
+    check(&[upgrade(), refused(13.0)], &[QueryStatus]);
     check(&[upgrade(), refused(9.0)], &[QueryStatus]);
     check(&[upgrade(), refused(43.0)], &[QueryStatus]);
     check(

@@ -144,13 +144,15 @@ impl Strike<'_> {
         let ended = recover.output().await?;
         let [said, complaint] = [ended.stdout, ended.stderr].map(String::from_utf8);
         // It warns of an upload without an identity that was under way. The judge still counts each record.
+        let says = |words| said.as_ref().is_ok_and(|it| it.contains(words));
         let has_warned = ended.status.code() == Some(3)
-            && said
-                .as_ref()
-                .is_ok_and(|it| it.contains("nothing shows that they were acknowledged"));
+            && says("nothing shows that they were acknowledged")
+            && !says("The store may lack records")
+            && !says("These tombstones are gone");
         anyhow::ensure!(
             ended.status.success() || has_warned,
-            "`stratum recover` failed: {}",
+            "`stratum recover` failed: {}{}",
+            said?,
             complaint?
         );
         members

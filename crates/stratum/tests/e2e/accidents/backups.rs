@@ -4,8 +4,10 @@ use std::{
     cell::{Cell, RefCell},
     path::Path,
     process::Stdio,
+    time::Duration,
 };
 
+use object_store::ObjectStoreExt;
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use serde_json::json;
 use stratum_lab::{
@@ -18,7 +20,7 @@ use tokio::process::Command;
 use super::{
     Objects, copy_of, data_files, lose_all, put_all,
     salvage::{census, holding, recover, run, without},
-    stop, store_batch,
+    stop, store_batch, until_logged,
 };
 use crate::bed::{BINARY, Bed, eventually, forgetful_node, node};
 use crate::operation::starting::check_refusal;
@@ -547,6 +549,97 @@ async fn queries_stay_fresh_if_the_leader_dies_while_only_data_files_are_refused
 }
 
 #[tokio::test]
+async fn a_query_node_answers_from_a_backup_which_stays_one_until_it_is_restored() {
+    let (bed, dir) = (
+        Bed::start([node(UNMERGING)]).await,
+        tempfile::tempdir().unwrap(),
+    );
+    let in_bucket = Store {
+        url: "s3://stratum/copy".into(),
+        ..Store::s3(bed.endpoint())
+    };
+    for (batch, place) in [(0, in_bucket), (2, Store::folder(dir.path()))] {
+        store_batch(&bed, batch).await;
+        back_up(&bed.cluster, &place.url, &bed).await;
+        let look = Cluster::start(BINARY, place.clone(), [node("query")]).await;
+        let mut look = look.unwrap();
+        let fleet = look.fleet("query");
+        let census = async || json!(fleet.sql(CENSUS).await.unwrap().rows);
+        assert_eq!(census().await, census_of(10 * batch + 10));
+        let save = look.nodes[0].client().put("/api/v1/saved/searches/errors");
+        let saved = save.json(&json!({"query": "error"})).send().await.unwrap();
+        assert!(saved.text().await.unwrap().contains("this is a backup"));
+
+        store_batch(&bed, batch + 1).await;
+        back_up(&bed.cluster, &place.url, &bed).await;
+        let count = 10 * batch + 20;
+        assert_eq!(census().await, census_of(count));
+
+        look.add(node("ingest,catalog")).unwrap();
+        look.start_stopped().await.unwrap();
+        let more = numbered(now(), count..count + 10);
+        look.fleet("ingest").send(&more).await.unwrap();
+        assert_eq!(census().await, census_of(count + 10));
+    }
+}
+
+#[tokio::test]
+async fn a_backup_whose_restore_was_cut_short_can_be_verified_and_copied() {
+    let (_, _, backup) = store_and_backup().await;
+    let mut bed = holding(&backup).await;
+    let no_checkpoints = Faults {
+        path_contains: "checkpoints/".into(),
+        ..no_data_files()
+    };
+    bed.bucket.set_faults(&no_checkpoints).await.unwrap();
+    bed.cluster.nodes[0].start().unwrap();
+    until_logged(&bed, "cannot go on leading").await;
+    bed.cluster.kill_all();
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    let (code, said) = run(&bed, "verify", &[]).await;
+    assert!(code == 0 && said.contains("2 data files"), "{said}");
+    back_up(&bed.cluster, "s3://stratum/store/copy", &bed).await;
+    assert_eq!(
+        census(holding(&backup_in(&bed).await).await).await,
+        census_of(20)
+    );
+}
+
+/// As a node does in its first second, this leader writes versions and has not adopted the upload.
+#[tokio::test]
+async fn a_backup_has_the_last_request_that_a_new_leader_is_yet_to_adopt() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    let mut objects = without(&copy_of(&bed, "").await, &["data/"]);
+    bed.store(&logs_of("last", vec![log(0, "no time")]).with_key("key"))
+        .await;
+    objects.extend(copy_of(&bed, "data").await);
+    stop(&mut bed).await;
+    let dir = tempfile::tempdir().unwrap();
+    let store = stratum_store::Store::open(dir.path().to_str().unwrap()).unwrap();
+    for (path, bytes) in objects {
+        store.raw().put(&path.into(), bytes.into()).await.unwrap();
+    }
+
+    let leader = stratum_catalog::Catalog::for_tests(store).await;
+    let write_versions = async {
+        for days in 30.. {
+            leader
+                .set_retention(Duration::from_hours(24 * days))
+                .await
+                .unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let mut source = Cluster::new(BINARY, Store::folder(dir.path())).unwrap();
+    source.add(node(UNMERGING)).unwrap();
+    tokio::select! {
+        said = back_up(&source, "s3://stratum/copy", &bed) => assert!(said.contains("11 records"), "{said}"),
+        () = write_versions => unreachable!(),
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "a backup on which a node has run")]
 async fn known_issue_a_look_into_a_backup_ends_it() {
     let (bed, dir) = (
@@ -558,14 +651,4 @@ async fn known_issue_a_look_into_a_backup_ends_it() {
     back_up(&bed.cluster, to, &bed).await;
     drop(folder_cluster(dir.path(), UNMERGING, 1).await);
     back_up(&bed.cluster, to, &bed).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the typo has become a store")]
-async fn known_issue_a_mistyped_store_is_created() {
-    let dir = tempfile::tempdir().unwrap();
-    drop(folder_cluster(&dir.path().join("stratum"), UNMERGING, 1).await);
-    let typo = Store::folder(dir.path().join("startum"));
-    let started = Cluster::start(BINARY, typo, [node(UNMERGING)]).await;
-    assert!(started.is_err(), "the typo has become a store");
 }

@@ -332,7 +332,8 @@ async fn a_node_on_the_wrong_prefix_says_that_its_store_is_new_and_harms_no_othe
             String::from_utf8_lossy(&verify.stderr).contains("there is no store"),
             "{verify:?}"
         );
-        let stray = Cluster::start(BINARY, wrong, [node("all").flag("retention", "1s")])
+        let insistent = node("all").env("STRATUM_NEW_STORE", "true");
+        let stray = Cluster::start(BINARY, wrong, [insistent.flag("retention", "1s")])
             .await
             .unwrap();
         assert!(

@@ -56,7 +56,7 @@ async fn send(cluster: &Cluster) {
 /// A stopped store, which has the ids of [`keyed`] only under `ids/` and `id-copies/`.
 async fn with_archived_ids(disk: &Disk) -> Cluster {
     let store = disk.0.path().join("store");
-    let nodes = [disk.under(forgetful_node(UNMERGING))];
+    let nodes = [disk.under(forgetful_node("all"))];
     let mut cluster = Cluster::start(BINARY, Store::folder(&store), nodes)
         .await
         .unwrap();
@@ -108,4 +108,18 @@ async fn bad_sectors_in_both_copies_of_the_ids_do_not_stop_writes_for_good() {
     send(&cluster).await;
     let log = fs::read_to_string(cluster.nodes[0].log_path()).unwrap();
     assert!(log.contains("some retries may be stored twice"), "{log}");
+}
+
+#[tokio::test]
+async fn a_leader_that_cannot_write_is_replaced_by_a_node_that_can() {
+    let disk = Disk::new();
+    let store = Store::folder(disk.0.path().join("store"));
+    let cluster = Cluster::start(BINARY, store, [disk.under(node("catalog"))]).await;
+    let mut cluster = cluster.unwrap();
+    cluster.add(node(UNMERGING)).unwrap();
+    cluster.start_stopped().await.unwrap();
+    disk.fail(&["sync"], "*/store/*");
+    send(&cluster).await;
+    let census = cluster.fleet("query").sql(CENSUS).await.unwrap();
+    assert_eq!(json!(census.rows), census_of(LOGS));
 }

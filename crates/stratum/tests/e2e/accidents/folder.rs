@@ -1,10 +1,10 @@
 //! The accidents that only a store in a folder can have.
 
-use std::{fs, path::Path, process::Command, time::Instant};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command, time::Instant};
 
 use serde_json::json;
 use stratum_lab::client::Fleet;
-use stratum_lab::cluster::{Cluster, Store};
+use stratum_lab::cluster::{Cluster, NodeSpec, Port, Store};
 
 use crate::bed::{BINARY, eventually, node};
 use crate::records::{CENSUS, census_of, now, numbered};
@@ -51,6 +51,53 @@ async fn without_the_cluster_folder_there_is_still_one_leader() {
         assert!(!log.contains("leading the catalog"), "{log}");
     }
     check_census(&cluster, 20).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_no_node_can_reach_is_replaced() {
+    let (dir, closed) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
+    let unreachable = NodeSpec {
+        advertise: Some(closed.address()),
+        ..node("catalog")
+    };
+    let cluster = Cluster::start(BINARY, Store::folder(dir.path()), [unreachable]).await;
+    let mut cluster = cluster.unwrap();
+    cluster.add(node("all")).unwrap();
+    cluster.start_stopped().await.unwrap();
+    let export = numbered(now(), 0..10);
+    cluster.fleet("ingest").send(&export).await.unwrap();
+    check_census(&cluster, 10).await;
+}
+
+/// As release 0.1 left it. What its operator opens afterwards stays open.
+#[tokio::test]
+async fn a_folder_whose_secret_is_open_to_every_user_is_closed() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(BINARY, Store::folder(dir.path()), [node("all")]).await;
+    let mut cluster = cluster.unwrap();
+    let export = numbered(now(), 0..10);
+    cluster.fleet("ingest").send(&export).await.unwrap();
+    for (opened, expected) in [(".", [false; 3]), ("data", [false, false, true])] {
+        cluster.kill_all();
+        let mut chmod = Command::new("chmod");
+        chmod.args(["-R", "o+rX"]).arg(dir.path().join(opened));
+        assert!(chmod.status().unwrap().success());
+        cluster.start_stopped().await.unwrap();
+        let is_open = |name| fs::metadata(dir.path().join(name)).unwrap().mode() & 0o7 != 0;
+        assert_eq!(["cluster", "catalog", "data"].map(is_open), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_is_stopped_logs_no_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(BINARY, Store::folder(dir.path()), [node("all")]).await;
+    let mut cluster = cluster.unwrap();
+    let export = numbered(now(), 0..10);
+    cluster.fleet("ingest").send(&export).await.unwrap();
+    cluster.nodes[0].terminate().await.unwrap();
+    let log = cluster.nodes[0].log_tail();
+    assert!(!log.contains("ERROR"), "{log}");
 }
 
 /// A small file system of its own, which only root may mount.

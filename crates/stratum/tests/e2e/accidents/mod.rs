@@ -9,6 +9,8 @@ mod folder;
 mod grace;
 mod histories;
 mod lifecycle;
+mod mistyping;
+mod outages;
 mod power_cut;
 mod present;
 mod purges;

@@ -21,6 +21,12 @@ fn run(dir: &Path, script: &str) -> String {
 /// The two scripts run in a folder that has `store`. The node is paused for the backup, so the last file has no
 /// later version in its name.
 async fn check_is_whole(back_up: &str, restore: &str) {
+    let attempt = async || is_mended_by_a_node(back_up, restore).await;
+    eventually("only one version is missing", attempt, |it| *it).await;
+}
+
+/// On a slow machine the leader may tick meanwhile. Then two versions are missing, and it takes a recovery.
+async fn is_mended_by_a_node(back_up: &str, restore: &str) -> bool {
     let dir = tempfile::tempdir().unwrap();
     let store = Store::folder(dir.path().join("store"));
     let cluster = Cluster::start(BINARY, store, [node("ingest,query,catalog")]).await;
@@ -36,8 +42,8 @@ async fn check_is_whole(back_up: &str, restore: &str) {
 
     let clear = "mv store old; mkdir store; mv old/data store";
     run(dir.path(), &format!("{clear}; {restore}"));
-    // On a slow machine the leader has ticked meanwhile, and then two versions are missing.
-    if cluster.start_stopped().await.is_err() {
+    let is_mended = cluster.start_stopped().await.is_ok();
+    if !is_mended {
         assert!(cluster.nodes[0].log_tail().contains("catalog/ is older"));
         let status = cluster.nodes[0].command("recover").status();
         assert!(status.unwrap().success());
@@ -45,6 +51,7 @@ async fn check_is_whole(back_up: &str, restore: &str) {
     }
     let answer = fleet.sql("SELECT count(*) FROM logs").await;
     assert_eq!(json!(answer.unwrap().rows), json!([[11]]));
+    is_mended
 }
 
 #[tokio::test]

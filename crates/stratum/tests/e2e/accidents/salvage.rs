@@ -674,6 +674,20 @@ async fn so_is_one_of_a_request_with_a_key() {
     assert_eq!(bed.count("logs").await, 11);
 }
 
+/// With `data/commits/` rolled back too, its file looks like that of an ingester that died.
+#[tokio::test]
+#[should_panic(expected = "an acknowledged log is left out")]
+async fn known_issue_a_restore_that_spares_only_data_files_loses_a_log_with_neither() {
+    let bed = started_without_the_commit_of(&logs_of("shop", [LogRecord::default()])).await;
+    let adopted = eventually(
+        "it is adopted",
+        async || bed.count("logs").await,
+        |it| *it == 11,
+    );
+    let adopted = tokio::time::timeout(std::time::Duration::from_secs(10), adopted);
+    adopted.await.expect("an acknowledged log is left out");
+}
+
 /// No leader adopts its file, so the copy of its commit must show that the catalog is old.
 #[tokio::test]
 async fn a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered() {
@@ -695,18 +709,37 @@ async fn a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered() {
     assert_eq!(bed.count("logs").await, 11);
 }
 
+/// Two logs without an identity, whose first try has left the same file under another name.
+async fn with_a_killed_ingesters_upload() -> Bed {
+    let bed = Bed::start([node(UNMERGING)]).await;
+    bed.store(&logs_of("shop", ["0", "1"].map(|body| log(0, body))))
+        .await;
+    let (retry, bytes) = copy_of(&bed, "data/").await.pop_first().unwrap();
+    let mut first = stratum_model::ObjectName::parse(&retry).unwrap();
+    first.unique ^= 1 << 60;
+    bed.put(&first.to_string(), bytes).await;
+    bed
+}
+
+#[tokio::test]
+#[should_panic(expected = "the upload is kept beside its retry")]
+async fn known_issue_a_recovery_doubles_a_killed_ingesters_upload_if_the_leader_crashed_too() {
+    let mut bed = with_a_killed_ingesters_upload().await;
+    bed.cluster.kill_all();
+    lose_all(&bed, "catalog/").await;
+    run(&bed, "recover", &[]).await;
+    assert_eq!(
+        census(bed).await,
+        census_of(2),
+        "the upload is kept beside its retry"
+    );
+}
+
 /// After a clean stop the leader's word shows that it was never committed. After a crash the exit code warns.
 #[tokio::test]
 async fn the_upload_of_an_ingester_that_was_killed_is_not_doubled_in_silence() {
     let check = async |is_clean| {
-        let mut bed = Bed::start([node(UNMERGING)]).await;
-        bed.store(&logs_of("shop", ["0", "1"].map(|body| log(0, body))))
-            .await;
-        // The first try has left the same file under another name.
-        let (retry, bytes) = copy_of(&bed, "data/").await.pop_first().unwrap();
-        let mut first = stratum_model::ObjectName::parse(&retry).unwrap();
-        first.unique ^= 1 << 60;
-        bed.put(&first.to_string(), bytes).await;
+        let mut bed = with_a_killed_ingesters_upload().await;
         if is_clean {
             stop(&mut bed).await;
         }

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     bed::{BINARY, Bed, TIMEOUT, eventually, node, status_of},
     real_data,
-    records::{CENSUS, census_of, now, numbered},
+    records::{CENSUS, census_of, log, logs_of, now, numbered},
 };
 
 const BATCH_RECORDS: u64 = 50;
@@ -41,7 +41,7 @@ pub async fn levels(cluster: &Cluster) -> [u64; 2] {
     ["feature_level", "feature_level_max"].map(|name| status[name].as_u64().unwrap())
 }
 
-/// Senders that repeat each batch at another node, as if its ack were lost.
+/// Senders that repeat each batch at another node, as if its ack were lost. Two of the six give it a key.
 struct Load {
     batches: Arc<AtomicU64>,
     stop: CancellationToken,
@@ -51,18 +51,25 @@ struct Load {
 impl Load {
     fn start(fleet: &Fleet) -> Self {
         let (batches, stop) = (Arc::<AtomicU64>::default(), CancellationToken::new());
-        let send = async |fleet: Fleet, batches: Arc<AtomicU64>, stop: CancellationToken| {
+        let send = async |fleet: Fleet,
+                          batches: Arc<AtomicU64>,
+                          stop: CancellationToken,
+                          has_keys: bool| {
             while !stop.is_cancelled() {
                 let first = batches.fetch_add(1, SeqCst) * BATCH_RECORDS;
                 // Only times just after `now()` are sure to be certain.
-                let export = numbered(now() - first, first..first + BATCH_RECORDS);
+                let mut export = numbered(now() - first, first..first + BATCH_RECORDS);
+                if has_keys {
+                    let timeless = (first..first + BATCH_RECORDS).map(|it| log(0, &it.to_string()));
+                    export = logs_of("keyed", timeless).with_key(first.to_string());
+                }
                 for _ in 0..2 {
                     assert_eq!(fleet.send(&export).await, Ok(Ack::default()));
                 }
             }
         };
-        let spawn = |_| tokio::spawn(send(fleet.clone(), batches.clone(), stop.clone()));
-        let senders = (0..4).map(spawn).collect();
+        let spawn = |it| tokio::spawn(send(fleet.clone(), batches.clone(), stop.clone(), it >= 4));
+        let senders = (0..6).map(spawn).collect();
         Self {
             batches,
             stop,

@@ -159,6 +159,16 @@ async fn an_upload_that_outlived_its_retry_is_kept_once_without_checkpoints() {
     );
 }
 
+#[tokio::test]
+#[should_panic(expected = "the upload is kept beside its retry")]
+async fn known_issue_keep_all_doubles_an_upload_whose_marker_is_lost_too() {
+    let line = logs_of("shop", [log(now() / SECOND * SECOND, "no identity")]);
+    let bed = with_an_upload_that_outlived_its_retry(&line).await;
+    lose_all(&bed, "unlisted/").await;
+    let kept = kept_of_the_data_files(&bed).await;
+    assert_eq!(kept, [1, 0], "the upload is kept beside its retry");
+}
+
 /// The upload's line equals that of a request with another key, and its retry comes after the recovery.
 #[tokio::test]
 async fn a_request_that_gave_way_to_equal_rows_does_not_count_as_stored() {
