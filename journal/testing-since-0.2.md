@@ -54,7 +54,7 @@ On the merged code, all 41 scripts of the worst bugs hold. Of the 194 of every a
 Of the scripts of crashes and memory only SX1, SX3 and SX4 were run on the merged code, and of the earlier lists about 65 were run beside fixes. The scripts of TA to TF were not all run again after the merge, which is how TH3 went unseen.
 
 The loader's sweep lost nothing in 120 histories, and doubled lines in the same 44 as 040acfe7. The follower's lost lines in 1 of 104 and doubled in 12, against 3 and 22.
-That loss is unexplained. In 456 more histories four lacked lines, and in each the follower had died of a SIGKILL that the sweep had not sent. It should be run again on a quiet machine.
+That loss is unexplained. In 456 more histories four lacked lines, and in each the follower had died of a SIGKILL that the sweep had not sent. That sweep was not kept. `cli::follow::sweep` has since run 200 histories, at a load of about 70, and lost no line.
 
 ## CI
 
@@ -66,8 +66,6 @@ That loss is unexplained. In 456 more histories four lacked lines, and in each t
 
 Each was seen once, or only read.
 
-- With a limited key, one foreign document gets a whole bulk or Loki batch a 403, on which shippers drop it. The follower passes over a forbidden service's lines for good, even if the key is widened later.
-- rsyslog loses the lines that a proxy answers with its own 502. Octet-counted syslog without a priority is no longer framed. A limit of 1,024 open files admits only 64 senders of syslog.
 - `has_dropped_rows` still ignores retention rules. `recover --keep-all` may take in leftover rows that match a purge made after a restore. By reading, that is only until the purge is erased, which deletes the tenant's leftovers, and only rows that the store never had: tombstones are applied to the rest.
 - A successful look at usage shows a service's patterns, and leaves no audit event. A hanging mount of the file of keys may stop revocations in silence. `key new --expires 6m` means minutes.
 - `*:>2999` took four times as long as on 040acfe7, and the Collector's masking about 2.5 times the CPU.

@@ -13,4 +13,4 @@ Found by reading the manual. A key's expiry emptied the Collector's queues.
 
 **Cost.** While the key is bad the queues fill, and then hold programs up. A node of 0.2 ignores the header.
 
-The test fails with the former settings.
+With the former settings the test was still waiting when it was stopped after 200 s.

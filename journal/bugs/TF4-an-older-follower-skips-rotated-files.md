@@ -14,4 +14,4 @@ The marker of the first start no longer names its destination, so 0.2 finds none
 Each start makes both markers, and gives them the earlier time. That replaces the special case for 0.2's marker, which had a fault of its own: it never made the shared one, so a new key after an upgrade still forgot the first start.
 
 ## Checks
-The test was written with the fix, and was not run without it.
+With the real programs, 0.2 stored 200 of 300 lines before the fix, and 300 after it. The test was written with the fix, and was not run without it.
