@@ -1,16 +1,15 @@
-# N: Where ids are lost, a new log that equals a purged row is left out
+# N: A new log that equals a purged row is left out
 
-- **State:** open
-- **Test:** none
+- **State:** proved impossible
+- **Test:** `selection::tests::by_rows::a_tombstone_stops_an_equal_log_unless_its_neighbours_show_that_it_is_new` in `stratum-dedup`
 
-Found by seed 12 of `simulation::seeds::no_recovery_undoes_a_purge`, while [lasting pairs](../lasting-pairs.md) were built: `acknowledged event 557, not stored`. The reply counted the log as left out.
+Found by seed 12 of `simulation::seeds::no_recovery_undoes_a_purge`, while [lasting pairs](../lasting-pairs.md) were built: `acknowledged event 557, not stored`. Ids had been lost, and the reply counted the log as left out.
 
-**The seed passes now, but nothing was fixed.** Other changes have moved its story, and that event now arrives while no id is lost. Another seed may show it again.
+**Proof.** A block `a b` is stored, and `a` is purged. In one history a Collector sends that block again in pieces. In another, a second thread logs the same line at the same time. Both send the block `a`, in the same bytes, to the same store.
+It must be left out in the first and stored in the second.
 
-**Cause,** from reading the code. Where ids are lost, a block or a run of logs that each have an equal row is left out, and a tombstone counts as a row. Both rules are older than lasting pairs.
-The oracle accepts such a counted loss only if a data file still has the row (`has_line_like`).
+**The side that is taken.** The purge holds, [whether or not ids are lost](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md). The log has the very time and content that someone asked to erase, and it is not acknowledged: the reply counts it.
+It is stored if it has a uid, another key, or new neighbours in a block with an identity.
 
-**Turned down.** To let the oracle look at the rows of every purge made the seed pass. But that list also has purges that were never committed, and those whose tombstones are gone, which no node can see. So it would excuse losses for which there is no evidence. The oracle was not widened.
-
-**What is left to decide.** A new `a` and a retry of `a` that was cut from a purged `a b` are the same bytes before the same tombstone. But ids would keep that lone log in both cases, and a tombstone has the hash of its block.
-So the rule might be narrowed for a block of one log, if that can bring back no purged record that ids would have left out. That was not tried.
+**The oracle was not widened.** It accepts a counted loss only if a data file still has the row (`has_line_like`). Its list of purges also has those that were never committed, so to look there would excuse too much.
+Seed 12 passes since other changes moved its story. Another seed may show the case again.

@@ -1,14 +1,16 @@
 # N: An uncertain late retry of logs whose ids 0.2 has deleted is doubled
 
-- **State:** open
-- **Test:** none that is expected to fail. `selection::tests::by_rows` asserts the rule
+- **State:** proved impossible
+- **Test:** `selection::tests::by_rows::where_an_earlier_release_dropped_the_pairs_only_a_certain_match_is_left_out` and `doubt_doubles_only_logs_whose_pairs_that_release_dropped`
 - **Caused by a fix:** KN3
 
 ## How it showed
-A second reader found it. Release 0.2 left such a piece out, and counted it in its reply.
+A second reader found it. Release 0.2 left such a piece out, and counted it in its reply. That rule also left out new logs ([KN3](KN3-late-logs-that-equal-scattered-rows.md)).
 
-## Cause
-That rule also left out new logs ([KN3](KN3-late-logs-that-equal-scattered-rows.md)). Without their ids, rows cannot tell the two apart, so doubt now keeps the record. This was chosen.
+## Proof
+In one history 0.2 stores the block `a c b`, and in another `a b c`. It deletes their pairs. Both leave the same three rows, but for a hash of the block, which nobody can work out from a piece.
+A late `a c` is a retry in the first and new in the second. To leave it out loses logs in the second, so it is kept.
 
-## What is left to try
-Nothing, short of bringing the loss back. It ends as those rows expire.
+## Its extent
+It takes a log without a uid whose pairs 0.2 deleted before the upgrade. The second test shows that a log which is stored later, with as old a time, is judged by its ids.
+A purged log [does not return](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md). The changelog and the manual state the rule, and it ends as those rows expire.

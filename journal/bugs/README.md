@@ -165,7 +165,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN22](KN22-uids-of-kubernetes-logs-across-releases.md) | A retry across releases doubles Kubernetes logs with uids | open |
 | [KN23](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A reload stores untimed text again that was copied, packed or touched, so as to lose none | proved impossible |
 | [KN24](../following.md) | The follower stores untimed text again that was copied or packed while it was down | proved impossible |
-| [KN25](KN25-a-repeated-log-without-a-time.md) | A repeated log without any time is doubled by a cut retry | open |
+| [KN25](KN25-a-repeated-log-without-a-time.md) | A repeated log without any time is doubled by a cut retry | fixed |
 | [KN26](KN26-repeated-logs-in-other-cuts.md) | A block that repeats a log gets extra copies when it is retried in other cuts | partly fixed |
 | [KN27](../ledger.md) | A retry by bulk or Loki with coarse times and no id is doubled | proved impossible |
 | [KN28](N-block-without-identity-is-doubled.md) | A retry without an identity is doubled | proved impossible |
@@ -368,7 +368,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | fixed |
-| [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | open; caused by a fix |
+| [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
 | [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | fixed; caused by a fix |
@@ -467,8 +467,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-full-tenant-cannot-replace-a-document.md) | A tenant at its limit cannot replace a document | fixed |
 | [N](N-a-late-uid-beside-a-log-in-doubt.md) | A late record with a uid is doubled in a request that has no id | fixed |
 | [N](N-a-limited-caller-sees-a-relations-text.md) | A limited caller sees the text of an old rule with a relation | fixed; caused by a fix |
-| [N](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | Where ids are lost, a new log that equals a purged row is left out | open |
-| [N](N-a-regrouped-keyed-request-doubles-a-shared-record.md) | A regrouped request with a key doubles a record that two of its blocks share | open; caused by a fix |
+| [N](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | A new log that equals a purged row is left out | proved impossible |
+| [N](N-a-regrouped-keyed-request-doubles-a-shared-record.md) | A regrouped request with a key doubles a record that two of its blocks share | fixed; caused by a fix |
 | [N](N-verify-refuses-a-half-restored-backup.md) | `verify` refuses a backup whose restore was cut short | fixed |
 | [N](N-a-second-keep-all-drops-an-equal-record.md) | A second attempt of `recover --keep-all` drops one of two equal records | fixed |
 | [N](N-the-follower-forgets-forbidden-lines.md) | The follower passes over a forbidden service's lines for good | fixed; caused by a fix |
@@ -481,7 +481,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | tried and failed |
 | [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
 | [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |
-| [N](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | open; caused by a fix |
+| [N](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | proved impossible; caused by a fix |
 | [N](N-rival-owners-repeat-finished-alerts.md) | Rival owners announce finished alerts again, and repeat their ends | fixed; caused by a fix |
 | [N](N-an-unreadable-state-stops-its-rules.md) | One unreadable object under `alerts/` stops a sixteenth of the rules | fixed; caused by a fix |
 | [N](N-a-dead-receiver-blocks-the-others.md) | A dead receiver fills the quota, and keeps new alerts from the others | fixed; caused by a fix |

@@ -1,7 +1,7 @@
 # TH1: A cut retry of logs that 0.2 stored brings purged ones back
 
-- **State:** open
-- **Test:** none
+- **State:** fixed
+- **Test:** `selection::tests::by_rows::no_piece_of_a_retry_undoes_a_purge_whichever_ids_are_gone` in `stratum-dedup`, and `removal::purges::nor_does_a_retry_in_very_small_pieces`
 - **Caused by a fix:** the fix for late retries
 
 ## How it showed
@@ -12,7 +12,20 @@ Independent testing found it. Release 0.2 stores blocks of 100 logs without a ui
 ## Cause
 In `selection/by_rows.rs`, a doubtful match is now `Kept` unless ids are lost. That was chosen so that no distinct log is dropped, but it also passes over a tombstone that was found. `purged_records` covers only named records.
 
-## What is left to try
-In `purged_records`, also claim as `Fate::Equal` each row of a block that equals a purged one and does not name itself. Such rows are compared only where 0.2 dropped the ids or they are lost, and the sender is told. The neighbours would still double, as the docs say.
+The class is wider. A tombstone only stood in for a stored row, so whatever doubled a row also undid a purge. On every release, purged logs returned in a piece too small to have an identity: one log, or under 16 with times in milliseconds.
 
-It was found too late for a full run of CI on a cure. The fix that caused it was kept, since it ends losses of distinct logs that need no upgrade, purge or cut retry.
+## Fix
+Tombstones have a rule of their own, in `dedup/src/purged_logs.rs`: a log that equals one is left out, and counted in the reply, unless its neighbours show that it is new. It asks nothing about which ids exist.
+The leader's heartbeat tells the newest time of any purged log, so that an ingester knows which small blocks to seek among tombstones. The neighbours of such a log are still doubled.
+
+The property test crosses purges, expiry, the ids that 0.2 dropped, lost ids, keys and cuts. The first case was run again on real nodes across an upgrade: 60 of 60 purged logs returned before the fix, and none after it.
+
+**Turned down.** To claim every equal log would also refuse one that lies between new neighbours, which ids show to be new.
+
+## Cost
+A block without an identity, or of one log, costs a call to the leader if it is older than the last purge of logs. A [new log that equals a purged one](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) is refused in such a block.
+
+## Limits
+- Another node hears of a purge within half a second. Under a leader of 0.2 it does not, and small pieces return as they did.
+- The inputs that cannot tell a sender of a rejection still leave out only what is certain.
+- A piece that shares one log with what was stored, and has an identity by its new logs, returns that log.

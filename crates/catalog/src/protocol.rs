@@ -295,6 +295,8 @@ pub struct Heartbeat {
     pub level_max: u32,
     /// No other heartbeat of this leader has it. See `naming`.
     pub ticket: Option<u64>,
+    /// No log from this time on has a tombstone, in any tenant.
+    pub purged_before: Nanos,
 }
 // Fields 8 and 17 are retired.
 message!(Heartbeat {
@@ -333,6 +335,7 @@ message!(Heartbeat {
     181 level_max,
     195 compaction_debt,
     189 ticket,
+    210 purged_before,
 });
 
 impl Heartbeat {

@@ -27,6 +27,7 @@ pub(crate) enum Tag {
     Request = 10,
     HalfPair = 11,
     Place = 15,
+    Count = 16,
     Line = 20,
     Key = 30,
 }

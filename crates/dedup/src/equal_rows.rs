@@ -25,6 +25,7 @@ use crate::{
     IdHorizon, Identity, Ids, Known, Part, Shape,
     digest::{Hasher, Tag},
     ledger::Ledger,
+    purged_logs::PurgedLog,
     record_ids::{OriginHashes, UID_KEY, value_of},
 };
 
@@ -195,9 +196,7 @@ impl EqualRows {
         own: &[(u32, Fingerprint)],
         horizon: IdHorizon,
     ) {
-        if !std::mem::replace(&mut self.is_sorted, true) {
-            self.found.sort_unstable_by_key(|it| (it.hash, it.block));
-        }
+        self.sort();
         let late = request.late_rows(horizon);
         let key = request
             .key_hash
@@ -243,6 +242,28 @@ impl EqualRows {
         request.copies_in_pieces.extend(counts);
     }
 
+    /// The same for [`Identity::logs_that_may_be_purged`], once their tombstones and nothing else have been added.
+    pub fn note_purged_in(&mut self, request: &mut Identity, own: &[(u32, Fingerprint)]) {
+        self.sort();
+        for &(row, own) in own {
+            let copies = [own, own.with_time_observed(false)].map(|it| self.copies_of(it).len());
+            if let tombstones @ 1.. = copies[0].max(copies[1]) as u32 {
+                let hash = own.hash as u64;
+                (request.purged_logs).push(PurgedLog {
+                    row,
+                    hash,
+                    tombstones,
+                });
+            }
+        }
+    }
+
+    fn sort(&mut self) {
+        if !std::mem::replace(&mut self.is_sorted, true) {
+            self.found.sort_unstable_by_key(|it| (it.hash, it.block));
+        }
+    }
+
     /// An equal log that came apart from all the others may be another event, so it is not counted.
     fn copies_in_pieces(
         &self,
@@ -280,6 +301,7 @@ impl Identity {
     /// Must come before its ids are asked about again. A recovery may have given those rows up since.
     pub fn forget_equal_rows(&mut self) {
         (self.equal_rows, self.counted_rows, self.copies_in_pieces) = Default::default();
+        self.purged_logs = Vec::new();
     }
 
     /// The rows for which the `known` ids do not suffice, in order.
@@ -342,12 +364,12 @@ impl Identity {
             .collect()
     }
 
-    /// The first row of each log that several blocks under a key have, if any part of them is `stored`.
+    /// The first row of each record that several blocks under a key have, if any part of them is `stored`.
     fn repeats_to_count(&self, stored: &Ids) -> Vec<u32> {
         if self.repeats.is_empty() || !self.parts.iter().any(|it| stored[it.kind].contains(it.id)) {
             return Vec::new();
         }
-        let rows = self.repeated_logs().map(|it| it[0].1);
+        let rows = self.repeated_records().map(|it| it[0].1);
         rows.filter(|&row| !self.rows[row as usize].is_stamped)
             .collect()
     }

@@ -112,7 +112,7 @@ impl FileIds {
                 surplus.range(part.rows.clone()).next().is_none()
                     || selection.ids[part.kind].contains(part.id)
             };
-            let parts = request.parts.iter().filter(is_its_own).map(ungrouped);
+            let parts = parts_with_rows(request).filter(is_its_own).map(ungrouped);
             let mut receipt = request.receipt();
             receipt.notes.equal_rows = *equal_rows;
             let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();
@@ -147,7 +147,7 @@ impl FileIds {
         };
         let count: usize = requests
             .iter()
-            .map(|it| it.parts.len() + usize::from(it.request.is_some()))
+            .map(|it| parts_with_rows(it).count() + usize::from(it.request.is_some()))
             .sum();
         let revised = Ids::from_fn(|kind| {
             let items = selection.ids[kind].iter();
@@ -282,6 +282,11 @@ impl FileIds {
         self.requests.is_empty()
             || self.requests.iter().map(count).sum::<Option<u64>>() == Some(rows)
     }
+}
+
+/// A count stands for no row of its own.
+fn parts_with_rows(request: &Identity) -> impl Iterator<Item = &Part> {
+    request.parts.iter().filter(|it| !it.is_count())
 }
 
 /// `new` are the ids that the commit of `request` adds.

@@ -67,10 +67,12 @@ pub struct IdHorizon {
     pub lost: Cutoff,
     /// Rows before this time may be gone too.
     pub dropped_before: Nanos,
+    /// No log from this time on has a tombstone. Only the ingester adds this.
+    pub purged_before: Nanos,
     /// See [`Self::expired_pairs`]. `None` stands for all of `expired`, so that is what release 0.2 says.
     pub(crate) expired_pairs: Option<Cutoff>,
 }
-message!(IdHorizon { 1 expired, 2 lost, 3 dropped_before, 4 expired_pairs });
+message!(IdHorizon { 1 expired, 2 lost, 3 dropped_before, 4 expired_pairs, 5 purged_before });
 
 impl IdHorizon {
     /// The part of `expired` within which release 0.2 has dropped the ids of blocks and pairs too.
@@ -87,6 +89,7 @@ impl IdHorizon {
             expired_pairs: Some(expired_pairs).filter(|it| *it != expired),
             lost: self.lost.join(other.lost),
             dropped_before: self.dropped_before.max(other.dropped_before),
+            purged_before: self.purged_before.max(other.purged_before),
         }
     }
 }

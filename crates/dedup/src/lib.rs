@@ -10,7 +10,8 @@
 //!    its [`IdIndex`], and gives the ingester [`Holds`] on those that are new.
 //! 3. The ids of spans and uids last only for hours. For records that lie within the answer's [`IdHorizon`], the
 //!    ingester looks for [`EqualRows`] in the data files. It also counts there the copies of a log that its
-//!    block repeats, if ids leave their number in doubt.
+//!    block repeats, if ids leave their number in doubt. Pieces that are too small to be recognised are sought among
+//!    the tombstones of purges.
 //! 4. From what is [`Known`], a [`Selection`] leaves out the rows that are stored, as far as the
 //!    rule in `evidence` allows and the `ledger` has a stored copy for each. A request that meets another
 //!    batch's hold waits.
@@ -30,6 +31,7 @@ mod id;
 mod index;
 mod ledger;
 mod matches;
+mod purged_logs;
 mod receipt;
 mod record_ids;
 mod selection;

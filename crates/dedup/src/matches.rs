@@ -26,7 +26,13 @@ impl Known {
     pub fn may_repeat_rows(&self, identity: &Identity) -> bool {
         let mut has_match = false;
         self.visit_matches(identity, |_| has_match = true);
-        has_match || !identity.rows_to_find(self).is_empty()
+        has_match || self.calls_for_a_search(identity)
+    }
+
+    /// Whether stored rows or tombstones must be read before the request can be judged.
+    pub fn calls_for_a_search(&self, identity: &Identity) -> bool {
+        !(identity.rows_to_find(self).is_empty()
+            && identity.logs_that_may_be_purged(self).is_empty())
     }
 
     /// Visits every row that is under a stored id or has an equal, perhaps several times.

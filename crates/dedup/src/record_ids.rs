@@ -13,6 +13,7 @@
 //!    certain (`evidence`), since replicas log the same lines in different orders.
 //! 6. Of two neighbours whose times are far apart, one try may refuse one and the next accept both. So
 //!    each has an id for its *half* of the pair, whatever becomes of the other.
+//! 7. A repeated log that states no time has ids that count its copies (`counts`).
 //!
 //! A record or a pair that occurs again in its block gets another id each time. So a stored one
 //! cancels only one of them, and a line that is meant twice is kept twice. Under a key, records that name
@@ -35,8 +36,10 @@ use crate::{
     digest::{Hasher, SERVICE_KEY, Tag, is_blank},
     equal_rows::EqualRow,
     evidence::{Row, has_certain_times, has_identity, is_certain, shows_ticks},
+    purged_logs::PurgedLog,
 };
 
+mod counts;
 mod deliveries;
 mod holes;
 mod keyed;
@@ -68,6 +71,8 @@ pub struct Identity {
     /// The same for the first row of some `twins`, of only those copies that came in one block, or with the equals
     /// of their neighbours.
     pub(crate) copies_in_pieces: Vec<(u32, u32)>,
+    /// In order. Empty unless tombstones have been searched.
+    pub(crate) purged_logs: Vec<PurgedLog>,
     pub(crate) has_idempotency_key: bool,
     /// See [`IdentityBuilder::require_certainty`].
     pub(crate) requires_certainty: bool,
@@ -135,6 +140,11 @@ pub enum Shape {
         /// Whether a match of that block or request would be.
         is_certain: bool,
     },
+    /// One of several equal logs. As many are stored as its receipt says.
+    Count {
+        /// How many this try has.
+        copies: u32,
+    },
 }
 
 impl Part {
@@ -147,9 +157,19 @@ impl Part {
         matches!(self.shape, Shape::Block { .. } | Shape::Sorted)
     }
 
+    pub(crate) fn is_count(&self) -> bool {
+        matches!(self.shape, Shape::Count { .. })
+    }
+
     /// Its id as it is first stored. `rows` are those of its request.
     pub(crate) fn item(&self, rows: &[Row]) -> Item {
-        let receipt = || Receipt::of(&rows[self.range()]);
+        let receipt = || {
+            let mut receipt = Receipt::of(&rows[self.range()]);
+            if let Shape::Count { copies } = self.shape {
+                receipt.notes.equal_rows = copies;
+            }
+            receipt
+        };
         (self.id, self.kind.has_receipts().then(receipt))
     }
 }
@@ -207,6 +227,7 @@ impl Identity {
         capacity_bytes(&self.parts)
             + capacity_bytes(&self.equal_rows)
             + capacity_bytes(&self.counted_rows)
+            + capacity_bytes(&self.purged_logs)
             + capacity_bytes(&self.block_ends)
             + capacity_bytes(&self.record_hashes)
             + capacity_bytes(&self.weak_blocks)
@@ -356,6 +377,7 @@ impl IdentityBuilder {
                 equal_rows: Vec::new(),
                 counted_rows: Vec::new(),
                 copies_in_pieces: Vec::new(),
+                purged_logs: Vec::new(),
                 requires_certainty: false,
                 has_idempotency_key,
                 key_hash,
@@ -517,6 +539,7 @@ impl IdentityBuilder {
         if let Some(keyed) = self.keyed {
             keyed.note_repeats(&mut self.identity, &mut self.hasher);
         }
+        self.identity.add_counts(&mut self.hasher);
         self.identity.parts.shrink_to_fit();
         self.identity.rows.shrink_to_fit();
         self.identity.record_hashes.shrink_to_fit();

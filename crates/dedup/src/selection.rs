@@ -7,7 +7,7 @@
 //! same batch, and that id proves enough (`Shape`). It also takes a stored copy from the `ledger`. Equal
 //! records of one block never cancel each other, nor do those of one request that has a key.
 
-use std::{ops::Range, sync::Arc};
+use std::{cmp::Reverse, ops::Range, sync::Arc};
 
 use ahash::{AHashMap, AHashSet};
 use stratum_wire::message;
@@ -80,7 +80,10 @@ impl Selection {
     /// retries that have been answered and taken out. In an overload few batches have none, and
     /// taking requests in turn costs several times more.
     fn whole(requests: &[&Identity], stored: &Ids) -> Option<Self> {
-        if requests.iter().any(|it| !it.equal_rows.is_empty()) {
+        if requests
+            .iter()
+            .any(|it| !(it.equal_rows.is_empty() && it.purged_logs.is_empty()))
+        {
             return None;
         }
         let all = Self {
@@ -154,8 +157,8 @@ impl Identity {
 
 /// Claims the rows that lie in pieces of stored blocks. Such a piece is a run of `known` pairs. Where
 /// logs of very different ages take turns, only halves of pairs may be known. Then the runs of a block
-/// that have one make a piece together.
-fn claim_pieces(request: &Identity, known: &[&Part], ledger: &mut Ledger) {
+/// that have one make a piece together. `counts` are the copies that stored ids give for some rows, in order.
+fn claim_pieces(request: &Identity, known: &[&Part], counts: &[(u32, u32)], ledger: &mut Ledger) {
     if known.is_empty() {
         return;
     }
@@ -189,14 +192,32 @@ fn claim_pieces(request: &Identity, known: &[&Part], ledger: &mut Ledger) {
         }
     }
     let mut is_matched = Vec::from_iter(verdicts.iter().map(|it| *it != Fate::Kept));
-    spare_surplus(
-        &mut is_matched,
-        &pairs,
-        &request.twins,
-        &request.copies_in_pieces,
-    );
+    let in_pieces = request.twins.chunk_by(|a, b| a.0 == b.0).map(|twins| {
+        let by_rows = count_of(&request.copies_in_pieces, twins[0].0);
+        let by_ids = twins.iter().map(|it| count_of(counts, it.1));
+        (twins[0].0, by_ids.fold(by_rows, Ord::max))
+    });
+    let in_pieces = Vec::from_iter(in_pieces);
+    spare_surplus(&mut is_matched, &pairs, &request.twins, &in_pieces);
     for at in (0..rows.len()).filter(|&at| is_matched[at]) {
         ledger.claim(at, verdicts[at]);
+    }
+}
+
+/// `counts` has some rows, in order, each with a number.
+fn count_of(counts: &[(u32, u32)], row: u32) -> u32 {
+    (counts.binary_search_by_key(&row, |it| it.0)).map_or(0, |at| counts[at].1)
+}
+
+/// Release 0.2 numbered named records within their blocks, so under a key it stored more rows than ids.
+fn claim_counted_names(request: &Identity, ledger: &mut Ledger) {
+    for of_record in request.repeated_records() {
+        let first = of_record[0].1 as usize;
+        if request.rows[first].names_itself && request.rows[first].is_findable {
+            for &(_, row) in of_record.iter().take(request.stored_copies(first) as usize) {
+                ledger.claim_own_copy(row as usize, Fate::Retry);
+            }
+        }
     }
 }
 
@@ -244,7 +265,7 @@ impl Batch<'_> {
         if earlier.is_some() {
             claim(0..rows.len(), earlier, false);
         }
-        let (mut known_pairs, mut known_places) = (Vec::new(), Vec::new());
+        let (mut known_pairs, mut known_places, mut counts) = (Vec::new(), Vec::new(), Vec::new());
         let mut told_before = earlier.map_or(0, |receipt| receipt.notes.equal_rows);
         for part in &request.parts {
             let widen = |receipt| request.revise(receipt, part.range(), part.is_block());
@@ -254,6 +275,9 @@ impl Batch<'_> {
                 (Some(_), Shape::Named) => claim(part.range(), None, false),
                 (Some(_), Shape::Pair) => known_pairs.push(part),
                 (Some(_), Shape::Place { is_certain }) => known_places.push((part, is_certain)),
+                (Some((_, receipt)), Shape::Count { .. }) => {
+                    counts.extend(receipt.map(|it| (part.rows.start, it.notes.equal_rows)))
+                }
                 (Some((_, receipt)), Shape::Block { .. } | Shape::Sorted) => {
                     told_before = told_before.max(receipt.map_or(0, |it| it.notes.equal_rows));
                     claim(part.range(), receipt, true)
@@ -264,12 +288,17 @@ impl Batch<'_> {
             let fate = if is_certain { Fate::Retry } else { Fate::Equal };
             ledger.claim_own_copy(part.range().start, fate);
         }
-        claim_pieces(request, &known_pairs, &mut ledger);
+        counts.sort_unstable_by_key(|it| (it.0, Reverse(it.1)));
+        counts.dedup_by_key(|it| it.0);
+        (counts.iter()).for_each(|&(row, copies)| ledger.show(row as usize, copies));
+        claim_pieces(request, &known_pairs, &counts, &mut ledger);
+        claim_counted_names(request, &mut ledger);
         if !request.equal_rows.is_empty() {
             by_rows::claim(request, &known_pairs, &mut ledger);
         }
+        request.claim_purged_logs(&mut ledger);
         (request.dropped_rows.iter()).for_each(|&row| ledger.revoke(row as usize));
-        let fates = self.added.settle(request, ledger, earlier);
+        let fates = self.added.settle(request, ledger, earlier, &counts);
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);

@@ -202,7 +202,7 @@ impl Flusher {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
         }
-        let is_late = |it: &Member| !it.request.identity.rows_to_find(&known).is_empty();
+        let is_late = |it: &Member| known.calls_for_a_search(&it.request.identity);
         if known.is_empty() && !members.iter().any(is_late) {
             return self.store(object, flush, members, all).await;
         }

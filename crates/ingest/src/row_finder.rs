@@ -21,6 +21,7 @@
 //!
 //! A purge lists *tombstones* for its rows before it removes any. Step 1 names those with the files, and
 //! each counts as a stored row. Otherwise a retry would bring the row back, and double its neighbours.
+//! A piece of a retry may be too small to be recognised even so. A second search seeks its logs among tombstones alone.
 //! Rows that a retention rule has dropped are turned away sooner, as too old (`intake`), or stored
 //! again (`dropped_rows`).
 
@@ -74,8 +75,8 @@ struct Search<'a> {
     tenant: &'a Tenant,
     signal: Signal,
     history: Option<Revision>,
-    /// Files whose rows are all younger are passed over.
-    stored_by: Version,
+    /// Files whose rows are all younger are passed over. With `None`, only tombstones are read.
+    stored_by: Option<Version>,
     horizon: IdHorizon,
 }
 
@@ -104,44 +105,57 @@ impl RowFinder {
         known: &Known,
         requests: &mut [&mut Request],
     ) -> Vec<Result<(), WriteError>> {
-        let horizon = known.horizon;
+        let Some(signal) = requests.first().map(|it| it.signal) else {
+            return Vec::new();
+        };
+        let search = |stored_by| Search {
+            finder: self,
+            tenant,
+            signal,
+            history,
+            stored_by,
+            horizon: known.horizon,
+        };
+        let mut verdicts = vec![Ok(()); requests.len()];
         let late = Vec::from_iter(requests.iter().map(|it| LateRows::of(it, known)));
         let versions = std::iter::zip(&*requests, &*late).filter(|it| !it.1.is_empty());
         let versions = versions.map(|it| it.0.identity.newest_version_to_read(known));
-        let Some(stored_by) = versions.max() else {
-            return vec![Ok(()); requests.len()];
-        };
-        let sought: usize = late.iter().map(LateRows::len).sum();
-        metrics::counter!("stratum_ingest_sought_records_total").increment(sought as u64);
-        let search = Search {
-            finder: self,
-            tenant,
-            signal: requests[0].signal,
-            history,
-            stored_by,
-            horizon,
-        };
+        if let stored_by @ Some(_) = versions.max() {
+            verdicts = search(stored_by).find_late_rows(&late, requests).await;
+        }
+        let logs = Vec::from_iter(
+            requests
+                .iter()
+                .map(|it| LateRows::that_may_be_purged(it, known)),
+        );
+        search(None)
+            .note_in_slices(&logs, requests, &mut verdicts)
+            .await;
+        verdicts
+    }
+}
+
+impl Search<'_> {
+    async fn find_late_rows(
+        &self,
+        late: &[LateRows],
+        requests: &mut [&mut Request],
+    ) -> Vec<Result<(), WriteError>> {
         let mut verdicts =
-            Vec::from_iter(std::iter::zip(&*requests, &late).map(|(request, late)| {
-                match !late.is_empty() && request.identity.has_dropped_rows(horizon) {
+            Vec::from_iter(std::iter::zip(&*requests, late).map(|(request, late)| {
+                match !late.is_empty() && request.identity.has_dropped_rows(self.horizon) {
                     true => Err(WriteError::unavailable(
                         "some of its records have just expired",
                     )),
                     false => Ok(()),
                 }
             }));
-        let deadline = Instant::now() + TIMEOUT;
-        for first in (0..late.iter().map(LateRows::len).max().unwrap_or(0)).step_by(SLICE_ROWS) {
-            let slices = Arc::from_iter(late.iter().map(|it| it.slice(first, SLICE_ROWS)));
-            let found = search.note_equal_rows(slices, requests, deadline).await;
-            std::iter::zip(&mut verdicts, found)
-                .for_each(|(all, next)| *all = all.clone().and(next));
-        }
+        self.note_in_slices(late, requests, &mut verdicts).await;
 
         let has_gaps = |it: &&mut Request| it.identity.gaps_to_check().next().is_some();
         let with_gaps = Vec::from_iter(requests.iter().positions(has_gaps));
         if !with_gaps.is_empty() {
-            let mut blocks = search.block_times(&late, requests).await;
+            let mut blocks = self.block_times(late, requests).await;
             for at in with_gaps {
                 match &mut blocks {
                     Ok(Some(blocks)) => blocks.note_in(&mut requests[at].identity),
@@ -152,9 +166,25 @@ impl RowFinder {
         }
         verdicts
     }
-}
 
-impl Search<'_> {
+    /// Steps 1 to 3. Failures are added to the `verdicts`.
+    async fn note_in_slices(
+        &self,
+        late: &[LateRows],
+        requests: &mut [&mut Request],
+        verdicts: &mut [Result<(), WriteError>],
+    ) {
+        let deadline = Instant::now() + TIMEOUT;
+        for first in (0..late.iter().map(LateRows::len).max().unwrap_or(0)).step_by(SLICE_ROWS) {
+            let slices: Arc<[_]> = late.iter().map(|it| it.slice(first, SLICE_ROWS)).collect();
+            let sought: usize = slices.iter().map(LateRows::len).sum();
+            metrics::counter!("stratum_ingest_sought_records_total").increment(sought as u64);
+            let found = self.note_equal_rows(slices, requests, deadline).await;
+            std::iter::zip(&mut *verdicts, found)
+                .for_each(|(all, next)| *all = all.clone().and(next));
+        }
+    }
+
     /// Has `read` go through the live files that may hold what is `wanted`. It begins again if one that
     /// could not be read has been replaced meanwhile.
     async fn read_live_files<'a, T>(
@@ -177,9 +207,10 @@ impl Search<'_> {
     }
 
     async fn live_files(&self, wanted: &Wanted) -> Result<Vec<Arc<Entry>>, WriteError> {
-        let rows = wanted.row_range(self.tenant, self.signal, self.stored_by);
+        let rows = wanted.row_range(self.tenant, self.signal, self.stored_by.unwrap_or_default());
         let files = self.finder.catalog.files_overlapping(rows, self.history);
         let mut files = files.await.map_err(WriteError::unavailable)?;
+        files.retain(|file| self.stored_by.is_some() || file.object.kind == Kind::Tombstones);
         files.retain(|file| wanted.may_be_in(file));
         Ok(files)
     }
@@ -206,7 +237,11 @@ impl Search<'_> {
                     return Err(refusal(&self.finder.reader.store, "may have been", error));
                 }
             }
-            (found.equal).note_in(&mut request.identity, &found.own[at], self.horizon);
+            let (identity, own) = (&mut request.identity, &found.own[at]);
+            match self.stored_by {
+                Some(_) => found.equal.note_in(identity, own, self.horizon),
+                None => found.equal.note_purged_in(identity, own),
+            }
             Ok(())
         };
         requests.iter_mut().enumerate().map(verdict).collect()

@@ -77,9 +77,16 @@ impl Catalog {
     /// makes one attempt, which in an overload first waits for its turn. A commit is checked too, but not against the ids within the answer's horizon. So name
     /// its file first.
     pub async fn hold(&self, holder: Holder, ids: Arc<Ids>, timeout: Duration) -> Result<Known> {
-        if ids.is_empty() {
-            return Ok(Known::default());
-        }
+        let mut known = match ids.is_empty() {
+            true => Known::default(),
+            false => self.hold_some(holder, ids, timeout).await?,
+        };
+        let heard = self.link.contact.read(|it| it.latest);
+        known.horizon.purged_before = heard.map_or(0, |it| it.heartbeat.purged_before);
+        Ok(known)
+    }
+
+    async fn hold_some(&self, holder: Holder, ids: Arc<Ids>, timeout: Duration) -> Result<Known> {
         // The timeout is not the link's, which would take a slow look-up for a sign that the leader
         // is gone.
         let answer = Box::pin(self.ask_to_hold(holder.clone(), ids.clone(), 2 * timeout));

@@ -381,6 +381,7 @@ impl Heartbeat {
             stamped_until: head.clock.stamped_until,
             names_holders: true,
             times_of_lost_ids: None,
+            purged_before: state.snapshot().logs_purged_before(),
             recovered_as: None,
             level: head.level,
             level_max: Level::NEWEST.number(),

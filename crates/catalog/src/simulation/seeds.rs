@@ -305,8 +305,10 @@ fn check<F: Future<Output = ()> + Send + 'static>(
     // takeover would not be working.
     let unprobed = runs_with.remove("takeover before a probe").unwrap_or(0);
     assert!(runs.len() < 1000 || unprobed <= runs.len() / 100);
-    // It takes a cut block that has one log twice, which the tests of `stratum-dedup` aim at.
-    runs_with.remove("count of a repeated log");
+    // It takes a cut block that has one log twice, which the tests of `stratum-dedup` aim at. Were it common,
+    // rows would be read needlessly.
+    let counting = runs_with.remove("count of a repeated log").unwrap_or(0);
+    assert!(runs.len() < 1000 || counting <= runs.len() / 50);
     assert!(runs.len() < 1000 || runs_with.keys().eq(&events));
 }
 

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{bucket::SimulatedBucket, row::Row, senders::Senders, universe::Universe};
 use crate::{
-    CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Equality, Result, Revision, RowRange,
-    Snapshot, SwapOutcome, Upload,
+    CarriedFile, Catalog, CatalogError, Clock, CommitOutcome, Result, Revision, RowRange, Snapshot,
+    SwapOutcome, Upload,
 };
 
 /// A decoded request.
@@ -254,13 +254,10 @@ impl Worker {
             self.universe.note("receipt revised");
         }
         let mut rows = Vec::new();
-        for ((identity, all), kept) in requests.iter().zip(kept_rows) {
-            let mut kept = kept
+        for ((_, all), kept) in requests.iter().zip(kept_rows) {
+            let kept = kept
                 .inspect(|_| self.universe.note("rows left out"))
                 .unwrap_or(vec![true; all.len()]);
-            if !identity.late_rows(*horizon).is_empty() {
-                self.keep_the_unstored_twins(all, &mut kept);
-            }
             rows.extend(all.iter().zip(kept).filter(|it| it.1).map(|it| *it.0));
         }
         self.universe
@@ -303,20 +300,6 @@ impl Worker {
         self.universe.oracle.lock().told(&entry.object, is_added);
         refused.extend((!is_added).then_some(entry.object));
         Ok((outcome, true))
-    }
-
-    /// A stored row may cancel either of two events of a block that have the same bytes. The file is the
-    /// same whichever it does, but the oracle tells them apart.
-    fn keep_the_unstored_twins(&self, rows: &[Row], kept: &mut [bool]) {
-        let oracle = self.universe.oracle.lock();
-        for (a, b) in (0..rows.len()).cartesian_product(0..rows.len()) {
-            if rows[a].likeness(Equality::Record) == rows[b].likeness(Equality::Record)
-                && (kept[a] && oracle.has_stored(rows[a].event))
-                && !(kept[b] || oracle.has_stored(rows[b].event))
-            {
-                kept.swap(a, b);
-            }
-        }
     }
 
     /// Rows forget their neighbours. So once their ids are lost, a new line that equals one of them passes for

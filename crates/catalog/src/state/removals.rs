@@ -80,6 +80,13 @@ impl Snapshot {
         self.tenants().flat_map(|tenant| self.purges(tenant))
     }
 
+    /// No log from this time on has a tombstone.
+    pub fn logs_purged_before(&self) -> Nanos {
+        let purges = (self.all_purges()).filter(|it| it.signal == Signal::Logs && it.rows > 0);
+        let ends = purges.map(|it| it.times.hull().max.saturating_add(1));
+        ends.max().unwrap_or(0)
+    }
+
     /// Where derived objects of this `kind` still have rows that were purged.
     pub fn stale_regions<'a>(
         &'a self,

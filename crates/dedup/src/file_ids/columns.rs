@@ -46,6 +46,7 @@ impl Parts {
             shapes.push(match shape {
                 Shape::Named | Shape::Place { .. } => 0,
                 Shape::Pair => 1,
+                Shape::Count { .. } => unreachable!("a file has counts only among its added ids"),
                 Shape::Block { refused_before } => 2 + refused_before,
                 Shape::Sorted => {
                     sorted.push((shapes.len() - 1, *id));

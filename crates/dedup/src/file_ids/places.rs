@@ -27,7 +27,7 @@ impl RequestIds {
         (start..end).map(move |row| {
             let refused = match shape {
                 Shape::Sorted => return (row, self.ranks_under(part)[row] as usize),
-                Shape::Named | Shape::Pair | Shape::Place { .. } => 0,
+                Shape::Named | Shape::Pair | Shape::Place { .. } | Shape::Count { .. } => 0,
                 Shape::Block { .. } if part.kind == IdKind::Request => refused_up_to(row),
                 Shape::Block { refused_before } => {
                     // No more than the request has, whatever a damaged file says.

@@ -58,9 +58,13 @@ impl Records {
 }
 
 impl Identity {
-    /// Those of `repeats` that do not name themselves, by their log.
+    /// The `repeats` of each record.
+    pub(crate) fn repeated_records(&self) -> impl Iterator<Item = &[(u64, u32)]> {
+        self.repeats.chunk_by(|a, b| a.0 == b.0)
+    }
+
+    /// Those that do not name themselves.
     pub(crate) fn repeated_logs(&self) -> impl Iterator<Item = &[(u64, u32)]> {
-        let records = self.repeats.chunk_by(|a, b| a.0 == b.0);
-        records.filter(|it| !self.rows[it[0].1 as usize].names_itself)
+        (self.repeated_records()).filter(|it| !self.rows[it[0].1 as usize].names_itself)
     }
 }

@@ -12,12 +12,12 @@ pub(crate) fn identity_in(builder: IdentityBuilder, request: &str) -> Identity {
     decode(builder, request, &[]).0
 }
 
-/// The same, with the fingerprint of each row. Every record has this `resource` too.
+/// The same, with the fingerprint of each row, and that by which it is sought among tombstones. Every record has this `resource` too.
 pub(crate) fn decode(
     mut builder: IdentityBuilder,
     request: &str,
     resource: &[(&'static str, &'static str)],
-) -> (Identity, Vec<Fingerprint>) {
+) -> (Identity, [Vec<Fingerprint>; 2]) {
     let mut rows = Vec::new();
     for block in request.split('|') {
         for record in block.split_whitespace() {
@@ -57,12 +57,15 @@ pub(crate) fn decode(
     }
     let identity = builder.finish().unwrap();
     let mut fingerprinter = Fingerprinter::new(&Tenant::default(), Signal::Logs);
-    let mut deliveries = Vec::from_iter(identity.deliveries(0).into_iter().flatten()).into_iter();
-    let fingerprints = rows.iter().map(|(origin, record)| match record {
-        Ok(log) => fingerprinter.log(origin, log, deliveries.next().flatten()),
-        Err(span) => fingerprinter.span(origin, span, deliveries.next().flatten()),
+    let own = Vec::from_iter(identity.deliveries(0).into_iter().flatten());
+    let as_purged = vec![identity.delivery_of_purged_logs(); rows.len()];
+    let fingerprints = [own, as_purged].map(Vec::into_iter).map(|mut deliveries| {
+        Vec::from_iter(rows.iter().map(|(origin, record)| match record {
+            Ok(log) => fingerprinter.log(origin, log, deliveries.next().flatten()),
+            Err(span) => fingerprinter.span(origin, span, deliveries.next().flatten()),
+        }))
     });
-    (identity, fingerprints.collect())
+    (identity, fingerprints)
 }
 
 pub(crate) fn identity(request: &str) -> Identity {

@@ -3,6 +3,7 @@
 use ahash::AHashMap;
 use itertools::Itertools;
 
+use super::count_of;
 use crate::{
     Identity, Part, Receipt,
     ledger::{Fate, Ledger},
@@ -23,12 +24,14 @@ impl AddedCopies {
     }
 
     /// The fates of the rows of a `request`, whose claims must all be in the `ledger`. For each block in turn, it
-    /// shows the copies that earlier ones have added to the stored rows. `earlier` is the request's own receipt.
+    /// shows the copies that earlier ones have added to the stored rows. `earlier` is the request's own receipt, and
+    /// `counts` are the copies that stored ids give for some rows.
     pub fn settle(
         &mut self,
         request: &Identity,
         mut ledger: Ledger,
         earlier: Option<Receipt>,
+        counts: &[(u32, u32)],
     ) -> Vec<Fate> {
         let (hashes, all) = (&request.record_hashes, 0..request.rows.len());
         if self.0.is_empty() {
@@ -47,7 +50,7 @@ impl AddedCopies {
         }
         let mut fates = ledger.settle(all);
         if request.has_idempotency_key {
-            self.share_between_blocks(request, &mut fates, earlier);
+            self.share_between_blocks(request, &mut fates, earlier, counts);
             let kept = blocks().flatten().filter(|&at| fates[at] == Fate::Kept);
             self.add(kept.map(|at| hashes[at]));
         }
@@ -60,6 +63,7 @@ impl AddedCopies {
         request: &Identity,
         fates: &mut [Fate],
         earlier: Option<Receipt>,
+        counts: &[(u32, u32)],
     ) {
         for of_log in request.repeated_logs() {
             let first = of_log[0].1 as usize;
@@ -69,8 +73,11 @@ impl AddedCopies {
             let rows = of_log.iter().map(|it| it.1 as usize);
             let left_out = rows.filter(|&at| fates[at] != Fate::Kept).collect_vec();
             let blocks = left_out.chunk_by(|&a, &b| request.block_of(a) == request.block_of(b));
+            let counted = (of_log.iter())
+                .map(|it| count_of(counts, it.1).max(request.tombstones_of(it.1 as usize)));
             let stored = blocks
                 .map(<[_]>::len)
+                .chain(counted.map(|it| it as usize))
                 .fold(self.copies(request, first) as usize, Ord::max);
             (left_out.into_iter().skip(stored)).for_each(|at| fates[at] = Fate::Kept);
         }

@@ -7,7 +7,7 @@ use stratum_catalog::RowRange;
 use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known};
 use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
 use stratum_model::{
-    Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE, Value, Version,
+    Delivery, Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE, Value, Version,
     attribute, checksum,
 };
 
@@ -29,10 +29,19 @@ impl Key {
 
 /// `None` if the row's columns contradict each other.
 pub(crate) fn fingerprint(fingerprinter: &mut Fingerprinter, row: Row) -> Option<Fingerprint> {
+    fingerprint_with(fingerprinter, row, row.delivery())
+}
+
+fn fingerprint_with(
+    fingerprinter: &mut Fingerprinter,
+    row: Row,
+    delivery: Option<Delivery>,
+) -> Option<Fingerprint> {
     Some(match row.restore()? {
-        (origin, Restored::Log(log)) => (fingerprinter.log(&origin, &log, row.delivery()))
-            .with_time_observed(row.is_time_observed()),
-        (origin, Restored::Span(span)) => fingerprinter.span(&origin, &span, row.delivery()),
+        (origin, Restored::Log(log)) => {
+            (fingerprinter.log(&origin, &log, delivery)).with_time_observed(row.is_time_observed())
+        }
+        (origin, Restored::Span(span)) => fingerprinter.span(&origin, &span, delivery),
     })
 }
 
@@ -43,6 +52,8 @@ pub(super) struct LateRows {
     numbers: Vec<u32>,
     /// The services that a node has named, since their resources did not.
     inferred: BTreeSet<String>,
+    /// With which they are compared, if not with their own.
+    delivery: Option<Option<Delivery>>,
 }
 
 impl LateRows {
@@ -50,11 +61,23 @@ impl LateRows {
         Self::new(request.parts.clone(), request.identity.rows_to_find(known))
     }
 
+    pub fn that_may_be_purged(request: &Request, known: &Known) -> Self {
+        let identity = &request.identity;
+        Self {
+            delivery: Some(identity.delivery_of_purged_logs()),
+            ..Self::new(
+                request.parts.clone(),
+                identity.logs_that_may_be_purged(known),
+            )
+        }
+    }
+
     fn new(parts: Vec<Rows>, numbers: Vec<u32>) -> Self {
         let late = Self {
             parts,
             numbers,
             inferred: BTreeSet::new(),
+            delivery: None,
         };
         let is_inferred = |row: &Row| {
             row.restore().is_some_and(|(origin, _)| {
@@ -89,6 +112,7 @@ impl LateRows {
         Self {
             parts: self.parts.clone(),
             inferred: self.inferred.clone(),
+            delivery: self.delivery,
             numbers: self
                 .numbers
                 .iter()
@@ -118,7 +142,10 @@ impl LateRows {
         let rows = self.iter().filter(|&(_, row)| {
             (self.services(row)).any(|it| keys.binary_search(&Key::of(it)(row.time())).is_ok())
         });
-        let rows = rows.map(|(number, row)| Some((number, fingerprint(&mut fingerprinter, row)?)));
+        let rows = rows.map(|(number, row)| {
+            let delivery = self.delivery.unwrap_or(row.delivery());
+            Some((number, fingerprint_with(&mut fingerprinter, row, delivery)?))
+        });
         rows.flatten().collect()
     }
 

@@ -1,10 +1,10 @@
 //! Retries that come after their ids have expired.
 
-use stratum_dedup::{Cutoff, IdKind, Ids, Known};
+use stratum_dedup::{Cutoff, IdKind, Ids, Known, Selection};
 use stratum_model::{HOUR, Value};
 
 use super::*;
-use crate::flush::ASK_TIMEOUT;
+use crate::{flush::ASK_TIMEOUT, intake::Request};
 
 /// A store with a window of zero.
 struct Forgetful {
@@ -14,6 +14,8 @@ struct Forgetful {
     sends_errors: bool,
     /// Only then do their ids expire.
     gives_uids: bool,
+    /// What is sent is then judged by rows alone, and not stored.
+    has_lost_ids: bool,
 }
 
 impl Forgetful {
@@ -33,6 +35,7 @@ impl Forgetful {
             ingester,
             sends_errors: true,
             gives_uids: true,
+            has_lost_ids: false,
         }
     }
 
@@ -69,9 +72,26 @@ impl Forgetful {
             Ok(())
         };
         let memory = self.ingester.admit(&Tenant::default())?;
+        if self.has_lost_ids {
+            let identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+            let clock = self.cluster.catalog.clock().unwrap();
+            let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
+            decode(&mut intake)?;
+            return self.judge_by_rows(intake.finish(0)?).await;
+        }
         let ack = self.ingester.write(memory, envelope(), decode).await?;
         let told = ack.rejections().counts().map(|it| it.1).sum();
         Ok((ack.known_rows(), told))
+    }
+
+    async fn judge_by_rows(&self, mut request: Request) -> Result<(u32, u32), WriteError> {
+        let (finder, mut known) = (self.cluster.flusher().row_finder, Known::default());
+        known.horizon.lost = Cutoff::through(None, Some(self.cluster.now));
+        let (tenant, requests) = (Tenant::default(), &mut [&mut request]);
+        (finder.find(&tenant, None, &known, requests).await).remove(0)?;
+        let selection = Selection::of(&[&request.identity], &known.stored);
+        let left_out = selection.kept_rows[0].iter().flatten().filter(|it| !**it);
+        Ok((left_out.count() as u32, selection.equal_rows[0]))
     }
 
     /// Sends one log with a uid, observed an hour ago. Returns whether it was known.
@@ -209,12 +229,37 @@ async fn late_logs_that_skip_some_of_a_stored_block_are_judged_by_their_ids() {
     assert_eq!(store.send(&[(CART, 8..12)]).await.unwrap(), (4, 0));
 }
 
-/// The bucket fails for a while, from each of the search's reads in turn. A takeover stalls it in the same way.
+/// Errors lie in another row group than their neighbours.
+#[tokio::test(start_paused = true)]
+async fn where_ids_are_lost_they_are_not_left_out_in_silence() {
+    let mut store = Forgetful::new().await;
+    store.gives_uids = false;
+    store.send(&[(CART, 0..20_000)]).await.unwrap();
+    store.has_lost_ids = true;
+    assert_eq!(store.send(&[(CART, 5..10)]).await.unwrap(), (5, 0));
+    store.sends_errors = false;
+    assert_eq!(store.send(&[(CART, 5..10)]).await.unwrap(), (4, 4));
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_outage_never_makes_a_certain_retry_count_as_rejected() {
-    let mut store = Forgetful::new().await;
+    let store = Forgetful::new().await;
     store.send(&[(CART, 0..200)]).await.unwrap();
     store.wait_out_the_window().await;
+    retry_through_outages(store).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_one_that_is_certain_only_by_the_rows_between_its_own() {
+    let mut store = Forgetful::new().await;
+    store.gives_uids = false;
+    store.send(&[(CART, 0..200)]).await.unwrap();
+    store.has_lost_ids = true;
+    retry_through_outages(store).await;
+}
+
+/// The bucket fails for a while, from each of the search's reads in turn. A takeover stalls it in the same way.
+async fn retry_through_outages(mut store: Forgetful) {
     let outages = itertools::iproduct!([Fault::Hang, Fault::Error], [3, 9], 0..5);
     for (number, (fault, seconds, sound_reads)) in (0..).zip(outages) {
         store.ingester = store.cluster.ingester(Duration::ZERO);

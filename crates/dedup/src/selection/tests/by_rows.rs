@@ -17,6 +17,8 @@ struct Model {
     short_lived: Ids,
     /// Each with its time, and with what stands for its block if it came under a key.
     rows: Vec<(Version, Fingerprint, Nanos, Option<u32>)>,
+    /// The places among the `rows` of those that are tombstones.
+    purged: Vec<usize>,
     version: Version,
     horizon: IdHorizon,
 }
@@ -54,6 +56,14 @@ impl Model {
         model
     }
 
+    /// Purges the rows of that `time`.
+    fn purged(&self, time: Nanos) -> Self {
+        let mut model = self.clone();
+        (model.purged).extend(self.rows.iter().positions(|it| it.2 == time));
+        model.horizon.purged_before = self.horizon.purged_before.max(time + 1);
+        model
+    }
+
     /// A request may begin with `key:`, or with `certain:` if its sender cannot be told of rejections.
     /// Returns its marks, and the rows that were left out.
     fn send(&mut self, request: &str) -> (String, Vec<u128>) {
@@ -63,7 +73,8 @@ impl Model {
         if how == "certain" {
             builder.require_certainty();
         }
-        let (mut identity, rows) = decode(builder, request, &[("service.name", "cart")]);
+        let (mut identity, [rows, as_purged]) =
+            decode(builder, request, &[("service.name", "cart")]);
 
         let known = Known {
             stored: Ids::from_fn(|kind| self.lasting[kind].merged(&self.short_lived[kind])),
@@ -74,13 +85,21 @@ impl Model {
         let late = late.map(|at| (at, rows[at as usize])).collect_vec();
         let mut equal = EqualRows::of(late.iter().map(|it| it.1));
         let newest = identity.newest_version_to_read(&known);
-        (self.rows.iter().filter(|it| it.0 <= newest)).for_each(|it| equal.add(it.1));
+        let (tombstones, live): (Vec<_>, Vec<_>) =
+            (self.rows.iter().enumerate()).partition(|it| self.purged.contains(&it.0));
+        (live.iter().filter(|it| it.1.0 <= newest)).for_each(|it| equal.add(it.1.1));
+        tombstones.iter().for_each(|it| equal.add_purged(it.1.1));
         equal.note_in(&mut identity, &late, self.horizon);
         let mut blocks = BlockTimes::of(identity.gaps_to_check());
         for &(_, row, time, key) in &self.rows {
             row.block.or(key).inspect(|&block| blocks.add(block, time));
         }
         blocks.note_in(&mut identity);
+        let logs = identity.logs_that_may_be_purged(&known).into_iter();
+        let logs = logs.map(|at| (at, as_purged[at as usize])).collect_vec();
+        let mut equal = EqualRows::of(logs.iter().map(|it| it.1));
+        tombstones.iter().for_each(|it| equal.add_purged(it.1.1));
+        equal.note_purged_in(&mut identity, &logs);
         let key = identity
             .key_hash
             .map(Delivery::Key)
@@ -152,6 +171,15 @@ fn where_an_earlier_release_dropped_the_pairs_only_a_certain_match_is_left_out()
     let coarse = "instance@1000 instance@2000";
     let model = Model::with(coarse).without_pairs();
     model.check(&format!("{coarse} | x@1"), "--+2");
+}
+
+#[test]
+fn doubt_doubles_only_logs_whose_pairs_that_release_dropped() {
+    let mut model = Model::with(LIVE).without_pairs();
+    model.send("x@1001 y@1002 z@1003");
+    model
+        .expired()
+        .check("a@1001 b@1002 | x@1001 y@1002", "++--2");
 }
 
 /// Each gap spans a third of the block, so this would take hours if each were walked.
@@ -281,20 +309,22 @@ fn an_equal_row_of_another_block_cancels_no_log_in_silence() {
 
 /// Both stores know the same pairs of the request, and no row can be found of a log without a time.
 #[test]
-fn a_repeated_log_without_a_time_is_kept_where_ids_cannot_count_it() {
+fn a_repeated_log_without_a_time_is_kept_unless_ids_have_counted_it() {
     let request = "e@0 a@1 e@0 b@2";
     let twice = Model::with(&format!("{request} c@3"));
     let once = Model::with("c@3 e@0 a@1 | c@3 e@0 b@2 | a@1 e@0 b@2");
     let copies = |model: &Model| model.rows.iter().filter(|it| it.2 == 500).count();
     assert_eq!([&twice, &once].map(copies), [2, 1]);
-    twice.check(request, "--+-3");
+    twice.check(request, "----4");
     once.check(request, "--+-3");
 }
 
 #[test]
-#[should_panic(expected = "e@0 a@1 e@0 b@2")]
-fn known_issue_a_cut_retry_doubles_no_repeated_log_that_has_no_time() {
+fn a_cut_retry_doubles_no_repeated_log_that_has_no_time() {
     Model::with("e@0 a@1 e@0 b@2 c@3").check("e@0 a@1 e@0 b@2", "----4");
+    let model = Model::with("e@0 a@1 e@0 b@2 e@0 c@3 e@0 d@4");
+    model.check("e@0 b@2 e@0 c@3 e@0", "-----5");
+    Model::with("e@0 a@1 e@0 b@2").check("e@0 a@1 e@0 b@2 e@0 c@3", "----++4");
 }
 
 #[test]
@@ -338,9 +368,49 @@ fn under_a_key_one_stored_record_cancels_one_of_the_whole_request() {
 }
 
 #[test]
-#[should_panic(expected = "key:a@1 e@0 | b@2 e@0 | x@3")]
-fn known_issue_a_regrouped_request_with_a_key_doubles_no_log_that_two_blocks_share() {
+fn a_regrouped_request_with_a_key_doubles_no_log_that_two_blocks_share() {
     Model::with("key:a@1 e@0 | b@2 e@0").check("key:a@1 e@0 | b@2 e@0 | x@3", "----+");
+    Model::with("key:a@1 e@0").check("key:a@1 e@0 | a@1 e@0", "--++");
+    Model::with("key:a@1 e@0 | b@2 e@0").check("key:a@1 e@0 | b@2 e@0 | b@2 e@0", "----++");
+}
+
+/// That release stored both rows, and the id of only one.
+#[test]
+fn nor_a_span_that_release_0_2_stored_from_two_blocks() {
+    let request = "key:span@1 | span@1 | span@1 | x@3";
+    let mut model = Model::with("key:span@1");
+    model.check(request, "-+++");
+    model.rows.push(model.rows[0]);
+    model.check(request, "--++");
+}
+
+#[test]
+fn a_tombstone_stops_an_equal_log_unless_its_neighbours_show_that_it_is_new() {
+    for how in ["", "key:"] {
+        let model = Model::with(&format!("{how}a@1001 b@2000 c@3000 d@1004")).purged(2000);
+        for model in [
+            model.expired(),
+            model.without_pairs(),
+            model.without_ids(),
+            model,
+        ] {
+            let check = |request: &str, expected| model.check(&format!("{how}{request}"), expected);
+            check("b@2000", "-1");
+            check("b@2000 c@3000", "-+1");
+            check("b@2000 b@2000", "-+1");
+            // Under a key whose ids are lost, any equal row cancels a log.
+            if how.is_empty() || model.horizon.lost == Cutoff::default() {
+                check("x@1001 b@2000 y@1003", "+++");
+            }
+            check("x@2000", "+");
+            model.check("certain:b@2000", "+");
+            model.check(["key:b@2000", "b@2000"][how.len().min(1)], "+");
+        }
+    }
+    // It had no identity, so an equal one is new.
+    Model::with("key:b@2000")
+        .purged(2000)
+        .check("key:b@2000 c@3000", "++");
 }
 
 #[test]
@@ -449,6 +519,38 @@ proptest! {
             if expires {
                 model = model.expired();
             }
+        }
+    }
+
+    /// The times are fine or coarse, in any order and repeated. A piece may be one log, and may have a new one
+    /// on either side unless it is.
+    #[test]
+    fn no_piece_of_a_retry_undoes_a_purge_whichever_ids_are_gone(
+        how in select(vec!["", "key:"]),
+        times in vec(select(vec![0, 1001, 1002, 1003, 2000, 3000, 4000, 2 * MINUTE]), 1..9),
+        history in vec((any::<[Index; 3]>(), 0..6, any::<[bool; 2]>()), 1..6),
+    ) {
+        let times = [times, vec![1005]].concat();
+        let request = |times: &[Nanos]| format!("{how}a@{}", times.iter().join(" a@"));
+        let mut model = Model::with(&request(&times));
+        for (new, ([purged, first, last], accident, sides)) in (5001..).step_by(2).zip(history) {
+            model = model.purged(*purged.get(&times));
+            model = match accident {
+                0 => model.without_ids(),
+                1 | 2 => model.without_pairs(),
+                3 => model.expired(),
+                _ => model,
+            };
+            let ends = [first, last].map(|it| it.index(times.len()));
+            let piece = &times[ends[0].min(ends[1])..=ends[0].max(ends[1])];
+            let [before, after] = [0, 1].map(|side| {
+                Vec::from_iter((sides[side] && piece.len() > 1).then_some(new + side as Nanos))
+            });
+            let (stored, retry) = (model.rows.len(), request(&[&before, piece, &after].concat()));
+            model.send(&retry);
+            let added = model.rows[stored..].iter().map(|it| it.2).collect_vec();
+            prop_assert!(!model.purged.iter().any(|&at| added.contains(&model.rows[at].2)), "{retry}");
+            prop_assert!(before.iter().chain(&after).all(|it| added.contains(it)), "{retry}");
         }
     }
 

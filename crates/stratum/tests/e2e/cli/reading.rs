@@ -10,8 +10,8 @@ use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 
 use super::{Shell, finish};
-use crate::bed::{BINARY, Bed, eventually, node};
-use crate::records::{DAY, HOUR, SECOND, now, rfc3339};
+use crate::bed::{BINARY, Bed, eventually, forgetful_node, metric};
+use crate::records::{DAY, HOUR, SECOND, now, rfc3339, span, spans_of};
 
 #[tokio::test]
 async fn a_bare_number_is_a_time_only_if_the_node_accepts_it() {
@@ -56,23 +56,34 @@ async fn lines_of_several_hosts_without_times_keep_their_order_and_are_stored_on
 
 #[tokio::test]
 async fn a_time_without_a_zone_is_in_the_machines_and_is_stored_once_in_any() {
-    load_in_two_zones(Shell::new().await).await;
+    load_in_two_zones(Shell::new().await, async |_| {}).await;
 }
 
 #[tokio::test]
 async fn a_line_that_is_read_otherwise_is_known_past_the_id_window() {
     let shell = Shell {
-        bed: Bed::start([node("all").flag("id-window", "0s")]).await,
+        bed: Bed::start([forgetful_node("all").flag("id-window", "0s")]).await,
         folder: TempDir::new().unwrap(),
     };
-    load_in_two_zones(shell).await;
+    // A span's id expires, and is younger than the line's.
+    let pass_the_window = async |bed: &Bed| {
+        let ids = async || metric(bed, "stratum_catalog_ids{kind=\"record\"}").await;
+        let spans = (1..=1000).map(|it| span(1, it, "pay", now() + 5 * SECOND));
+        bed.store(&spans_of("shop", spans)).await;
+        eventually("the spans have ids", ids, |it| *it >= 1000).await;
+        eventually("those have expired", ids, |it| *it < 1000).await;
+    };
+    load_in_two_zones(shell, pass_the_window).await;
 }
 
-async fn load_in_two_zones(shell: Shell) {
+async fn load_in_two_zones(shell: Shell, between: impl AsyncFn(&Bed)) {
     let time = now() / SECOND * SECOND;
     let on_the_wall = &rfc3339(time - 5 * HOUR)[..19];
     shell.append("app.log", format!("{on_the_wall} INFO up\n"));
     for (zone, offset) in [("EST5", "UTC-05:00"), ("UTC0", "UTC+00:00")] {
+        if zone == "UTC0" {
+            between(&shell.bed).await;
+        }
         let mut command = shell.command(BINARY, &["ingest", "app.log"]);
         command.env("TZ", zone);
         let outcome = finish(command).await;

@@ -23,6 +23,7 @@ struct Record {
     name: String,
     /// Those that would hide it.
     rules: Vec<&'static str>,
+    is_known_by_its_time: bool,
 }
 
 #[derive(Clone, Default)]
@@ -70,6 +71,7 @@ fn new_request(rng: &mut SmallRng, number: usize, start: u64) -> (Export, Vec<Re
         records.push(Record {
             name,
             rules: rules.collect(),
+            is_known_by_its_time: way == "times",
         });
     }
     let export = match way {
@@ -97,6 +99,7 @@ async fn play(seed: u64) {
     let folder = tempfile::tempdir().unwrap();
     let backup = folder.path().join("backup").display().to_string();
     let [recovery_at, backup_at] = [STEPS, STEPS - 20].map(|end| rng.random_range(10..end));
+    let mut uncertain = BTreeSet::new();
     for step in 0..STEPS {
         if step == recovery_at {
             bed.cluster.kill_all();
@@ -158,6 +161,13 @@ async fn play(seed: u64) {
                     records.iter().partition(|it| model.hides(it));
                 // A retry of which rules leave only a log or two is not certain, and is told so.
                 let equal = equal_records_in(&ack.reason) as usize;
+                if !rejected.is_empty() && records[0].is_known_by_its_time {
+                    uncertain.insert(number);
+                }
+                assert!(
+                    equal == 0 || uncertain.contains(&number),
+                    "seed {seed}, step {step}: {ack:?}"
+                );
                 assert!(
                     equal
                         <= taken

@@ -1,11 +1,12 @@
 //! A purge removes what its search found, for good, and nothing else.
 
+use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use serde_json::json;
 
 use super::{SECRETS, call, leaky, purge_the_secret, run, run_with_input, until_purge_is};
 use crate::access::KeyFile;
 use crate::bed::{Bed, eventually, forgetful_node, metric, node, status_of};
-use crate::records::{HOUR, now, span, spans_of, trace_id};
+use crate::records::{HOUR, attributes, log, logs_of, now, span, spans_of, trace_id};
 
 #[tokio::test]
 async fn it_outlasts_a_crash_and_spares_later_matches() {
@@ -40,7 +41,15 @@ async fn a_retry_brings_nothing_back_even_once_its_ids_are_gone() {
             ids.map(|id| span(u128::from(id % 2 + 1), id, "charge", time + id)),
         )
     };
+    let with_uids = |numbers: std::ops::Range<u64>| {
+        let line = |number: u64| LogRecord {
+            attributes: attributes(&[("log.record.uid", &number.to_string())]),
+            ..log(time + number, [SECRETS[0], "paid"][number as usize % 2])
+        };
+        logs_of("bank", numbers.map(line))
+    };
     bed.store(&leaky("pay", time, 100)).await;
+    bed.store(&with_uids(0..10)).await;
     bed.store(&spans(1..9)).await;
     let of_spans = json!({ "query": trace_id(1), "signal": "spans" });
     for purge in [
@@ -52,13 +61,13 @@ async fn a_retry_brings_nothing_back_even_once_its_ids_are_gone() {
         until_purge_is(&bed, &purge, "removed").await;
     }
     bed.store(&leaky("pay", time, 100)).await;
-    assert_eq!(bed.count("logs").await, 90);
+    assert_eq!(bed.count("logs").await, 95);
 
     let count = async |kind| metric(&bed, &format!("stratum_catalog_ids{{kind=\"{kind}\"}}")).await;
     let ids = async || [count("request").await, count("record").await];
-    eventually("only requests and pairs have ids", ids, |it| *it == [2, 99]).await;
+    eventually("only requests and pairs have ids", ids, |it| *it == [3, 99]).await;
     // Each is cut from its first try, so no id of a whole request knows it.
-    for retry in [leaky("pay", time, 60), spans(2..7)] {
+    for retry in [leaky("pay", time, 60), with_uids(2..7), spans(2..7)] {
         bed.cluster.fleet("ingest").send(&retry).await.unwrap();
     }
     assert_eq!(
@@ -68,8 +77,37 @@ async fn a_retry_brings_nothing_back_even_once_its_ids_are_gone() {
         ),
         (90, 4)
     );
+    assert_eq!(bed.count("logs WHERE service = 'bank'").await, 5);
     assert!(metric(&bed, "stratum_ingest_sought_records_total").await > 0);
     assert_eq!(status_of(bed.client(0).trace(&trace_id(1)).await), 404);
+}
+
+/// Their times are whole milliseconds, so no piece has an identity.
+#[tokio::test]
+async fn nor_does_a_retry_in_very_small_pieces() {
+    let bed = Bed::single().await;
+    let time = (now() - HOUR) / 1_000_000 * 1_000_000;
+    let logs = |numbers: std::ops::Range<u64>| {
+        let body = |number| if number % 10 == 3 { SECRETS[0] } else { "paid" };
+        logs_of(
+            "pay",
+            numbers.map(|it| log(time + it * 1_000_000, body(it))),
+        )
+    };
+    bed.store(&logs(0..100)).await;
+    bed.store(&logs(100..200).with_key("k")).await;
+    until_purge_is(&bed, &purge_the_secret(&bed).await, "removed").await;
+    for (export, rejected) in [
+        (logs(3..4), 1),
+        (logs(10..25), 2),
+        (logs(92..100), 1),
+        (logs(100..105).with_key("k"), 1),
+        (logs(103..104).with_key("another"), 0),
+    ] {
+        let ack = bed.cluster.fleet("ingest").send(&export).await.unwrap();
+        assert_eq!(ack.rejected, rejected);
+    }
+    assert_eq!(bed.count("logs WHERE body <> 'paid'").await, 1);
 }
 
 #[tokio::test]
