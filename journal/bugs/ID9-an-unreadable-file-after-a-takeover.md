@@ -1,7 +1,7 @@
 # ID9: One unreadable flushed file stops every write for a minute after a takeover
 
 - **State:** partly fixed
-- **Test:** `simulation::registrars::a_file_whose_errors_come_slowly_holds_a_new_leaders_writes_up_no_longer`
+- **Test:** `simulation::registrars::a_file_whose_errors_come_slowly_holds_a_new_leaders_writes_up_no_longer`; open: `known_issue_an_unreadable_file_holds_up_writes_that_it_cannot_have`
 
 Found by independent testing. The bucket answered reads of the last flushed file with a 500, and the new leader refused every write for 59 s where 20 are promised.
 

@@ -1,12 +1,9 @@
 # KN12: A node of 512 MiB refuses a million logs in a large block and a small one
 
-- **State:** open
-- **Test:** `overload::known_issue_a_node_of_512_mib_takes_a_million_in_a_large_block_and_a_small_one`
+- **State:** fixed
+- **Test:** `overload::a_node_of_512_mib_takes_a_million_in_a_large_block_and_a_small_one`, which failed as a known issue
 
-It is [a known issue](CL9-512-mib-do-not-take-64-mib-of-short-logs.md). Only the last block gets its ids after the request's bytes are freed. A very large block, and all after it, could wait for that too. That has not been built.
+It was what [CL9](CL9-512-mib-do-not-take-64-mib-of-short-logs.md) left. Only the last block got its ids after the request's bytes were freed, so a large block before a small one needed both at once.
 
-**A draft, never compiled or run:**
-
-- `IdentityBuilder::end_block` puts a block of more than 2^18 rows aside, shrunk to fit, and every later block too, so that their order holds. `finish` gives them their ids, and reserves the room for all at once.
-- `memory_bytes` counts the waiting blocks. `bytes_to_end_block` is nothing for a block that will wait, and `Intake` charges the ids of all of them once the request's bytes are freed.
-- Unit tests lower the limit to 2 rows, so that most of them take the new path.
+**Fix.** A block of over 262,144 records is put aside, and so is every later one, which keeps their order. They get their ids at the end, with room for all reserved at once.
+The unit tests lower that limit to 2, so most of them take this path.

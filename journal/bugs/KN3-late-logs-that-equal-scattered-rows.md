@@ -1,6 +1,6 @@
 # KN3: Late new logs are dropped if each equals some stored row
 
-- **State:** partly fixed
+- **State:** fixed where ids expire, and proved impossible where they are lost
 - **Test:** `selection::tests::by_rows::every_new_log_is_stored_and_no_retry_is` in `stratum-dedup`
 
 A known issue, which independent testing reproduced. With `a x b y c` stored, a late block `a b c` got a plain 200 and added nothing.

@@ -1,14 +1,13 @@
 # KN31: Retries of logs without a time are doubled if ids are lost
 
-- **State:** open
-- **Test:** none
+- **State:** partly fixed
+- **Test:** `simulation::registrars::the_ids_of_records_without_a_time_outlast_their_file_and_their_registrar`; open: `accidents::resending::known_issue_without_a_recovery_uids_without_a_time_are_doubled`
 
 [The journal](../registrars.md#what-it-costs) has it as a cost. For up to 30 s a large commit's ids are only in its file, and no row can stand in for those of logs without a time.
-Those ids alone could be logged with the commit as well, in a new field. That has not been built.
 
-If both copies of a segment are lost, `stratum recover` restores the ids of uids from the rows, and a leader does not. So `so_they_are_as_soon_as_both_copies_of_their_ids_are_gone` still expects ten doubles.
+**Fix.** A commit that leaves its ids to its file still logs those that have no time, and those of whole requests. A leader of 0.2 skips the new field. The test was not run against the old code.
 
-**A draft for the first case, never compiled or run:**
+**Cost.** The ids of `stratum ingest` and of documents with an `_id` pass through the leader's log again.
 
-- Where a commit leaves its ids to its file, it keeps those that state no time in a new optional field, `timeless_ids`. The leader's log of ids carries them as it does a small commit's.
-- The test, among the simulation's `registrars`, commits a timeless request id, damages the file, and restarts all three nodes. A second commit of that id must be `AlreadyStored`.
+**What is left.** If both copies of a segment are lost, `stratum recover` restores the ids of uids from the rows, and a leader does not. The manual says to run it.
+The id of a pair with one time is not logged, so after the first fault a cut retry can double its other log.

@@ -1,7 +1,7 @@
 # KN6: Two flushes can draw one name at a takeover
 
 - **State:** partly fixed
-- **Test:** `catalog::tests::names::equal_tickets_of_two_leaders_give_different_names`
+- **Test:** `catalog::tests::names::equal_tickets_of_two_leaders_give_different_names`; open: `known_issue_equal_tickets_of_two_later_leaders_give_one_name`
 
 [The journal](N-two-files-can-get-one-name.md) had left it: 4 in 100 million takeovers, by computation. It was never seen.
 

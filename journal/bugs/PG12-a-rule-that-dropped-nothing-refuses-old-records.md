@@ -1,7 +1,7 @@
 # PG12: A rule that dropped nothing refuses old records for good
 
 - **State:** partly fixed
-- **Test:** `removal::rules::a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone`
+- **Test:** `removal::rules::a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone`; open: `known_issue_a_rule_for_a_level_without_logs_turns_them_away_once_it_is_gone`
 
 Independent testing removed a rule for a service that had no records. That service's old logs were then rejected as "older than the retention".
 
@@ -11,7 +11,5 @@ Independent testing removed a rule for a service that had no records. That servi
 
 **What is left.** An entry has only the first and last of its services, and no levels. So a floor is still set if a file has services on both sides of the rule's, or if another rule of the same retention had rows. Such records are rejected with a reason, and none is lost in silence.
 To be exact, the leader would have to read footers, or wait for compactors to. Setting the floor only once rows are really removed was turned down: whether an undo brings records back would then depend on the compactors' progress.
-
-What is left has no test. One with services on both sides was meant to fail, but passed, probably since a compactor had split the file by then. It was taken out.
 
 The test fails on 0.2.0. The outside script failed before and holds now.

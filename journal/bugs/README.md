@@ -143,7 +143,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [IN19](IN19-a-retry-of-lines-with-certain-times-is-doubled.md) | An unchanged retry of lines with certain times is stored twice | fixed |
 | [KN1](KN1-an-sdk-drops-what-outruns-its-acks.md) | An SDK that sends straight to a node drops what it logs faster than acks return | partly fixed |
 | [KN2](KN2-a-reused-key-after-the-window.md) | New logs under a reused key are dropped after the id window | fixed |
-| [KN3](KN3-late-logs-that-equal-scattered-rows.md) | Late new logs are dropped if each equals some stored row | partly fixed |
+| [KN3](KN3-late-logs-that-equal-scattered-rows.md) | Late new logs are dropped if each equals some stored row | fixed; proved impossible where ids are lost |
 | [KN4](KN4-a-flood-of-retries-is-acknowledged-unread.md) | A flood of retries is acknowledged against damaged files | fixed |
 | [KN5](KN5-a-lagging-node-makes-clients-drop-writes.md) | A node whose keys lag makes clients drop valid writes | fixed |
 | [KN6](KN6-two-leaders-tickets-can-meet.md) | Two flushes can draw one name at a takeover | partly fixed |
@@ -152,7 +152,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN9](N-equal-openings-of-a-file.md) | A file that is replaced unseen by its old text and more passes for one that grew | proved impossible |
 | [KN10](../following.md) | The follower loses what rotation deletes while it is down | same as CV8 |
 | [KN11](../testing-inputs.md) | Syslog has no ack, so a killed node loses what it had only read | proved impossible |
-| [KN12](KN12-a-million-logs-in-a-large-block.md) | A node of 512 MiB refuses a million logs in a large block and a small one | open |
+| [KN12](KN12-a-million-logs-in-a-large-block.md) | A node of 512 MiB refuses a million logs in a large block and a small one | fixed |
 | [KN13](CL4-the-collector-loses-its-queue.md) | The Collector can lose its queue to a full disk, a very small queue or a reload | open |
 | [KN14](N-the-collector-drops-a-batch-for-one-value.md) | The Collector drops a JSON batch for one odd value, and a request that nginx resets | open |
 | [KN15](N-endpoint-pointed-at-a-copy.md) | A leader cannot tell its bucket from an exact clone | proved impossible |
@@ -162,7 +162,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN19](KN19-a-lost-file-is-not-put-back.md) | A lost file is not put back from its sound local copy | fixed |
 | [KN20](KN20-an-empty-page-passes-for-an-upload.md) | A gateway's empty 200 passes for an upload | fixed |
 | [KN21](KN21-bind-mounts-are-not-guarded.md) | The guards of a folder miss bind mounts | fixed |
-| [KN22](KN22-uids-of-kubernetes-logs-across-releases.md) | A retry across releases doubles Kubernetes logs with uids | open |
+| [KN22](KN22-uids-of-kubernetes-logs-across-releases.md) | A retry across releases doubles Kubernetes logs with uids | partly fixed |
 | [KN23](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A reload stores untimed text again that was copied, packed or touched, so as to lose none | proved impossible |
 | [KN24](../following.md) | The follower stores untimed text again that was copied or packed while it was down | proved impossible |
 | [KN25](KN25-a-repeated-log-without-a-time.md) | A repeated log without any time is doubled by a cut retry | fixed |
@@ -171,7 +171,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN28](N-block-without-identity-is-doubled.md) | A retry without an identity is doubled | proved impossible |
 | [KN29](N-a-retry-to-the-collector-is-doubled.md) | So is one that a program sends twice to the Collector | proved impossible |
 | [KN30](N-a-half-written-line-is-doubled.md) | A line whose unseen writer pauses within it is stored half, and then whole | proved impossible |
-| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | open |
+| [KN31](KN31-timeless-ids-have-one-copy.md) | Retries of logs without a time are doubled if ids are lost | partly fixed |
 | [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed |
 | [KN33](KN33-keep-all-can-double-records.md) | `recover --keep-all` can double many records, with exit code 3 | open |
 | [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |
@@ -346,7 +346,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TC3](TC3-verify-passes-a-catalog-that-lacks-a-table.md) | `verify` passes a store whose catalog lacks a table | fixed |
 | [TC4](TC4-a-bad-sector-in-one-rule-silences-all.md) | A bad sector in one rule silences every alert | same as AL6 |
 | [TC5](TC5-a-typo-in-the-keys-gives-a-new-key-a-401.md) | A mistake elsewhere in the file of keys gives a new key a 401 | fixed |
-| [TC6](TC6-a-flipped-bit-in-the-catalogs-manifest.md) | One flipped bit in the catalog's manifest doubles retries | open |
+| [TC6](TC6-a-flipped-bit-in-the-catalogs-manifest.md) | One flipped bit in the catalog's manifest doubles retries | partly fixed |
 | [TC7](TC7-a-disk-outage-doubles-retries.md) | An outage of the disk counts as lost ids | fixed |
 | [TC8](TC8-backups-keep-a-repaired-rules-old-text.md) | Backups keep the old text of a rule that was removed and saved again | fixed |
 | [TD1](TD1-the-upgrade-drops-a-rule-for-the-trail.md) | The upgrade drops an operator's own rule for the audit trail | fixed; caused by a fix |
@@ -371,6 +371,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
+| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | fixed; caused by a fix |
+| [TI2](TI2-an-older-leader-strips-the-mark-of-holes.md) | A leader of 0.2 strips a receipt's mark of holes | fixed |
+| [TI3](TI3-a-resend-moves-a-shared-receipt.md) | After one resend under a rule, a request's other logs are acknowledged though they are gone | open |
+| [TI5](TI5-an-older-block-under-a-key-is-doubled.md) | A whole block whose ids 0.2 has deleted is doubled if it has a key | partly fixed; caused by a fix |
 | [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | fixed; caused by a fix |
 | [TK3](TK3-a-link-names-no-tenant.md) | A link names no tenant, and shows another's rows | fixed |
 | [TK4](TK4-an-open-page-lacks-a-new-rule.md) | The Alerts page, left open, never shows a rule that was saved since | fixed |
@@ -433,25 +437,25 @@ A row without a file of its own links to where it was first described. Where suc
 | [WS14](WS14-ones-own-save-is-called-anothers.md) | One's own save is called someone else's | fixed |
 | [WS15](WS15-a-rule-keeps-parts-of-a-charts-time.md) | A rule that is made of a chart keeps parts of its steps of time | fixed |
 | [WS16](WS16-small-faults-of-alerts-and-storage.md) | Small faults of Alerts and Storage | partly fixed |
-| [WT1](../testing-recovery.md) | The simulation excuses new logs that are never stored | open |
-| [WT2](../ledger.md) | An assertion on cut retries was deleted | open |
-| [WT3](../id-window.md) | The property test of retries has two excuses | open |
+| [WT1](../testing-recovery.md) | The simulation excuses new logs that are never stored | fixed |
+| [WT2](../ledger.md) | An assertion on cut retries was deleted | fixed |
+| [WT3](../id-window.md) | The property test of retries has two excuses | fixed |
 | [WT4](../testing-promises.md) | The checker fails on a busy machine | same as KN60 |
 | [WT5](../admission.md) | The overload scenario fails | same as KN74 |
 | [WT6](WT6-no-keyed-retry-in-an-upgrade.md) | No upgrade test demands a plain 200 for a keyed retry | fixed |
 | [WT7](WT7-the-checker-excuses-refused-cursors.md) | The checker excuses refused cursors in an upgrade | fixed |
-| [WT8](../id-window.md) | The id window has few seeds | open |
+| [WT8](../id-window.md) | The id window has few seeds | partly fixed |
 | [WT9](WT9-alerts-were-checked-at-a-low-rate.md) | Alerts were checked at an eighth of the rate, and without overload | fixed |
-| WT10 | Tests assert some undecidable losses and doubles as right | open |
+| WT10 | Tests assert some undecidable losses and doubles as right | as strict: each case is proved impossible |
 | [WT11](WT11-the-loaders-sweep-excuses-doubles.md) | The loader's sweep excuses more doubles | fixed |
 | [WT12](WT12-an-easier-partial-restore.md) | A test of a partial restore was replaced by an easier one | fixed |
-| [WT13](../id-window.md) | Two tests of lost ids were loosened | open |
+| [WT13](../id-window.md) | Two tests of lost ids were loosened | partly fixed; the rest is KN31 |
 | [WT14](../admission.md) | The simulation of compaction changed its sampling | open |
-| [WT15](../ledger.md) | The simulation exempts needless reads of rows | open |
-| [WT16](../id-window.md) | The simulated ingester asks the oracle | open |
+| [WT15](../ledger.md) | The simulation exempts needless reads of rows | fixed |
+| [WT16](../id-window.md) | The simulated ingester asks the oracle | fixed |
 | [WT17](WT17-the-slow-buckets-deadline.md) | The test of a slow bucket lost its deadline | fixed |
 | [WT18](WT18-two-tests-got-easier-inputs.md) | Two tests got easier inputs | partly fixed |
-| [WT19](../id-window.md) | A test past the id window never passes it | open |
+| [WT19](../id-window.md) | A test past the id window never passes it | fixed |
 | [WT20](WT20-small-files-miss-their-tests.md) | Small files no longer reach the paths that some tests were for | open |
 | [WT21](../id-window.md) | A judge allows more rejections, and is tested at that bound | as strict |
 | [WT22](../testing-web.md) | A test of suspects lost a case | open |

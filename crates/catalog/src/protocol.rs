@@ -414,6 +414,8 @@ pub enum Change {
         ids: Arc<Ids>,
         /// Whether the file's lineage tells exactly those.
         has_ids_in_file: bool,
+        /// Of those that were left to the file, the ones for which its rows could not stand in.
+        logged_too: Arc<Ids>,
         /// From each shard that has any of the ids. If there are none, the leader is to claim them.
         grants: Vec<Grant>,
         /// Whether a new leader would commit the file again, were this commit rolled back.
@@ -443,7 +445,7 @@ pub enum Change {
     RaiseLevel(Level),
 }
 oneof!(Change {
-    1 Commit { 1 entry, 3 ids, 4 is_adoptable, 160 has_ids_in_file, 161 grants },
+    1 Commit { 1 entry, 3 ids, 4 is_adoptable, 160 has_ids_in_file, 161 grants, 162 logged_too },
     2 Swap { 1 remove, 2 add },
     3 SetRetention(retention),
     4 Rederive(object),
@@ -475,6 +477,7 @@ impl Change {
             entry: entry.map(Arc::new),
             ids,
             has_ids_in_file: false,
+            logged_too: Arc::default(),
             grants: Vec::new(),
         }
     }
@@ -501,13 +504,14 @@ impl Change {
         if let Self::Commit {
             ids,
             has_ids_in_file,
+            logged_too,
             grants,
             ..
         } = self
         {
             *grants = granted;
             if *has_ids_in_file && ids.len() > ids_max {
-                *ids = Arc::default();
+                *logged_too = Arc::new(std::mem::take(ids).of_records_without_a_time());
             }
         }
     }

@@ -4,7 +4,8 @@
 //! refused as too old. But one that states no time is young again in each try, and must be stored again.
 //!
 //! 1. [`Known::stored_times`] tells from the receipts by when such rows were stored.
-//! 2. The caller, who knows the rules, notes which of those are gone.
+//! 2. The caller, who knows the rules, notes which of those are gone. A name covers no level, so it first seeks
+//!    the stored row of a record that has one.
 //! 3. The selection keeps them, and revises every receipt over them. So of two such tries only one commits.
 
 use std::ops::Range;
@@ -29,9 +30,29 @@ impl Known {
         rows.map(|([own, shared], row)| own.or(shared.filter(|_| row.is_stamped)))
             .collect()
     }
+
+    /// The rows whose names are stored, in order, each with the time of its stored row.
+    pub fn stored_names(&self, identity: &Identity) -> Vec<(u32, Nanos)> {
+        let named = identity.parts.iter().filter(|it| it.shape == Shape::Named);
+        let stored = named.filter_map(|part| {
+            let (_, receipt) = self.stored[part.kind].get(part.id)?;
+            let own_time = identity.rows[part.range().start].time;
+            Some((
+                part.rows.start,
+                receipt.map_or(own_time, |it| it.newest_row),
+            ))
+        });
+        Vec::from_iter(std::collections::BTreeMap::from_iter(stored))
+    }
 }
 
 impl Identity {
+    /// Whether every try of this row would be found by its name, at the time of its stored row.
+    pub fn is_found_by_name(&self, row: u32) -> bool {
+        let row = &self.rows[row as usize];
+        row.names_itself && !row.may_change_service && !self.requires_certainty
+    }
+
     /// Has these `rows`, which are in order, stored again whatever their ids say.
     pub fn set_dropped_rows(&mut self, rows: Vec<u32>) {
         self.dropped_rows = rows;
@@ -47,5 +68,34 @@ impl Identity {
             return stored.united(own, &self.accepted);
         }
         stored
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_model::{Log, Origin, Signal, Tenant};
+
+    use super::*;
+    use crate::{IdentityBuilder, Ids, Selection};
+
+    #[test]
+    #[should_panic(expected = "only the first was stored again")]
+    fn known_issue_a_resend_moves_the_stored_times_of_all_its_logs() {
+        let mut known = Known::default();
+        let mut send = |stamp, dropped| {
+            let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
+            (0..2)
+                .for_each(|_| builder.add_log(&Origin::default(), &Log::default(), stamp, Ok(())));
+            let mut request = builder.finish().unwrap();
+            request.set_dropped_rows(dropped);
+            known.stored = Ids::clone(&Selection::of(&[&request], &known.stored).ids);
+            known.stored_times(&request)
+        };
+        assert_eq!(send(10, vec![]), [Some(10); 2]);
+        assert_eq!(
+            send(20, vec![0]),
+            [Some(20), Some(10)],
+            "only the first was stored again"
+        );
     }
 }

@@ -244,10 +244,8 @@ impl EqualRows {
 
     /// The same for [`Identity::logs_that_may_be_purged`], once their tombstones and nothing else have been added.
     pub fn note_purged_in(&mut self, request: &mut Identity, own: &[(u32, Fingerprint)]) {
-        self.sort();
         for &(row, own) in own {
-            let copies = [own, own.with_time_observed(false)].map(|it| self.copies_of(it).len());
-            if let tombstones @ 1.. = copies[0].max(copies[1]) as u32 {
+            if let tombstones @ 1.. = self.count(own) {
                 let hash = own.hash as u64;
                 (request.purged_logs).push(PurgedLog {
                     row,
@@ -256,6 +254,13 @@ impl EqualRows {
                 });
             }
         }
+    }
+
+    /// How many equal a `row`, even if they do not say that their time was observed.
+    pub fn count(&mut self, row: Fingerprint) -> u32 {
+        self.sort();
+        let copies = [row, row.with_time_observed(false)].map(|it| self.copies_of(it).len());
+        copies[0].max(copies[1]) as u32
     }
 
     fn sort(&mut self) {
@@ -335,7 +340,9 @@ impl Identity {
             part.shape == Shape::Named && row.may_change_service && !row.is_stamped
         });
         let named = named.filter(|part| stored[part.kind].contains(part.id));
-        named.map(|part| part.rows.start).collect()
+        (named.map(|part| part.rows.start))
+            .chain(self.rows_under_former_ids(stored))
+            .collect()
     }
 
     /// The first row of each log that lies under a `stored` pair, and that its block has more often than ids show.

@@ -143,6 +143,11 @@ pub(crate) fn has_certain_times<'a>(
         || has_different_times(fine_rows, TIMES_NEEDED, is_fine)
 }
 
+/// Whether they would have an identity however coarse their times are.
+pub(crate) fn has_many_times(rows: &[Row]) -> bool {
+    has_different_times(rows, TIMES_NEEDED, |time| time != 0)
+}
+
 /// Whether a block shows that its `pieces` may equal stored ones by chance, whatever their times. One
 /// that `has_twins` comes from a sender that repeats its logs to the nanosecond.
 pub(crate) fn may_match_by_chance(pieces: usize, has_twins: bool) -> bool {

@@ -155,7 +155,10 @@ impl FileIds {
             let revised = items.filter(|(_, receipt)| receipt.notes.revision > 0);
             revised.map(|(id, receipt)| (id, Some(receipt))).collect()
         });
-        let adds_all = selection.ids.len() == count && revised.is_empty();
+        // Release 0.2 would work out the receipts of blocks without their holes.
+        let adds_all = selection.ids.len() == count
+            && revised.is_empty()
+            && !requests.iter().any(|it| it.has_holes);
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
         Self {
             added: (!adds_all).then(|| Ids::clone(&selection.ids)),

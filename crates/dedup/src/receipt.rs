@@ -54,27 +54,29 @@ impl Default for Notes {
     }
 }
 
+/// A leader or a registrar of release 0.2 would drop a new field, and the receipt would then cover its holes.
+const HAS_HOLES: u32 = 1 << 31;
+
 /// Fields 1 to 4 counted rejections in legacy receipts.
 struct StoredNotes {
     revision: u32,
+    /// With [`HAS_HOLES`].
     equal_rows: u32,
     earlier: Option<TimeRange>,
-    has_holes: bool,
 }
-message!(StoredNotes { 5 revision, 6 equal_rows, 7 earlier, 20 has_holes });
+message!(StoredNotes { 5 revision, 6 equal_rows, 7 earlier });
 convert!(
     Notes as StoredNotes,
     |notes| StoredNotes {
         revision: notes.revision,
-        equal_rows: notes.equal_rows,
+        equal_rows: notes.equal_rows | if notes.has_holes { HAS_HOLES } else { 0 },
         earlier: Some(notes.earlier).filter(|it| !it.is_empty()),
-        has_holes: notes.has_holes,
     },
     |stored| Ok(Notes {
         revision: stored.revision,
-        equal_rows: stored.equal_rows,
+        equal_rows: stored.equal_rows & !HAS_HOLES,
         earlier: stored.earlier.unwrap_or(TimeRange::EMPTY),
-        has_holes: stored.has_holes,
+        has_holes: stored.equal_rows & HAS_HOLES != 0,
     })
 );
 
@@ -170,5 +172,30 @@ impl Receipt {
             self.notes.has_holes,
             (earlier.max, Reverse(earlier.min)),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_wire::{decode, encode};
+
+    use super::*;
+
+    struct NotesOfRelease02 {
+        revision: u32,
+        equal_rows: u32,
+        earlier: Option<TimeRange>,
+    }
+    message!(NotesOfRelease02 { 5 revision, 6 equal_rows, 7 earlier });
+
+    #[test]
+    fn the_mark_of_holes_passes_through_release_0_2() {
+        let notes = Notes {
+            equal_rows: 3,
+            has_holes: true,
+            ..Notes::default()
+        };
+        let there: (NotesOfRelease02,) = decode(&encode(&(notes,))).unwrap();
+        assert_eq!(decode::<(Notes,)>(&encode(&there)).unwrap().0, notes);
     }
 }

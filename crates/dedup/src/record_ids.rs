@@ -41,6 +41,7 @@ use crate::{
 
 mod counts;
 mod deliveries;
+mod former;
 mod holes;
 mod keyed;
 mod pairs;
@@ -49,6 +50,8 @@ pub(crate) const UID_KEY: &str = "log.record.uid";
 const INSTANCE_KEY: &str = "service.instance.id";
 /// Of one request, so that its ids fit in a commit.
 pub(crate) const PARTS_MAX: usize = 1_100_000;
+/// The ids of so large a block take about 16 MiB.
+const WAITING_ABOVE_ROWS: usize = if cfg!(test) { 2 } else { 1 << 18 };
 
 /// A request cannot be stored with all its ids, and so is not stored at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +76,7 @@ pub struct Identity {
     pub(crate) copies_in_pieces: Vec<(u32, u32)>,
     /// In order. Empty unless tombstones have been searched.
     pub(crate) purged_logs: Vec<PurgedLog>,
+    pub(crate) former_ids: Vec<former::FormerId>,
     pub(crate) has_idempotency_key: bool,
     /// See [`IdentityBuilder::require_certainty`].
     pub(crate) requires_certainty: bool,
@@ -228,6 +232,7 @@ impl Identity {
             + capacity_bytes(&self.equal_rows)
             + capacity_bytes(&self.counted_rows)
             + capacity_bytes(&self.purged_logs)
+            + capacity_bytes(&self.former_ids)
             + capacity_bytes(&self.block_ends)
             + capacity_bytes(&self.record_hashes)
             + capacity_bytes(&self.weak_blocks)
@@ -247,12 +252,17 @@ pub struct IdentityBuilder {
     /// Of the blocks that have ended.
     block_hashes: Vec<u128>,
     newest: Option<Nanos>,
+    accepted_records: u32,
     /// Of one that vouches for the rest of its request.
     has_block_with_identity: bool,
     all_name_themselves: bool,
     /// Whether a record was refused for a time that only a parser found in it.
     refused_a_parsed_time: bool,
     block: Block,
+    /// A very large block and all after it, which get their ids only once the request's bytes are freed.
+    waiting: Vec<Block>,
+    /// Of those, in all.
+    waiting_bytes: usize,
     /// `None` without a key.
     keyed: Option<keyed::Records>,
     identity: Identity,
@@ -301,6 +311,16 @@ impl OriginHashes {
 }
 
 impl Block {
+    /// About how many it will get. None if it shows no sign of an identity.
+    fn coming_ids(&self) -> usize {
+        let may_get_ids = (self.rows.last()).is_some_and(|row| row.clock != 0 || row.names_itself);
+        usize::from(may_get_ids) * self.rows.len().min(PARTS_MAX)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.rows) + capacity_bytes(&self.records) + self.aliases.memory_bytes()
+    }
+
     /// Any other service is chosen by a node, from what may differ between two tries.
     fn note_service(&mut self, origin: &Origin) {
         if self.rows.is_empty() {
@@ -365,10 +385,13 @@ impl IdentityBuilder {
             hasher,
             block_hashes: Vec::new(),
             newest: None,
+            accepted_records: 0,
             has_block_with_identity: false,
             all_name_themselves: true,
             refused_a_parsed_time: false,
             block: Block::default(),
+            waiting: Vec::new(),
+            waiting_bytes: 0,
             keyed: has_idempotency_key.then(keyed::Records::default),
             identity: Identity {
                 request: None,
@@ -378,6 +401,7 @@ impl IdentityBuilder {
                 counted_rows: Vec::new(),
                 copies_in_pieces: Vec::new(),
                 purged_logs: Vec::new(),
+                former_ids: Vec::new(),
                 requires_certainty: false,
                 has_idempotency_key,
                 key_hash,
@@ -448,6 +472,9 @@ impl IdentityBuilder {
             !row.is_stamped
         };
         row.is_findable = has_time && (block.states_service || row.names_itself);
+        if let Some(uid) = uid.filter(|_| has_time && !block.states_service && verdict.is_ok()) {
+            self.add_former_id(origin, log, uid, hash);
+        }
         let record = Record {
             hash,
             neighbourhood,
@@ -488,7 +515,24 @@ impl IdentityBuilder {
     /// The next record begins another block, and may have another resource. A request that never
     /// calls this is one block.
     pub fn end_block(&mut self) -> Result<(), TooManyIds> {
+        let must_wait = self.must_wait();
         let mut block = std::mem::take(&mut self.block);
+        if !must_wait {
+            return self.give_ids(block);
+        }
+        block.rows.shrink_to_fit();
+        block.records.shrink_to_fit();
+        self.waiting_bytes += block.memory_bytes();
+        self.waiting.push(block);
+        Ok(())
+    }
+
+    fn must_wait(&self) -> bool {
+        self.block.rows.len() > WAITING_ABOVE_ROWS || !self.waiting.is_empty()
+    }
+
+    /// Hands its room on to the next block, which must not have begun.
+    fn give_ids(&mut self, mut block: Block) -> Result<(), TooManyIds> {
         if !block.rows.is_empty() {
             self.add_block(&mut block)?;
         }
@@ -503,26 +547,48 @@ impl IdentityBuilder {
         Ok(())
     }
 
-    /// For the ids that the open block will get, unless it shows no sign of an identity.
+    /// For the ids that [`Self::end_block`] will give.
     pub fn bytes_to_end_block(&self) -> usize {
-        let rows = &self.block.rows;
-        let may_get_ids = (rows.last()).is_some_and(|row| row.clock != 0 || row.names_itself);
-        usize::from(may_get_ids) * rows.len().min(PARTS_MAX) * size_of::<Part>()
+        usize::from(!self.must_wait()) * self.block.coming_ids() * size_of::<Part>()
+    }
+
+    /// For those that [`Self::finish`] will give.
+    pub fn bytes_to_finish(&self) -> usize {
+        self.coming_ids() * size_of::<Part>()
+    }
+
+    fn coming_ids(&self) -> usize {
+        let blocks = self.waiting.iter().chain([&self.block]);
+        blocks.map(Block::coming_ids).sum::<usize>().min(PARTS_MAX)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let Block { rows, records, .. } = &self.block;
         self.identity.memory_bytes()
             + self.hasher.memory_bytes()
             + capacity_bytes(&self.block_hashes)
-            + capacity_bytes(rows)
-            + capacity_bytes(records)
-            + self.block.aliases.memory_bytes()
+            + self.block.memory_bytes()
+            + capacity_bytes(&self.waiting)
+            + self.waiting_bytes
             + self.keyed.as_ref().map_or(0, keyed::Records::memory_bytes)
     }
 
     pub fn finish(mut self) -> Result<Identity, TooManyIds> {
-        self.end_block()?;
+        if !self.waiting.is_empty() {
+            // Or a small block after the large one would double their room.
+            let rows = self
+                .waiting
+                .iter()
+                .chain([&self.block])
+                .map(|it| it.rows.len())
+                .sum();
+            let ids = self.coming_ids();
+            self.identity.parts.reserve_exact(ids);
+            self.identity.rows.reserve_exact(rows);
+        }
+        let last = std::mem::take(&mut self.block);
+        for block in std::mem::take(&mut self.waiting).into_iter().chain([last]) {
+            self.give_ids(block)?;
+        }
         let all_name_themselves = self.all_name_themselves && !self.block_hashes.is_empty();
         let has_id = self.identity.has_idempotency_key
             || self.has_block_with_identity
@@ -554,7 +620,7 @@ impl IdentityBuilder {
         } = self;
         let (oldest, newest) = (*identity.accepted.start(), *identity.accepted.end());
         match verdict {
-            Ok(()) => {}
+            Ok(()) => self.accepted_records += 1,
             Err(Rejection::TooOld) => {
                 identity.accepted = oldest.max(row.time.saturating_add(1))..=newest;
             }

@@ -82,7 +82,7 @@ impl Selection {
     fn whole(requests: &[&Identity], stored: &Ids) -> Option<Self> {
         if requests
             .iter()
-            .any(|it| !(it.equal_rows.is_empty() && it.purged_logs.is_empty()))
+            .any(|it| !(it.counted_rows.is_empty() && it.purged_logs.is_empty()))
         {
             return None;
         }
@@ -293,6 +293,7 @@ impl Batch<'_> {
         (counts.iter()).for_each(|&(row, copies)| ledger.show(row as usize, copies));
         claim_pieces(request, &known_pairs, &counts, &mut ledger);
         claim_counted_names(request, &mut ledger);
+        request.claim_by_former_ids(&mut ledger);
         if !request.equal_rows.is_empty() {
             by_rows::claim(request, &known_pairs, &mut ledger);
         }

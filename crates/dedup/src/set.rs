@@ -495,6 +495,16 @@ impl Ids {
         Self::from_fn(|kind| self[kind].merged(&other[kind]))
     }
 
+    /// Those that have no time, and those of whole requests, which may have such records among others.
+    #[must_use]
+    pub fn of_records_without_a_time(&self) -> Self {
+        Self::from_fn(|kind| match kind {
+            IdKind::Request => self[kind].clone(),
+            IdKind::Block => self[kind].filtered(|it| it.0.is_timeless()),
+            IdKind::Record => IdSet::default(),
+        })
+    }
+
     pub fn intersects(&self, other: &Self) -> bool {
         (IdKind::ALL.into_iter()).any(|kind| self[kind].intersects(&other[kind]))
     }

@@ -1,43 +1,85 @@
 //! Finds the rows of a batch whose stored copies a retention rule has dropped, so that they are stored again.
 
-use stratum_catalog::Catalog;
+use std::sync::Arc;
+
+use itertools::izip;
+use stratum_catalog::Revision;
 use stratum_dedup::Known;
 use stratum_format::Rows;
-use stratum_model::{Expiry, Tenant};
+use stratum_model::{Expiry, Nanos, ServiceRange, Tenant};
 
-use crate::{flush::Member, intake::Request};
+use crate::{
+    WriteError,
+    flush::{Flusher, Member},
+    intake::Request,
+};
 
-/// Notes them in each of the `members`. The leader is asked only if a rule hides such a copy.
+/// Notes them in each of the `members`. One for which that fails must be refused. The leader is asked only if a
+/// rule may hide such a copy.
 pub(crate) async fn note(
-    catalog: &Catalog,
+    flusher: &Flusher,
     tenant: &Tenant,
-    known: &Known,
+    (known, history): (&Known, Option<Revision>),
     members: &mut [Member],
-) -> stratum_catalog::Result<()> {
-    if known.stored.is_empty() {
-        return Ok(());
+) -> stratum_catalog::Result<Vec<Result<(), WriteError>>> {
+    let (catalog, signal) = (&flusher.catalog, members[0].request.signal);
+    let hidden = match known.stored.is_empty() {
+        true => Vec::new(),
+        false => catalog.hidden_by_rules(tenant, signal)?,
+    };
+    let is_spared = |Member { request, .. }: &Member| {
+        rows_under(&hidden, known, request).is_empty()
+            && names_under(&hidden, known, request).is_empty()
+    };
+    if hidden.is_empty() || members.iter().all(is_spared) {
+        return Ok(vec![Ok(()); members.len()]);
     }
-    let signal = members[0].request.signal;
-    let hidden = catalog.hidden_by_rules(tenant, signal)?;
-    if hidden.is_empty()
-        || (members.iter()).all(|it| rows_under(&hidden, known, &it.request).is_empty())
-    {
-        return Ok(());
-    }
-    let dropped = catalog.dropped_by_rules(tenant, signal).await?;
-    for Member { request, .. } in members {
-        let rows = rows_under(&dropped, known, request);
-        request.identity.set_dropped_rows(rows);
-    }
+    let dropped = &Arc::<[_]>::from(catalog.dropped_by_rules(tenant, signal).await?);
+    let searches = members
+        .iter_mut()
+        .map(|it| note_in(flusher, tenant, (known, history), dropped, &mut it.request));
+    Ok(futures::future::join_all(Vec::from_iter(searches)).await)
+}
+
+async fn note_in(
+    flusher: &Flusher,
+    tenant: &Tenant,
+    (known, history): (&Known, Option<Revision>),
+    dropped: &Arc<[Expiry]>,
+    request: &mut Request,
+) -> Result<(), WriteError> {
+    let names = names_under(dropped, known, request);
+    let spared = (flusher.row_finder).spared_by(dropped, tenant, history, request, &names);
+    let spared = spared.await?;
+    let mut rows = rows_under(dropped, known, request);
+    rows.extend((names.iter().map(|it| it.0)).filter(|&it| request.identity.is_found_by_name(it)));
+    rows.retain(|it| spared.binary_search(it).is_err());
+    rows.sort_unstable();
+    rows.dedup();
+    request.identity.set_dropped_rows(rows);
     Ok(())
 }
 
+/// If their stored copies have their services and levels.
 fn rows_under(expiries: &[Expiry], known: &Known, request: &Request) -> Vec<u32> {
     let rows = request.parts.iter().flat_map(Rows::iter);
-    let rows = itertools::izip!(0.., rows, known.stored_times(&request.identity));
+    let rows = izip!(0.., rows, known.stored_times(&request.identity));
     let expired = rows.filter_map(|(number, row, stored)| {
         let (service, level, time) = (row.service(), row.severity().name(), stored?);
         (expiries.iter().any(|it| it.covers(service, level, time))).then_some(number)
+    });
+    expired.collect()
+}
+
+/// Those of [`Known::stored_names`] whose copies would have expired at some level.
+fn names_under(expiries: &[Expiry], known: &Known, request: &Request) -> Vec<(u32, Nanos)> {
+    let mut names = known.stored_names(&request.identity).into_iter().peekable();
+    let rows = (0..).zip(request.parts.iter().flat_map(Rows::iter));
+    let expired = rows.filter_map(|(number, row)| {
+        let (_, time) = names.next_if(|it| it.0 == number)?;
+        let service = || ServiceRange::new(row.service(), row.service());
+        let may_cover = |it: &Expiry| time < it.before && it.selector.may_match_among(&service());
+        expiries.iter().any(may_cover).then_some((number, time))
     });
     expired.collect()
 }

@@ -185,7 +185,10 @@ impl Flusher {
         (members.iter_mut()).for_each(|it| it.request.identity.forget_equal_rows());
         (members.iter_mut()).for_each(|it| it.request.identity.set_dropped_rows(Vec::new()));
         let all = select(&members, &Ids::default());
-        let question = all.ids.clone();
+        let question = match Identity::former_ids(&identities(&members)) {
+            Some(former) => Arc::new(all.ids.merged(&former)),
+            None => all.ids.clone(),
+        };
         let history = self.catalog.history();
         let answer = self
             .catalog
@@ -197,10 +200,13 @@ impl Flusher {
         if heed_holes(&mut members, &known.stored, &all.ids) {
             return flush.groups.push(members);
         }
-        let noted = dropped_rows::note(&self.catalog, &object.tenant, &known, &mut members);
-        if noted.await.is_err() {
+        let noted = dropped_rows::note(self, &object.tenant, (&known, history), &mut members);
+        let Ok(verdicts) = noted.await else {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
+        };
+        if verdicts.iter().any(Result::is_err) {
+            return flush.groups.push(refuse_unsound(members, verdicts));
         }
         let is_late = |it: &Member| known.calls_for_a_search(&it.request.identity);
         if known.is_empty() && !members.iter().any(is_late) {

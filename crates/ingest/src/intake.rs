@@ -311,7 +311,7 @@ impl Intake {
             self.end_part();
         }
         self.buffer_bytes = 0;
-        self.charge_with(self.identity.bytes_to_end_block())?;
+        self.charge_with(self.identity.bytes_to_finish())?;
         let relies_on_rules = self
             .is_any_expired_by_rule
             .then_some(self.expired.rules_since);

@@ -41,7 +41,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Revision};
 use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon, Known};
-use stratum_model::{Entry, Kind, Signal, Tenant, Version};
+use stratum_model::{Entry, Expiry, Kind, Nanos, Signal, Tenant, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -78,6 +78,8 @@ struct Search<'a> {
     /// Files whose rows are all younger are passed over. With `None`, only tombstones are read.
     stored_by: Option<Version>,
     horizon: IdHorizon,
+    /// Rows under these are passed over.
+    dropped: Arc<[Expiry]>,
 }
 
 /// What the files of one snapshot have shown.
@@ -115,6 +117,7 @@ impl RowFinder {
             history,
             stored_by,
             horizon: known.horizon,
+            dropped: Arc::default(),
         };
         let mut verdicts = vec![Ok(()); requests.len()];
         let late = Vec::from_iter(requests.iter().map(|it| LateRows::of(it, known)));
@@ -132,6 +135,42 @@ impl RowFinder {
             .note_in_slices(&logs, requests, &mut verdicts)
             .await;
         verdicts
+    }
+
+    /// Those of some `rows` of a request that have a tombstone, or a stored equal which is not among the `dropped`.
+    /// Each is sought at the time beside it. Both lists are in order.
+    pub async fn spared_by(
+        &self,
+        dropped: &Arc<[Expiry]>,
+        tenant: &Tenant,
+        history: Option<Revision>,
+        request: &Request,
+        rows: &[(u32, Nanos)],
+    ) -> Result<Vec<u32>, WriteError> {
+        let search = Search {
+            finder: self,
+            tenant,
+            signal: request.signal,
+            history,
+            stored_by: Some(Version(u64::MAX)),
+            horizon: IdHorizon::default(),
+            dropped: dropped.clone(),
+        };
+        let (deadline, mut spared) = (Instant::now() + TIMEOUT, Vec::new());
+        for slice in rows.chunks(SLICE_ROWS) {
+            let late: Arc<[_]> = Arc::new([LateRows::at_times(request, slice)]);
+            let (Found { own, mut equal }, unreadable) = search.equal_rows(&late, deadline).await?;
+            if let Some((_, error)) = unreadable.first() {
+                return Err(refusal(&self.reader.store, "may have been", error));
+            }
+            spared.extend(
+                own[0]
+                    .iter()
+                    .filter(|it| equal.count(it.1) > 0)
+                    .map(|it| it.0),
+            );
+        }
+        Ok(spared)
     }
 }
 
@@ -222,10 +261,7 @@ impl Search<'_> {
         requests: &mut [&mut Request],
         deadline: Instant,
     ) -> Vec<Result<(), WriteError>> {
-        let wanted = &Wanted::of_rows(&late);
-        let read = |files| self.equal_rows_in(files, &late, wanted).boxed();
-        let found = timeout_at(deadline, self.read_live_files(wanted, read)).await;
-        let mut found = found.unwrap_or_else(|_| Err(WriteError::unavailable(SLOW)));
+        let mut found = self.equal_rows(&late, deadline).await;
         let verdict = |(at, request): (usize, &mut &mut Request)| {
             if late[at].is_empty() {
                 return Ok(());
@@ -247,6 +283,17 @@ impl Search<'_> {
         requests.iter_mut().enumerate().map(verdict).collect()
     }
 
+    async fn equal_rows(
+        &self,
+        late: &Arc<[LateRows]>,
+        deadline: Instant,
+    ) -> Result<(Found, Unreadable), WriteError> {
+        let wanted = &Wanted::of_rows(late);
+        let read = |files| self.equal_rows_in(files, late, wanted).boxed();
+        let found = timeout_at(deadline, self.read_live_files(wanted, read)).await;
+        found.unwrap_or_else(|_| Err(WriteError::unavailable(SLOW)))
+    }
+
     async fn equal_rows_in(
         &self,
         files: Vec<Arc<Entry>>,
@@ -263,7 +310,10 @@ impl Search<'_> {
             let kind = it.file.object.kind;
             (
                 &it.file,
-                reader.fingerprints(it).map_ok(move |it| (kind, it)).boxed(),
+                reader
+                    .fingerprints(it, &self.dropped)
+                    .map_ok(move |it| (kind, it))
+                    .boxed(),
             )
         });
         let count = |(kind, stored): (Kind, Arc<Vec<_>>)| match kind {

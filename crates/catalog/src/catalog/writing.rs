@@ -133,6 +133,7 @@ impl Catalog {
             ids,
             is_adoptable,
             has_ids_in_file: true,
+            logged_too: Arc::default(),
             grants: Vec::new(),
         };
         let outcome = self.apply_or(id, commit, file, withdrawal);

@@ -229,7 +229,11 @@ impl NextEntry {
         }
         if let Outcome::Applied(_) = outcome
             && let Change::Commit {
-                entry, ids, grants, ..
+                entry,
+                ids,
+                grants,
+                logged_too,
+                ..
             } = &operation.change
         {
             self.records += entry.as_ref().map_or(0, |it| it.rows);
@@ -243,7 +247,10 @@ impl NextEntry {
                 .clone()
                 .filter(|_| ids.is_empty() && !grants.is_empty())
             {
-                Some(entry) => self.entry.files.push(LoggedFile { entry, shards }),
+                Some(entry) => {
+                    self.entry.files.push(LoggedFile { entry, shards });
+                    self.carried.add(logged_too);
+                }
                 None => self.carried.add(ids),
             }
         }

@@ -388,6 +388,23 @@ fn a_file_that_is_lost_before_its_ids_are_archived_stops_no_write_and_moves_the_
     });
 }
 
+#[test]
+fn the_ids_of_records_without_a_time_outlast_their_file_and_their_registrar() {
+    check(|cluster| async move {
+        let member = cluster.member(INGESTERS[0]);
+        let (catalog, file) = (&member.worker.catalog, upload(&member, 1).await);
+        let outcome = catalog.commit_unless(file, None, ids(0), false, || false);
+        assert!(is_committed(&outcome.await.unwrap()));
+        cluster.universe.stored.lock().refuses_lineages = Some(Duration::ZERO);
+        (0..3).for_each(|node| _ = cluster.start(node, Role::All));
+        sleep(seconds(45)).await;
+        assert_eq!(
+            catalog.commit_ids(ids(0)).await,
+            Ok(CommitOutcome::AlreadyStored)
+        );
+    });
+}
+
 /// Had the store been restored meanwhile, their rows might be gone.
 #[test]
 fn registrars_that_have_lost_their_leader_vouch_for_no_id() {
@@ -439,6 +456,19 @@ fn a_file_whose_errors_come_slowly_holds_a_new_leaders_writes_up_no_longer() {
         cluster.universe.stored.lock().refuses_lineages = Some(seconds(1));
         (0..3).for_each(|node| _ = cluster.start(node, Role::All));
         insist(&cluster, seconds(45)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "Elapsed")]
+fn known_issue_an_unreadable_file_holds_up_writes_that_it_cannot_have() {
+    check(|cluster| async move {
+        for _ in 0..10 {
+            cluster.expect_service(INGESTERS[0], seconds(5)).await;
+        }
+        cluster.universe.stored.lock().refuses_lineages = Some(Duration::ZERO);
+        (0..3).for_each(|node| _ = cluster.start(node, Role::All));
+        insist(&cluster, seconds(18)).await;
     });
 }
 

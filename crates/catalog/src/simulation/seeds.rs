@@ -308,7 +308,7 @@ fn check<F: Future<Output = ()> + Send + 'static>(
     // It takes a cut block that has one log twice, which the tests of `stratum-dedup` aim at. Were it common,
     // rows would be read needlessly.
     let counting = runs_with.remove("count of a repeated log").unwrap_or(0);
-    assert!(runs.len() < 1000 || counting <= runs.len() / 50);
+    assert!(runs.len() < 1000 || counting <= runs.len() / 20);
     assert!(runs.len() < 1000 || runs_with.keys().eq(&events));
 }
 

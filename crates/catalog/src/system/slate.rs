@@ -136,6 +136,10 @@ impl Slate {
             .with_db_cache(table_cache::new(), 0);
         let (db, ()) = tokio::join!(db.build(), set_clock);
         let db = db.map_err(|it| damage.note(it))?;
+        if let Err(error) = check_segments(&db.manifest()) {
+            db.close().await.ok();
+            return Err(damage.note(error));
+        }
         clock.pass_tables(&db.manifest());
         opened.set(db.clone()).ok();
         unless_opened.disarm();
@@ -265,6 +269,22 @@ async fn close(db: Db) {
     db.close_with_options(CloseOptions { flush_type: None })
         .await
         .ok();
+}
+
+/// A manifest has no checksum, and the rows of a segment whose name is damaged would just be missing.
+fn check_segments(
+    manifest: &slatedb::VersionedManifest,
+) -> std::result::Result<(), slatedb::Error> {
+    for segment in manifest.segments() {
+        let name = segment.prefix();
+        let runs = segment.compacted().iter().flat_map(|it| it.sst_views());
+        let mut keys = (segment.l0().iter().chain(runs)).flat_map(|it| &it.sst.info.first_entry);
+        if keys.any(|key| key.get(..1) != Some(name)) {
+            let damage = format!("its manifest has the tables of another segment under {name:?}");
+            return Err(slatedb::Error::data(damage));
+        }
+    }
+    Ok(())
 }
 
 fn settings() -> Settings {

@@ -78,7 +78,7 @@ pub(crate) fn lines(first: Nanos, step: Nanos, count: Nanos) -> String {
     (0..count).map(line).collect()
 }
 
-fn builder() -> IdentityBuilder {
+pub(crate) fn builder() -> IdentityBuilder {
     IdentityBuilder::new(&Tenant::default(), Signal::Logs, None)
 }
 

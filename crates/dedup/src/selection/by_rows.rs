@@ -18,7 +18,7 @@ use ahash::AHashSet;
 use crate::{
     Identity, Part,
     equal_rows::EqualRow,
-    evidence::{has_certain_times, has_identity, may_match_by_chance},
+    evidence::{Row, has_certain_times, has_identity, has_many_times, may_match_by_chance},
     ledger::{Fate, Ledger},
 };
 
@@ -117,7 +117,7 @@ impl Judge<'_> {
                 Fate::Retry
             }
             _ if request.requires_certainty && !request.has_idempotency_key => Fate::Kept,
-            Some(first) if first.fills_its_times && has_certain_times(rows) => Fate::Retry,
+            Some(first) if first.fills_its_times && self.is_certain(rows) => Fate::Retry,
             _ if !(may_lack_any_id && self.is_wholly_stored(block.clone())) => Fate::Kept,
             _ if request.requires_certainty => Fate::Retry,
             _ => Fate::Equal,
@@ -140,6 +140,11 @@ impl Judge<'_> {
                 self.ledger.claim(at, as_by_its_id);
             }
         }
+    }
+
+    /// For `rows` whose equals have no others between them. Keys get reused, so a key makes only a long run certain.
+    fn is_certain(&self, rows: &[Row]) -> bool {
+        has_certain_times(rows) || self.request.has_idempotency_key && has_many_times(rows)
     }
 
     fn rest_of_request(&mut self) {
@@ -211,7 +216,7 @@ impl Judge<'_> {
                 || a + 1 == b && self.equal[b].is_some_and(|it| it.follows_last == Some(true))
         };
         for part in runs.iter().flat_map(|run| run.chunk_by(were_neighbours)) {
-            if has_certain_times(&evidence(part)) {
+            if self.is_certain(&evidence(part)) {
                 visit(part, true);
             }
         }

@@ -21,7 +21,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
 use stratum_format::{Column, Fixed, Footer, GroupReader, Severities};
-use stratum_model::{Entry, Extent, Kind, Nanos, ObjectName};
+use stratum_model::{Entry, Expiry, Extent, Kind, Nanos, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::sync::Semaphore;
 
@@ -52,7 +52,8 @@ enum Part {
     /// Of all the rows of a row group, sorted.
     Keys(usize),
     /// Of the rows of a [`Hit`]. With these, a search that takes too long gets further at each try.
-    Fingerprints(usize, Vec<Key>),
+    /// The times stand for the floors below which rows are passed over.
+    Fingerprints(usize, Vec<Key>, Vec<Nanos>),
     Blocks(usize),
     /// Of one block.
     Tombstones(usize),
@@ -101,13 +102,23 @@ impl Reader {
         Ok(hits?.into_iter().flatten().collect())
     }
 
-    pub async fn fingerprints(&self, hit: &Hit) -> Result<Arc<Vec<Fingerprint>>> {
+    /// But for the rows that rules have `dropped`, which a file may still have.
+    pub async fn fingerprints(
+        &self,
+        hit: &Hit,
+        dropped: &Arc<[Expiry]>,
+    ) -> Result<Arc<Vec<Fingerprint>>> {
         let (file, group) = (&hit.file, hit.group);
         if file.object.kind == Kind::Tombstones {
             return self.fingerprints_of_tombstones(hit).await.map(Arc::new);
         }
         let (footer, keys) = (self.footer(file).await?, hit.keys.clone());
-        let part = Part::Fingerprints(group, keys.clone());
+        let part = Part::Fingerprints(
+            group,
+            keys.clone(),
+            dropped.iter().map(|it| it.before).collect(),
+        );
+        let dropped = dropped.clone();
         let load = move |footer: &Footer, reader: GroupReader| {
             let (file, signal) = (footer.object(), footer.signal());
             let stored = keys_of_rows(footer, group, &reader)?;
@@ -116,6 +127,10 @@ impl Reader {
             let mut fingerprinter = Fingerprinter::new(&file.tenant, signal);
             let found: Option<Vec<_>> = rows
                 .iter()
+                .filter(|row| {
+                    !(dropped.iter())
+                        .any(|it| it.covers(row.service(), row.severity().name(), row.time()))
+                })
                 .map(|it| fingerprint(&mut fingerprinter, it))
                 .collect();
             let mut found = found.ok_or_else(|| StoreError::Damaged(file.clone()))?;

@@ -7,8 +7,8 @@ use stratum_catalog::RowRange;
 use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known};
 use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
 use stratum_model::{
-    Delivery, Entry, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE, Value, Version,
-    attribute, checksum,
+    Delivery, Entry, Log, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE, Value,
+    Version, attribute, checksum,
 };
 
 use crate::{intake::Request, times::Times};
@@ -29,17 +29,19 @@ impl Key {
 
 /// `None` if the row's columns contradict each other.
 pub(crate) fn fingerprint(fingerprinter: &mut Fingerprinter, row: Row) -> Option<Fingerprint> {
-    fingerprint_with(fingerprinter, row, row.delivery())
+    fingerprint_with(fingerprinter, row, row.time(), row.delivery())
 }
 
 fn fingerprint_with(
     fingerprinter: &mut Fingerprinter,
     row: Row,
+    time: Nanos,
     delivery: Option<Delivery>,
 ) -> Option<Fingerprint> {
     Some(match row.restore()? {
         (origin, Restored::Log(log)) => {
-            (fingerprinter.log(&origin, &log, delivery)).with_time_observed(row.is_time_observed())
+            (fingerprinter.log(&origin, &Log { time, ..log }, delivery))
+                .with_time_observed(row.is_time_observed())
         }
         (origin, Restored::Span(span)) => fingerprinter.span(&origin, &span, delivery),
     })
@@ -54,6 +56,8 @@ pub(super) struct LateRows {
     inferred: BTreeSet<String>,
     /// With which they are compared, if not with their own.
     delivery: Option<Option<Delivery>>,
+    /// By number, the times at which they are sought, if not at their own.
+    times: BTreeMap<u32, Nanos>,
 }
 
 impl LateRows {
@@ -72,12 +76,25 @@ impl LateRows {
         }
     }
 
+    /// Each of the `rows` with the time at which to seek it.
+    pub fn at_times(request: &Request, rows: &[(u32, Nanos)]) -> Self {
+        Self {
+            times: rows.iter().copied().collect(),
+            ..Self::new(request.parts.clone(), rows.iter().map(|it| it.0).collect())
+        }
+    }
+
+    fn time(&self, number: u32, row: Row) -> Nanos {
+        self.times.get(&number).copied().unwrap_or(row.time())
+    }
+
     fn new(parts: Vec<Rows>, numbers: Vec<u32>) -> Self {
         let late = Self {
             parts,
             numbers,
             inferred: BTreeSet::new(),
             delivery: None,
+            times: BTreeMap::new(),
         };
         let is_inferred = |row: &Row| {
             row.restore().is_some_and(|(origin, _)| {
@@ -113,6 +130,7 @@ impl LateRows {
             parts: self.parts.clone(),
             inferred: self.inferred.clone(),
             delivery: self.delivery,
+            times: self.times.clone(),
             numbers: self
                 .numbers
                 .iter()
@@ -139,12 +157,18 @@ impl LateRows {
         keys: &[Key],
     ) -> Vec<(u32, Fingerprint)> {
         let mut fingerprinter = Fingerprinter::new(tenant, signal);
-        let rows = self.iter().filter(|&(_, row)| {
-            (self.services(row)).any(|it| keys.binary_search(&Key::of(it)(row.time())).is_ok())
+        let rows = self.iter().filter(|&(number, row)| {
+            (self.services(row)).any(|it| {
+                keys.binary_search(&Key::of(it)(self.time(number, row)))
+                    .is_ok()
+            })
         });
         let rows = rows.map(|(number, row)| {
             let delivery = self.delivery.unwrap_or(row.delivery());
-            Some((number, fingerprint_with(&mut fingerprinter, row, delivery)?))
+            Some((
+                number,
+                fingerprint_with(&mut fingerprinter, row, self.time(number, row), delivery)?,
+            ))
         });
         rows.flatten().collect()
     }
@@ -164,10 +188,11 @@ impl Wanted {
     /// Where the late rows would be, if they were stored.
     pub fn of_rows(requests: &[LateRows]) -> Self {
         Self::of(requests.iter().flat_map(|request| {
-            (request.iter()).flat_map(|(_, row)| {
+            (request.iter()).flat_map(|(number, row)| {
+                let time = request.time(number, row);
                 request
                     .services(row)
-                    .map(move |it| (it, TimeRange::at(row.time())))
+                    .map(move |it| (it, TimeRange::at(time)))
             })
         }))
     }

@@ -43,6 +43,13 @@ async fn every_promise_holds_through_each_accident() {
     check(3, &["--scenario=accidents", kinds]).await;
 }
 
+/// Only with a window does this scenario send cut retries of every age.
+#[tokio::test(flavor = "multi_thread")]
+async fn late_retries_are_stored_once_through_accidents() {
+    let kinds = "--kinds=cluster-folder-deleted,older-catalog";
+    check(5, &["--scenario=accidents", "--id-window=0s", kinds]).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn purges_and_rules_hold_under_the_faults_of_seed_4() {
     check(4, &["--removals", "--id-window=0s"]).await;

@@ -149,7 +149,6 @@ async fn a_node_of_512_mib_takes_shorter_ones_in_a_large_block_and_a_small_one()
 }
 
 #[tokio::test]
-#[should_panic(expected = "--memory leaves for writes")]
-async fn known_issue_a_node_of_512_mib_takes_a_million_in_a_large_block_and_a_small_one() {
+async fn a_node_of_512_mib_takes_a_million_in_a_large_block_and_a_small_one() {
     send_short_logs_to_512_mib(1_090_000, 1_089_990).await;
 }

@@ -88,3 +88,20 @@ async fn equal_tickets_of_two_leaders_give_different_names() {
     (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 1);
     assert!((0..1 << 18).map(name).all(|it| it != first));
 }
+
+/// Neither has written a version yet.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a name came twice")]
+async fn known_issue_equal_tickets_of_two_later_leaders_give_one_name() {
+    let catalog = Catalog::for_tests(Store::in_memory()).await;
+    commit(&catalog, &entry(&catalog, 0), &[0]).await;
+    catalog.snapshot(None).await.unwrap();
+    let name = |_| catalog.new_object(&Tenant::default(), Kind::Data).unwrap();
+    (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 1);
+    let first = name(0);
+    (catalog.link.contact).update(|it| it.latest.as_mut().unwrap().heartbeat.term ^= 2);
+    assert!(
+        (0..1 << 18).map(name).all(|it| it != first),
+        "a name came twice"
+    );
+}

@@ -214,3 +214,39 @@ async fn an_opening_that_is_fenced_during_its_replay_fails() {
     let error = opened.err().expect("it is open, though it is fenced");
     assert!(error.is_retryable(), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_in_the_name_of_a_segment_is_damage() {
+    for bit in 0..8 {
+        let store = Store::in_memory();
+        let db = without_compactor(&store, NOW).await;
+        for family in rows::FAMILIES {
+            db.put([family, 1], "row").await.unwrap();
+        }
+        flush_tables(&db, 1).await;
+        db.close().await.unwrap();
+        let objects = store.raw();
+        let folder = format!("{PATH}/manifest").into();
+        let manifests: Vec<_> = futures::TryStreamExt::try_collect(objects.list(Some(&folder)))
+            .await
+            .unwrap();
+        let path = manifests.into_iter().map(|it| it.location).max().unwrap();
+        let mut bytes = Vec::from(objects.get(&path).await.unwrap().bytes().await.unwrap());
+        for at in 4..bytes.len() {
+            if bytes[at - 4..=at] == *b"\x01\0\0\0d" {
+                bytes[at] ^= 1 << bit;
+            }
+        }
+        objects.put(&path, bytes.into()).await.unwrap();
+        let hedge = Hedge::new(store.clone());
+        let slate = Slate::open(
+            store,
+            Arc::new(true),
+            NOW,
+            Arc::default(),
+            Arc::default(),
+            hedge,
+        );
+        assert!(slate.await.is_err(), "bit {bit}");
+    }
+}

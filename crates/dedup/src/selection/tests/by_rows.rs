@@ -174,6 +174,21 @@ fn where_an_earlier_release_dropped_the_pairs_only_a_certain_match_is_left_out()
 }
 
 #[test]
+fn a_long_run_of_coarse_times_is_certain_under_its_key() {
+    let [first, second] = [1, 100].map(|it| lines(it * MILLISECOND, MILLISECOND, 20));
+    let model = Model::with(&format!("key:{first} | {second}")).without_pairs();
+    model.check(&format!("key:{first}"), &"-".repeat(20));
+}
+
+#[test]
+#[should_panic(expected = "++++++++++++++++++++")]
+fn known_issue_a_block_among_the_rows_of_another_of_its_key_is_not() {
+    let [first, second] = [1, 2].map(|it| lines(it * MILLISECOND, 2 * MILLISECOND, 20));
+    let model = Model::with(&format!("key:{first} | {second}")).without_pairs();
+    model.check(&format!("key:{first}"), &"-".repeat(20));
+}
+
+#[test]
 fn doubt_doubles_only_logs_whose_pairs_that_release_dropped() {
     let mut model = Model::with(LIVE).without_pairs();
     model.send("x@1001 y@1002 z@1003");

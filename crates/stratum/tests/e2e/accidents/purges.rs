@@ -227,6 +227,12 @@ async fn a_recovery_gives_back_the_ids_of_purged_records_without_a_time() {
     check_a_document_stays_purged(false, true).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "it is back")]
+async fn known_issue_without_a_recovery_a_purged_record_without_a_time_returns() {
+    check_a_document_stays_purged(false, false).await;
+}
+
 /// Stores one export and purges by each query in turn. Then it recovers beside the `upload` of another, which
 /// has lost its commit, and counts the logs.
 async fn logs_left_beside(upload: &Export, stored: &Export, queries: &[&str]) -> u64 {

@@ -111,6 +111,17 @@ async fn so_they_are_as_soon_as_both_copies_of_their_ids_are_gone() {
     assert_eq!(counts(&bed).await, [210, 20]);
 }
 
+#[tokio::test]
+#[should_panic(expected = "they are doubled")]
+async fn known_issue_without_a_recovery_uids_without_a_time_are_doubled() {
+    let exports = named(11, now());
+    let mut bed = holding(&without(&merged(&Objects::new(), &exports).await, &IDS)).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let before = counts(&bed).await;
+    send_all(&bed, &exports).await;
+    assert_eq!(counts(&bed).await, before, "they are doubled");
+}
+
 /// Whole requests keep their ids, so these retries are cut otherwise.
 #[tokio::test]
 async fn so_they_are_after_the_id_window_whatever_is_recovered_then() {

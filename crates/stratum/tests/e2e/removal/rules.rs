@@ -257,6 +257,33 @@ async fn a_log_without_a_time_is_stored_again_once_a_rule_has_dropped_it() {
     assert_eq!(bodies(&bed).await, "DEBUG, DEBUG, INFO, INFO");
 }
 
+/// Drops all the logs of that `level` so far, until so many `rows` are left.
+async fn drop_level(bed: &Bed, level: &str, rows: u64) {
+    let rule = json!({ "query": format!("level:{level}"), "retention": "1s" });
+    set(bed, &json!({ "retention": "30d", "rules": [rule] })).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("they are dropped", status, |it| it["rows"] == rows).await;
+    set(bed, &json!({ "retention": "30d", "rules": [] })).await;
+}
+
+#[tokio::test]
+async fn a_retry_with_another_level_is_judged_by_its_stored_row() {
+    let (bed, time) = (Bed::start([forgetful_node("all")]).await, now());
+    let export = |[kept, dropped]: [&str; 2]| {
+        let logs = [(0, kept, "a"), (0, dropped, "b"), (time, dropped, "c")];
+        logs_of(
+            "ci",
+            logs.map(|(time, level, uid)| line(time, level, uid, &[("log.record.uid", uid)])),
+        )
+    };
+    bed.store(&export(["INFO", "DEBUG"])).await;
+    drop_level(&bed, "debug", 1).await;
+    for _ in 0..2 {
+        bed.store(&export(["DEBUG", "INFO"])).await;
+        assert_eq!(bodies(&bed).await, "a, b, c");
+    }
+}
+
 #[tokio::test]
 async fn no_rule_is_stored_that_a_node_could_not_read() {
     let mut bed = Bed::single().await;
@@ -360,6 +387,20 @@ async fn check_billing_is_taken_after_its_rule(other: &str) {
 #[tokio::test]
 async fn a_rule_that_has_dropped_nothing_turns_nothing_away_once_it_is_gone() {
     check_billing_is_taken_after_its_rule("cart").await;
+}
+
+/// Rules of one retention share a floor.
+#[tokio::test]
+#[should_panic(expected = "it is turned away")]
+async fn known_issue_a_rule_for_a_level_without_logs_turns_them_away_once_it_is_gone() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    assert!(send(&bed, "shop", "DEBUG", 5).await);
+    let rules = ["level:debug", "level:trace"].map(|it| json!({ "query": it, "retention": "1d" }));
+    set(&bed, &json!({ "retention": "30d", "rules": rules })).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("the grace is over", status, |it| it["rows"] == 0).await;
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    assert!(send(&bed, "shop", "TRACE", 4).await, "it is turned away");
 }
 
 #[tokio::test]
