@@ -29,9 +29,10 @@ No write was refused beside saturating queries. Of nine runs of `overload` for e
 
 In overload, queries' threads had 24% of the core, where they had had 11%. Most of the excess was in transfers and in the runtime's own tasks. So those are now charged too, nothing is fetched ahead while queries are rationed,
 and a node that refuses a write for want of processor keeps its cores for writes for 2 s. In two runs on a very busy machine they then had 14 and 24%.
+On an idle one, [five runs](N-acks-fall-under-overload.md#after-queries-lost-their-niceness) acked 104,000 to 119,000 records a second, which is 81 to 109% of their peaks.
 
 ## Cost
-The table's first three rows. On an overloaded node with both roles, queries may take more from writes than they did: see [KN74](N-acks-fall-under-overload.md). Each poll on such a node takes a lock twice.
+The table's first three rows, which were not timed again. Each poll on such a node takes a lock twice.
 
 ## Still open
 Large queries run only on idle cores, and large statements at a niceness of 9, on any node. So other programs still starve those. [A cure was tried](KN56-queries-time-out-in-the-storm.md). Merges yield to other programs too, though less than before.

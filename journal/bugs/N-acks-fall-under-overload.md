@@ -113,3 +113,18 @@ A second engineer made the last seven runs, and undid or broke each of these in 
 | Fix 5 undone; or its shortcut taken though an id is stored | `a_batch_is_kept_whole_…` |
 
 Fixes 3 and 4 were not undone.
+
+## After queries lost their niceness
+a7cdaa3e has [that change](KN60-busy-programs-starve-queries.md), and the cheaper refusals of 265b2a64. Five runs side by side on an otherwise idle machine, fully optimised, with `--settle 1s`, which breaks `NoOrphans` in each:
+
+| seed | 8410 | 8411 | 8412 | 8413 | 8414 |
+|---|--:|--:|--:|--:|--:|
+| thousands a second: peak | 112 | 128 | 113 | 108 | 103 |
+| under overload | 116 | 104 | 119 | 109 | 113 |
+| share | 103% | 81% | 105% | 101% | 109% |
+
+e4404e80 had 102% and 95% in its two whole runs. One margin is thin, so this stays open.
+
+On a machine at a load of 30 to 155, e4404e80 **failed** at 56%. Lightly optimised builds of the change had 117%, and **failed** at 19% and 30% as the load tripled after their peaks.
+
+**Seed 8413 broke `HonestCause`,** and so did three of those four runs, that of e4404e80 among them. The one that was read was a 503 for a trace, from a node that could not confirm its snapshot while the cluster was only overloaded. It has not been looked into.
