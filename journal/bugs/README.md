@@ -230,7 +230,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN87](../leads.md) | The selection of retries lacks its 100,000 seeds | open |
 | [KN88](../testing-promises.md) | The checker has not made 1,000 faults on idle cores | open |
 | [KN89](../testing-upgrade.md) | Keys, TLS and Flight SQL have not been tried in a cluster of two releases | open |
-| [KN90](../testing-upgrade.md) | The outside sweep of counts disagrees on `bucket(duration)` | open |
+| [KN90](KN90-the-sweep-of-counts-disagrees.md) | The outside sweep of counts disagrees on `bucket(duration)` | not reproduced |
 | [KN91](../following.md) | No Kubernetes pod has been run, and sign-on has met one provider | open |
 | [KN92](../testing-sign-on.md) | Limited keys have not been tried over every protocol under load | open |
 | [KN93](../testing-purges.md) | Purges of spans, and by the command and the web UI, had no independent test | open |
