@@ -288,6 +288,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [OS2](OS2-a-409-leaves-a-hole-in-the-log.md) | A 409 at a takeover leaves a hole in the catalog's log | same as OS1 |
 | [OS3](OS3-a-409-loses-the-logs-key.md) | A 409 to the PUT of the log's key stops the store at a later crash | same as OS1 |
 | [OS4](OS4-one-held-object-stops-all-erasure.md) | One object that cannot be deleted stops all erasure | fixed |
+| [TJ2](TJ2-one-held-checkpoint-stops-all-erasure.md) | One checkpoint or commit's copy that cannot be deleted stops all erasure | partly fixed |
+| [N](N-a-held-checkpoint-fails-a-recovery.md) | An object that cannot be deleted fails a recovery | partly fixed |
+| [N](N-a-backup-guards-what-a-rule-has-dropped.md) | A backup is refused for the last copy of records that a rule has dropped | fixed; caused by a fix |
 | [OS5](OS5-an-empty-first-page.md) | An empty first page of a listing keeps a node from starting | fixed |
 | [OS6](OS6-a-commit-without-its-copy.md) | A 409 lets a commit be acknowledged without its copy | same as OS1 |
 | [PG1](PG1-records-that-a-rule-refused-are-never-stored.md) | Records that a rule once refused are acknowledged and not stored | fixed |

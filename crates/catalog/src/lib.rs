@@ -69,6 +69,7 @@ mod simulation;
 mod state;
 mod store_id;
 mod strain;
+mod superseded;
 mod system;
 mod watched;
 

@@ -46,6 +46,7 @@ pub struct FaultyStore {
     faults: Mutex<VecDeque<Fault>>,
     clock_behind: Duration,
     delete_latency: Mutex<Duration>,
+    refuses_deletes: Mutex<bool>,
     rate: Mutex<Option<Rate>>,
     failing_path: Mutex<Option<Path>>,
     standing_fault: Mutex<Option<(&'static str, Fault)>>,
@@ -97,6 +98,11 @@ impl FaultyStore {
     /// From now on every request for this one object meets [`Fault::Error`].
     pub fn fail_only(&self, path: &str) {
         *self.failing_path.lock() = Some(path.into());
+    }
+
+    /// From now on, as under a legal hold.
+    pub fn refuse_deletes(&self) {
+        *self.refuses_deletes.lock() = true;
     }
 
     /// From now on every request whose path starts so meets this fault.
@@ -236,6 +242,13 @@ impl ObjectStore for FaultyStore {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
+        if *self.refuses_deletes.lock() {
+            let refuse = |path: Result<Path>| {
+                let (path, source) = (path?.into(), "it is held".into());
+                Err(object_store::Error::PermissionDenied { path, source })
+            };
+            return paths.map(refuse).boxed();
+        }
         let (deleted, latency) = (
             self.objects.delete_stream(paths),
             *self.delete_latency.lock(),

@@ -44,7 +44,7 @@ use super::{
     commit_copies::CommitCopies,
     context::Context,
     epochs::Epochs,
-    erasure::{Due, Erasure, Leftovers},
+    erasure::{Due, Erasure, Leftovers, may_have_rows_of},
     ids::StoredIds,
     leadership::Leadership,
     undeleted,
@@ -247,9 +247,13 @@ impl Collector {
             let kept = failed.objects.iter().filter(|it| purges.may_be_in(it));
             (leftovers.files).extend(kept.map(|it| (it.tenant.clone(), it.to_string())));
         }
-        old_markers.remove(bucket, &markers).await?;
-        (old_markers.remove_abandoned(bucket, &markers, floor)).await?;
-        let finish = (self.garbage.erasure).finish_sweep(&self.context, purges, &leftovers);
+        failed.note(old_markers.remove(bucket, &markers).await, []);
+        failed.note(
+            old_markers.remove_abandoned(bucket, &markers, floor).await,
+            [],
+        );
+        let (erasure, undeleted) = (&self.garbage.erasure, copies.undeleted());
+        let finish = erasure.finish_sweep(&self.context, purges, &leftovers, &undeleted);
         if has_seen_all && finish.await? {
             self.garbage.want_checkpoint(true);
             copies.release_old_ones();
@@ -356,7 +360,10 @@ impl Collector {
                 "deleting the copy of a damaged file, whose rows have expired"
             );
             self.leadership.until_seen_afresh().await;
-            bucket.remove(&path).await?;
+            if let Err(error) = bucket.remove(&path).await {
+                tracing::warn!(%error, path, "could not delete the copy of a damaged file");
+                (leftovers.files).extend(original_of_damaged(&path).map(|it| (it.tenant, path)));
+            }
         }
         if due.is_empty() {
             return Ok((leftovers, Vec::new()));
@@ -431,10 +438,6 @@ impl Failed {
             self.error = Some(error);
         }
     }
-}
-
-fn may_have_rows_of(purge: &Entry, object: &Entry) -> bool {
-    may_share_rows(purge, object) && purge.times.overlaps(object.times.hull())
 }
 
 fn original_of_damaged(path: &str) -> Option<ObjectName> {

@@ -2,6 +2,7 @@
 //! `commit_copy` for what they prove.
 
 use std::{
+    collections::BTreeMap,
     pin::pin,
     sync::{
         Arc,
@@ -24,6 +25,7 @@ use crate::{
     error::{CatalogError, Result},
     protocol::{Change, Operation},
     state::{Head, Level, Position, Record, State},
+    superseded,
     watched::Watched,
 };
 
@@ -33,6 +35,11 @@ const FILES_MAX: usize = if cfg!(test) { 8 } else { 512 };
 const EPOCHS_MAX: usize = 64;
 /// Superseded copies that wait for their removal. Any others are left to the next sweep.
 const SUPERSEDED_MAX: usize = 32;
+/// Each is read once. Any others hold up every purge.
+const UNDELETED_MAX: usize = 256;
+
+/// Those that the last sweep could not remove, each with the files that lie in it, unless it is damaged.
+pub type UndeletedCopies = BTreeMap<CopyName, Option<Vec<Arc<Entry>>>>;
 
 /// Like [`with_retries`], but a first request that is slow may still answer. Giving up on one after
 /// another would use up a commit's time on a bucket whose every read takes some seconds.
@@ -59,6 +66,7 @@ pub struct CommitCopies {
     stored: Watched<Vec<CopyName>>,
     /// Whether the bucket may hold others, which only a listing will find.
     has_leftovers: AtomicBool,
+    undeleted: Mutex<UndeletedCopies>,
     named: Mutex<Named>,
     /// The highest copy in `data/commits/` that this leader knows of, while that must stay.
     kept_with_data: Mutex<Option<CopyName>>,
@@ -96,6 +104,7 @@ impl CommitCopies {
             epochs,
             opened,
             stored,
+            undeleted: Mutex::default(),
             named: Mutex::new(Named {
                 checkpoint,
                 ..Named::default()
@@ -294,11 +303,20 @@ impl CommitCopies {
             *kept = listed.copied().max(*kept);
         }
         self.spare_needed(&mut names);
-        for names in names.chunks(SUPERSEDED_MAX) {
-            let removals = join_all(names.iter().map(|name| self.remove(*name))).await;
-            removals.into_iter().collect::<Result<()>>()?;
+        let mut left = superseded::remove(&names, |name| self.remove(name)).await;
+        left.truncate(UNDELETED_MAX);
+        self.undeleted.lock().retain(|name, _| left.contains(name));
+        left.retain(|name| !self.undeleted.lock().contains_key(name));
+        for name in left {
+            let copy = name.read(&*self.context.bucket).await?;
+            let files = copy.map(|it| it.carried_entries());
+            self.undeleted.lock().insert(name, files);
         }
         Ok(())
+    }
+
+    pub fn undeleted(&self) -> UndeletedCopies {
+        self.undeleted.lock().clone()
     }
 
     fn spare_needed(&self, names: &mut Vec<CopyName>) {

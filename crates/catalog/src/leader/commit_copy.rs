@@ -32,7 +32,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use stratum_dedup::Cutoff;
-use stratum_model::{Nanos, ObjectName, Version};
+use stratum_model::{Entry, Nanos, ObjectName, Version};
 use stratum_store::StoreFolder;
 use stratum_wire::message;
 use tokio::time::sleep;
@@ -41,7 +41,7 @@ use crate::{
     checksummed,
     env::{Bucket, transfer_time, within},
     error::{CatalogError, Result},
-    protocol::Operation,
+    protocol::{Change, Operation},
     provenance::{Epoch, Loss},
     settings::Settings,
     state::{Head, Level, Revision, RuleHistory},
@@ -126,6 +126,15 @@ impl CommitCopy {
             id_cutoff: head.timeline.id_cutoff(),
             purges: Vec::new(),
         }
+    }
+
+    /// Those of the files that lie in it. It has no other rows.
+    pub fn carried_entries(&self) -> Vec<Arc<Entry>> {
+        let entries = self.operations.iter().filter_map(|it| match &it.change {
+            Change::Commit { entry, .. } => it.carried_file().and(entry.clone()),
+            _ => None,
+        });
+        entries.collect()
     }
 }
 

@@ -6,7 +6,8 @@
 //! 1. The collector deletes those that were replaced, as it always does. Unknown objects of the tenant
 //!    that are as old may have the rows too, so they get no grace.
 //! 2. A small file may also lie in its commit. So the keys of the metadata DB's logged files are deleted,
-//!    and older copies of commits must be gone, as must the [`Leftovers`].
+//!    and older copies of commits must be gone, as must the [`Leftovers`]. A copy that the bucket refuses
+//!    to delete counts only if a file in it may have the rows.
 //! 3. No query can read them any more, so each node empties its caches and says so in its heartbeats.
 
 use std::{
@@ -15,10 +16,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use stratum_model::{Kind, ObjectName, PurgeState, Tenant, Version};
+use stratum_model::{Entry, Kind, ObjectName, PurgeState, Tenant, Version};
 
-use super::{carried_files::CarriedFiles, commit_copy::CopyName, context::Context};
-use crate::{error::Result, state::State};
+use super::{
+    carried_files::CarriedFiles, commit_copies::UndeletedCopies, commit_copy::CopyName,
+    context::Context,
+};
+use crate::{error::Result, rebuild::may_share_rows, state::State};
 
 /// What this leader has learnt. The next one learns it again.
 #[derive(Default)]
@@ -41,6 +45,7 @@ impl Erasure {
         context: &Context,
         due: Due,
         leftovers: &Leftovers,
+        undeleted: &UndeletedCopies,
     ) -> Result<bool> {
         let Some(carried_files) = self.carried_files.get().filter(|_| !due.waiting.is_empty())
         else {
@@ -50,18 +55,28 @@ impl Erasure {
             .bucket
             .remove_unfinished(context.settings.commit_window())
             .await?;
-        carried_files.delete_keys().await?;
+        carried_files.delete_keys().await.inspect_err(|error| {
+            tracing::warn!(%error, "a purge cannot be erased until the keys of logged files are deleted: see docs/retention.md");
+        })?;
         let copies = CopyName::list(&*context.bucket).await?;
-        let is_swept = |(purge, unlisted): &(ObjectName, Version)| {
+        let is_swept = |(entry, unlisted): &(Arc<Entry>, Version)| {
+            let purge = &entry.object;
+            let mut older = copies.iter().filter(|it| it.version < *unlisted);
+            let held = older.clone().find(|it| match undeleted.get(it) {
+                Some(Some(files)) => files.iter().any(|it| may_have_rows_of(entry, it)),
+                damaged => damaged.is_some(),
+            });
             let kept = leftovers.files.iter().find(|it| it.0 == purge.tenant);
-            if let Some((_, path)) = kept {
+            let kept = kept.map(|it| it.1.clone()).or(held.map(|it| it.path()));
+            if let Some(path) = &kept {
                 tracing::warn!(%purge, path, "a purge cannot be erased while this file is unaccounted for: see docs/retention.md");
             }
-            kept.is_none() && copies.iter().all(|it| it.version >= *unlisted)
+            kept.is_none() && older.all(|it| undeleted.contains_key(it))
         };
         let last = due.through();
-        *self.swept.lock() = due.waiting.into_iter().filter(is_swept).collect();
-        Ok(copies.iter().any(|it| it.version < last))
+        let swept = due.waiting.into_iter().filter(is_swept);
+        *self.swept.lock() = swept.map(|it| (it.0.object.clone(), it.1)).collect();
+        Ok((copies.iter()).any(|it| it.version < last && !undeleted.contains_key(it)))
     }
 
     pub fn erased(&self) -> BTreeSet<ObjectName> {
@@ -77,7 +92,7 @@ pub struct Due {
     /// writer that was paused may upload its file at any time.
     unlisted: BTreeMap<Tenant, Version>,
     /// Those that have yet to be erased.
-    waiting: Vec<(ObjectName, Version)>,
+    waiting: Vec<(Arc<Entry>, Version)>,
 }
 
 impl Due {
@@ -91,7 +106,7 @@ impl Due {
             let last = unlisted.entry(purge.object.tenant.clone()).or_insert(at);
             *last = at.max(*last);
             if purge.purge_state() == Some(PurgeState::Unlisted(at)) {
-                waiting.push((purge.object.clone(), at));
+                waiting.push((purge.clone(), at));
             }
         }
         Self { unlisted, waiting }
@@ -106,6 +121,10 @@ impl Due {
     pub fn may_be_in(&self, object: &ObjectName) -> bool {
         object.kind != Kind::Tombstones && self.unlisted.get(&object.tenant) > Some(&object.began)
     }
+}
+
+pub fn may_have_rows_of(purge: &Entry, object: &Entry) -> bool {
+    may_share_rows(purge, object) && purge.times.overlaps(object.times.hull())
 }
 
 /// What a sweep has left that may have purged rows.

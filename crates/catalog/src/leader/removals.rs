@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use itertools::{Itertools, iproduct};
 use stratum_model::{
-    Entry, Kind, Nanos, ObjectName, PurgeState, Rederiving, RetentionPolicy, Signal, Tenant,
-    TimeRange, Version,
+    Entry, Kind, ObjectName, PurgeState, Rederiving, RetentionPolicy, Signal, Tenant, TimeRange,
+    Version,
 };
 
 use super::rederive::Marks;
@@ -15,23 +15,11 @@ use crate::state::Snapshot;
 pub fn expired_by_rules(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
     let mut gone = Vec::new();
     for (tenant, signal) in iproduct!(snapshot.tenants(), Signal::ALL) {
-        let dropped = snapshot.dropped_by_rules(tenant, signal);
-        if dropped.is_empty() {
+        let Some(floor_of) = snapshot.floors_of_classes(tenant, signal) else {
             continue;
-        }
-        let floors = snapshot.classes(tenant, signal).into_iter().map(|class| {
-            let own = dropped.iter().filter(|it| it.selector == class.selector);
-            (class.id, own.map(|it| it.before).fold(Nanos::MIN, Ord::max))
-        });
-        let floors = floors.collect_vec();
-        // An object from before the last change of the rules may have rows of any class.
-        let lowest = floors.iter().map(|it| it.1).fold(Nanos::MAX, Ord::min);
+        };
         for day in snapshot.days_of_classes(tenant, signal) {
-            let floor = floors
-                .iter()
-                .find(|it| it.0 == day.0)
-                .map_or(lowest, |it| it.1);
-            gone.extend(snapshot.wholly_before((tenant, signal), day, floor));
+            gone.extend(snapshot.wholly_before((tenant, signal), day, floor_of(day.0)));
         }
     }
     gone

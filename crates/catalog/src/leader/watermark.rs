@@ -22,6 +22,7 @@ use super::{commit_copy::CopyName, context::Context, epochs::Epochs};
 use crate::{
     env::{Bucket, within},
     error::Result,
+    superseded,
     watched::Watched,
 };
 
@@ -144,9 +145,8 @@ impl Watermark {
         for mark in &marks {
             self.epochs.check_writer(mark.version, mark.epoch)?;
         }
-        for mark in marks.iter().rev().skip(1) {
-            self.context.bucket.remove(&mark.path()).await?;
-        }
+        let remove = |mark: Mark| async move { self.context.bucket.remove(&mark.path()).await };
+        superseded::remove(&marks[..marks.len().saturating_sub(1)], remove).await;
         Ok(())
     }
 }

@@ -9,6 +9,9 @@
 //! A checkpoint is named by its version and never changes, so a deposed leader can only add an old
 //! one, which the next sweep removes. It is kept in two folders, since without it nothing tells a
 //! merged file that was committed from one that was not.
+//!
+//! An old one that the bucket refuses to delete outlives its files. Should the newest be lost, the last
+//! commit's copy still names that, so a recovery does not take the old one for it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,6 +29,7 @@ use crate::{
     provenance::{Epoch, Provenance},
     settings::Settings,
     state::{Level, Position, Revision, RuleHistory, State},
+    superseded,
 };
 
 pub(crate) const FOLDERS: [&str; 2] = [StoreFolder::Checkpoints.name(), StoreFolder::Spare.name()];
@@ -222,11 +226,9 @@ impl Checkpoint {
         for path in &paths {
             bucket.write(path, bytes.clone()).await?;
         }
-        for (version, path) in list(bucket).await? {
-            if version < state.version() {
-                bucket.remove(&path).await?;
-            }
-        }
+        let mut older = list(bucket).await?;
+        older.retain(|it| it.0 < state.version());
+        superseded::remove(&older, |it| async move { bucket.remove(&it.1).await }).await;
         Ok(())
     }
 }

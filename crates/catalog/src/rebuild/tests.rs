@@ -13,7 +13,7 @@ use super::*;
 
 /// A file is written `7:ab`: it began at version 7, and has the rows `a` and `b`. A capital letter
 /// at the end tells it from another try, and is no row.
-pub(super) fn entry(file: &str) -> Arc<Entry> {
+pub(crate) fn entry(file: &str) -> Arc<Entry> {
     let (began, rows) = file.split_once(':').unwrap();
     let unique = rows.bytes().fold(0, |all, it| all << 8 | u64::from(it));
     let rows = rows.trim_end_matches(char::is_uppercase).as_bytes();

@@ -304,6 +304,9 @@ impl Bucket for SimulatedBucket {
         if self.universe.stored.lock().refuses_deletes {
             return Err(crate::CatalogError::unavailable("access denied"));
         }
+        if self.universe.stored.lock().held_paths.contains(path) {
+            return Err(crate::CatalogError::unavailable("it is held"));
+        }
         let path = path.to_owned();
         self.change(move |universe| {
             universe.stored.lock().control.remove(&path);
@@ -317,7 +320,10 @@ impl Bucket for SimulatedBucket {
         self.change(move |universe| {
             universe.note("deletion");
             let held = universe.stored.lock().held.clone();
-            for object in objects.iter().filter(|it| Some(*it) != held.as_ref()) {
+            let paths = universe.stored.lock().held_paths.clone();
+            let is_held =
+                |it: &ObjectName| Some(it) == held.as_ref() || paths.contains(&it.to_string());
+            for object in objects.iter().filter(|it| !is_held(it)) {
                 if universe.is_judged() {
                     universe.oracle.lock().deleted(object);
                     universe.check_rebuild();
@@ -326,7 +332,7 @@ impl Bucket for SimulatedBucket {
                 }
             }
 
-            match held.is_some_and(|it| objects.contains(&it)) {
+            match objects.iter().any(is_held) {
                 true => Err(crate::CatalogError::unavailable("it is held")),
                 false => Ok(()),
             }

@@ -20,6 +20,7 @@ mod contract;
 mod copies;
 mod faults;
 mod fuzz;
+mod holds;
 mod late_retries;
 mod lost_lists;
 mod metadata_db;

@@ -22,7 +22,7 @@ const CHECKPOINTS: [&str; 2] = ["checkpoints/", "spare/"];
 const COMMITS: [&str; 2] = ["commits/", "data/commits/"];
 
 /// Kills every node. Returns what was in the `folders`, which are lost with the catalog.
-async fn lose(cluster: &Cluster, folders: &[&str]) -> BTreeMap<String, Bytes> {
+pub async fn lose(cluster: &Cluster, folders: &[&str]) -> BTreeMap<String, Bytes> {
     for node in cluster.nodes() {
         cluster.member(node).process.kill();
     }

@@ -96,7 +96,7 @@ pub async fn with_recoveries(universe: Arc<Universe>) {
     salvage::story(universe).await;
 }
 
-fn prepare(universe: &Universe, has_rules: bool) {
+pub fn prepare(universe: &Universe, has_rules: bool) {
     late_retries::shorten_window(universe);
     let mut oracle = universe.oracle.lock();
     oracle.skips_rebuilds = true;
@@ -145,7 +145,7 @@ pub fn horizons_in(snapshot: &Snapshot) -> [Nanos; 2] {
     })
 }
 
-fn data_files(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
+pub fn data_files(snapshot: &Snapshot) -> Vec<Arc<Entry>> {
     snapshot
         .entries(&Tenant::default(), Signal::Logs, Kind::Data, TimeRange::ALL)
         .collect()
@@ -161,7 +161,7 @@ impl Worker {
         self.purge_from(&file, &snapshot).await
     }
 
-    async fn purge_from(&self, file: &Entry, snapshot: &Snapshot) -> Result<()> {
+    pub async fn purge_from(&self, file: &Entry, snapshot: &Snapshot) -> Result<()> {
         let mut rows = self
             .bucket
             .download(file.object.clone())
@@ -199,7 +199,7 @@ impl Worker {
     }
 
     /// One round of one purge, as a compactor's. It claims nothing, so that it races with everything.
-    async fn remove(&self) -> Result<()> {
+    pub async fn remove(&self) -> Result<()> {
         let Some(snapshot) = self.catalog.local_snapshot() else {
             return Ok(());
         };

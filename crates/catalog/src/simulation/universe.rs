@@ -81,6 +81,8 @@ pub struct Stored {
     pub refuses_deletes: bool,
     /// A request that names it deletes the others, and fails.
     pub held: Option<ObjectName>,
+    /// The same, of any objects but those of ids.
+    pub held_paths: BTreeSet<String>,
     /// Every read of the ids in a file gives an error, after so long.
     pub refuses_lineages: Option<Duration>,
     /// How long the reply to a PUT is held back, in milliseconds.

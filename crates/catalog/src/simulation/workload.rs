@@ -458,7 +458,7 @@ impl Worker {
         Ok(())
     }
 
-    fn new_object(&self) -> Result<ObjectName> {
+    pub fn new_object(&self) -> Result<ObjectName> {
         let object = self.catalog.new_object(&Tenant::default(), Kind::Data)?;
         self.universe.oracle.lock().named(&object);
         Ok(object)
@@ -469,7 +469,7 @@ impl Worker {
             .await
     }
 
-    async fn upload_as(
+    pub async fn upload_as(
         &self,
         object: ObjectName,
         rows: Vec<Row>,

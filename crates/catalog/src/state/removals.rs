@@ -126,6 +126,27 @@ impl Snapshot {
         self.removals.rules.dropped(tenant, signal)
     }
 
+    /// Tells by an object's class before which time the rules have dropped all its rows. `None` if they have
+    /// dropped nothing.
+    pub fn floors_of_classes(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+    ) -> Option<impl Fn(Option<ClassId>) -> Nanos + use<>> {
+        let dropped = self.dropped_by_rules(tenant, signal);
+        if dropped.is_empty() {
+            return None;
+        }
+        let floors = self.classes(tenant, signal).into_iter().map(|class| {
+            let own = dropped.iter().filter(|it| it.selector == class.selector);
+            (class.id, own.map(|it| it.before).fold(Nanos::MIN, Ord::max))
+        });
+        let floors = floors.collect_vec();
+        // An object from before the last change of the rules may have rows of any class.
+        let lowest = floors.iter().map(|it| it.1).fold(Nanos::MAX, Ord::min);
+        Some(move |class| (floors.iter().find(|it| it.0 == class)).map_or(lowest, |it| it.1))
+    }
+
     /// Each class and UTC day of which there are covered files or derived objects.
     pub fn days_of_classes(
         &self,

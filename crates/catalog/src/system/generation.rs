@@ -64,7 +64,11 @@ pub async fn replace_metadata_db(
             found => found?.bytes().await?,
         };
         raw.put(&new, bytes.into()).await?;
-        delete(&*raw, path).await
+        // Nothing reads it once a higher generation is pointed to.
+        if let Err(error) = delete(&*raw, path).await {
+            tracing::warn!(%error, %path, "leaving an object of the old catalog in place");
+        }
+        Ok::<_, Error>(())
     };
     for paths in paths.chunks(MOVES_AT_ONCE_MAX) {
         permit.wait().await?;
@@ -118,7 +122,28 @@ async fn list(store: &Store, folder: &str) -> Result<Vec<Path>> {
 mod tests {
     use std::{cell::Cell, future::ready};
 
+    use stratum_store::faulty::FaultyStore;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_metadata_db_that_cannot_be_deleted_is_replaced() {
+        let objects = std::sync::Arc::new(FaultyStore::default());
+        let store = Store::from_object_store(objects.clone());
+        objects.refuse_deletes();
+        for version in [7, 9].map(Version) {
+            let old = current_path(&store)
+                .await
+                .unwrap()
+                .join("wal")
+                .join("1.sst");
+            objects.put(&old, "rows".into()).await.unwrap();
+            let set_aside = replace_metadata_db(&store, version, &true).await;
+            assert_eq!(set_aside, Ok(Some(format!("catalog-before-{version}"))));
+            let new = current_path(&store).await.unwrap();
+            assert_eq!(new.as_ref(), format!("catalog/recovered-{version}"));
+        }
+    }
 
     #[tokio::test]
     async fn a_delete_is_repeated() {
