@@ -14,4 +14,4 @@ A regex is refused if its shortest match is empty, by its syntax tree, unless it
 
 `user.id:$ID*` becomes `user.id:*`, which is also how one asks for every record with a field. No guard can tell those apart, so only the dry run shows it.
 
-The tester's script broke before, and holds now. The unit test was not run without the fix.
+The tester's script broke before, and holds now. The unit test found one more case: `/$ID/` becomes the word `//`, which would have purged every log with a URL.

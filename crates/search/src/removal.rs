@@ -88,6 +88,8 @@ fn says_nothing(term: &Term) -> bool {
     match term.form {
         // One star asks whether the field is there.
         Form::Word if term.value == "*" => is_in_every_log,
+        // An empty regex is read as a word, which every URL has.
+        Form::Word if term.value == "//" || term.value.ends_with("://") => true,
         Form::Word => term.value.trim().chars().all(|it| it == '*'),
         Form::Quoted => term.value.trim().is_empty(),
         Form::Regex => needs_no_text(&term.value) || takes_any_text(&term.value),
