@@ -469,6 +469,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |
 | [N](N-a-hanging-file-of-keys-stops-revocations.md) | A hanging file of keys stops revocations in silence | fixed |
 | [N](N-a-key-for-6m-lasts-six-minutes.md) | A key that expires in `6m` lasts six minutes | fixed |
+| [N](N-the-checker-faults-a-stale-look-up.md) | The checker faults the 503 of a stale look-up of a trace | fixed; caused by a fix |
 | [N](N-usage-shows-patterns-unrecorded.md) | A look at usage shows a service's patterns, and leaves no audit event | fixed |
 | [N](N-a-followers-memory-for-each-container.md) | A follower keeps megabytes for each busy container | partly fixed |
 | [N](N-a-full-tenant-cannot-replace-a-document.md) | A tenant at its limit cannot replace a document | fixed |

@@ -263,6 +263,7 @@ impl Target {
     }
 
     /// Not through the client's own call, because a 404 is an answer too, and its snapshot matters.
+    /// So is the 503 with which a stale snapshot lacks the trace: it is judged as any stale answer is.
     async fn ask_jaeger(&self, path: &str) -> Result<Answer, Failure> {
         let response = self.client.get(path).send().await?;
         let header = |name| {
@@ -277,7 +278,7 @@ impl Target {
         let body = response.bytes().await?;
         let body: Value =
             serde_json::from_slice(&body).map_err(|error| Failure::Malformed(error.to_string()))?;
-        if !matches!(status, 200 | 404) {
+        if !matches!((status, stale), (200 | 404, _) | (503, true)) {
             let (message, retryable) = (body["error"].to_string(), body["retryable"].as_bool());
             return Err(Failure::Refused {
                 status,
