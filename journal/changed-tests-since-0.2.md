@@ -1,19 +1,28 @@
 # The tests and promises that changed since 0.2
 
-This review is by a second reader, who wrote none of the changes. It covers 040acfe7 to f26d17c1, and the change that made [pairs last](id-window.md) as it stood before it was merged.
-Nothing was built, and no Rust test was run. Every verdict comes from reading, but for that on AX9's script. The mends are proposals, and none was tried.
+This review is by second readers, models that wrote none of the changes. It covers 040acfe7 to 746b3c5d.
+Nothing was built, and no Rust test was run. Every verdict comes from reading, but for that on AX9's script. "Mended" means that the mend was found in the code. "Mend" is a proposal that nobody has tried.
 
 The list was made from every changed or removed line of test code, and from a comparison of moved tests by name. Changes that only follow a signature or a name are left out.
 
-## Tests, oracles and checkers
+## Tests that are still too weak
 
 | test | verdict | reason |
 |---|---|---|
-| The alerts' simulation: an alert may span two of the model's firings | **Looser than its comment** | It is new. The comment says "while a rule fails", but the code allows it always, and no end is compared with the model's. One alert from the first firing to the last would pass. Mend: allow a span only if a fault covers the gap |
-| The same: Alertmanager need hold an alert for a second | **Too loose** | Nothing bounds the period's start, so a period of any *later* firing satisfies every earlier one. The manual promises a minute for an alert that was already over. `alertmanager_holds_a_late_alert…` checks the lengths, but for one node and one firing. Mend: demand an alert with each `startsAt` that the webhook heard |
-| `removal::model`, which allows a reply of equal records | **Looser than its comment** | It is new, and its rows are compared exactly. But it allows that reply for spans, uids and keys too, and where no rule rejects anything. Those must get a plain 200 (K30). Mend: allow it only for logs known by their times, of which a rule has rejected some |
-| The checker's `lose_catalog`, which accepts exit code 3 | Rightly changed, **a little too wide** | An unconfirmed upload used to give the same warning with 0, and each record is still counted. But lost records and lost tombstones give 3 too, and would pass beside that warning. Mended: it also demands that their two headings are absent |
-| Syslog's `fuzz_frames` | **Weaker** | Frames are now trimmed at their ends, but the test ignores tabs, line breaks, form feeds and NULs everywhere. So it would miss their loss within a message. Mend: also demand that each frame is an unbroken slice of the stream |
+| `decoding_and_encoding_rank_below_the_catalog…` | **Weaker** | It showed that a node's writes outrank all queries, and now shows that only of large ones. The others step aside through the crate `cpu`, whose tests use a `Cores` of their own. Those would pass without `stratum_cpu::share` in `serve.rs`, `for_write` in `cpu_pool.rs` or `for_query` in `run_queue.rs`. Mend: call `share` in `Runtimes::start`, fill the cores through a `CpuPool`, and demand that a scan's polls are rationed |
+| `put_back::check_is_whole` | Stricter, but **it repeats until it passes** | It used to pass even if no node mended its catalog. Now one attempt must, and each must end whole. A node that refuses most restores without cause still passes. Mend: after a refusal, demand that the catalog lacks two versions or more |
+| The exact count in `the_calls_of_a_burst…`, and `so_are_they_if_the_logs_have_no_traces` | Stricter, but **looser than at first** | The first passes on any 504, and the second takes a start anywhere in 240 s ([WT18](bugs/WT18-two-tests-got-easier-inputs.md)). Mend: count those calls in `stratum-query`, without a deadline, and give the logs fixed times and demand the first that is sampled |
+| The checker's `ask_jaeger` | Rightly changed, **a little too wide** | A 503 with `Stratum-Stale` is judged as the stale 404 was, by its snapshot and its age. Of the failures, only a missing trace has that header. But nothing checks that it is retryable, a stale 404 still passes, and the change has no test. Mend: take it only with `"retryable": true`, refuse a stale 404, and test both |
+
+## Tests, oracles and checkers, up to f26d17c1
+
+| test | verdict | reason |
+|---|---|---|
+| The alerts' simulation: an alert may span two of the model's firings | Was too loose; mended | It allowed that always, and compared no end with the model's. Now each window within an alert must fire in the model, or have been put off by a search that timed out. Values and ends are checked too, though the rule that gets new labels may end at any time |
+| The same: Alertmanager need hold an alert for a second | Was too loose; mended | A period of any later firing satisfied every earlier one. Now Alertmanager must hold an alert with each `startsAt` that the webhook heard. The manual promises a minute for an alert that was already over. Only `alertmanager_holds_a_late_alert…` checks that length, for one node and one firing |
+| `removal::model`, which allows a reply of equal records | Was too loose; mended | Its rows are compared exactly. But it allowed that reply for spans, uids and keys too, which must get a plain 200 (K30). Now it does only for logs known by their times, of which a rule has rejected some |
+| The checker's `lose_catalog`, which accepts exit code 3 | Rightly changed, but was too wide; mended | An unconfirmed upload used to give the same warning with 0, and each record is still counted. Lost records and lost tombstones give 3 too, so it now also demands that their two headings are absent |
+| Syslog's `fuzz_frames` | Was weaker; mended | Frames are trimmed at their ends, and the test ignored tabs, line breaks, form feeds and NULs everywhere. Now each frame must also be an unbroken slice of the stream, in order |
 | Syslog's `the_two_framings…` and `idle_connections…` | As strict | The trimming only moved into `Frames`. The second now counts by the body |
 | `nesting_is_bounded` | Rightly changed | The limit rose from 100 to 400, and the test still goes one past it. Changes of the catalog are held to 90, so 0.2 can read them |
 | `a_request_has_an_id_for_a_key…` | Rightly changed | Its old input refuses a log as too old and takes an older one. That now counts as a hole, and has parts. `a_retry_stores_just_what_a_rule_once_refused` covers holes |
@@ -25,27 +34,68 @@ The list was made from every changed or removed line of test code, and from a co
 | The alerts' fourteen tests | As strict, or rightly changed | Eleven only moved. A silent service now fires on, and a new test has the day's limit for other groups. Timeouts must now lose no window. A shared search is asked once on each node, for 101 services in all |
 | The checker's `Fires` | Stricter | It no longer excuses a late ack |
 | `layouts.txt` | Rightly changed | A text that begins with `ERROR` now beats the priority, as J19 says. So `ERROR count is 0` at priority WARN is now an error. One line still shows that a word within the text does not count, and a new one shows the change |
-| Loki's two tests of rejected entries | Changed with J17, below | They check the same counts and rows, and a 400 if nothing is stored. `an_entry_with_endless_metadata…` no longer checks that the sender is told |
+| Loki's two tests of rejected entries | Were weaker; mended | Both demand the 400 and its counts again, with Promtail's `User-Agent`. See J17 below |
 | `every_command_and_route_says_that_it_is_stale` | Stricter | Version 3 must have the warning, and a raw trace must not |
 | `no_input_escapes_its_literal` | As strict | `union` is a function that the compiler now writes. None of the generator's fixed pieces has that word |
 | `steps_fold_into_one_scan` | Rightly changed | It is still exact, with a pattern that leaves out a CR |
-| `in_a_flood_of_retries_live_files_are_only_sought…` | Rightly removed | It demanded the fault. `a_flood_of_retries_is_read_and_drains…` replaces it |
+| `in_a_flood_of_retries_live_files_are_only_sought…`, and its hook `overspend` in `retry_check.rs` | Rightly removed | It demanded the fault. `a_flood_of_retries_is_read_and_drains…` replaces it, and demands that each retry of a damaged live file is refused. Deleted files are still tested. But its 24 MB would not have spent the old allowance of 128 MB, so **it would not notice that allowance's return**. Mend: add a flood of over 128 MB whose damaged files come last |
 | `a_mirror_follows…`, `a_long_reply_is_never_held_whole`, `a_lone_m_may_be_meant_as_months` | Replaced | By `a_backup_follows_what_was_saved…`, `a_long_bulk_reply_is_never_held_whole` and `a_lone_m_is_refused…` |
-| `revisions_go_on_after_a_deletion…` | Changed with J131, below | It no longer demands that an unchanged save makes no revision |
+| `revisions_go_on_after_a_deletion…` | Rightly changed | It no longer demands that an unchanged save makes no revision. `the_last_ten_versions_stay…` demands that such saves push out no version |
 | The Collector's `requests_are_cut…`, the shippers' settings, the window's words, the bucket's error codes | Stricter | Each has more cases, or takes its settings from the manual |
 
 ## The tests of lasting pairs
 
 | test | verdict | reason |
 |---|---|---|
-| `late_retries` | **Weaker** | Its logs now have uids, and `gap_of` gives no gap for those. So `an_outage_never_makes_a_certain_retry_count_as_rejected` no longer reaches `block_times`, and the test of skipped logs reads no rows, where it read two row groups. That code still judges 0.2's logs and lost ids. The end-to-end tests of lost ids mostly ignore the reply's count. Mend: also run both old tests without uids, and with lost ids |
+| `late_retries` | Was weaker; mended | Its logs got uids, so the test of outages no longer reached `block_times`, and that of skipped logs read no rows. Both now also run without uids and with lost ids, on the old inputs and with the old counts. In `only_late_records_that_a_lost_file…` the last log is held back until the end, since its uid would make it a retry |
 | `by_rows`: expired ids | Stricter | Rows and replies must equal those of a store that keeps every id, with no excuse. The changed marks follow from that, or from one record cancelling only one under a key |
 | `by_rows`: lost ids | As strict | The old cases remain, and keys are added |
 | `by_rows`: pairs that 0.2 dropped | **Weaker, with the product** | A true retry `a@1001 b@1002` gave `--2`, and now must give `++`. See K15 below |
 | `resending` | Rightly changed | The counts of rows are the same. Only five spans are still compared with rows, so 55 became 5 |
-| `purges::a_retry_brings_nothing_back_even_once_its_ids_are_gone` | **Narrower** | Its logs keep their 99 pairs, so only its spans meet tombstones. Mend: add logs with uids |
+| `purges::a_retry_brings_nothing_back_even_once_its_ids_are_gone` | Was narrower; mended | Its logs keep their 99 pairs, so only its spans met tombstones. It now has logs with uids too, and counts them |
+| The simulation's demand for a read of tombstones | As strict | It moved to `no_retry_undoes_a_purge_after_its_ids_have_expired`, which has the same faults and oracle. The first story keeps its seeds |
 | The simulation's `note_rejections` | Stricter | Only lost ids excuse a new line that is left out |
 | `a_file_that_gives_only_errors…` | As strict | It has the same 45 s, and gains a twin with slow errors |
+
+## Other tests, from f26d17c1 to e4404e80
+
+`retry_check.rs` and its tests did not change in this range. Their last change is 77e8f3cc, which is judged above.
+
+| test | verdict | reason |
+|---|---|---|
+| `the_program_and_the_host_are_those_of_the_header` | Rightly changed | `shop: up` without a time no longer names a program, since `order-7: not paid` has the same form. Three such cases replace it |
+| `a_log_that_is_too_large_or_too_early…` | Stricter | A record of many quotes that fits must not be cut |
+| The simulation's narrow link, and the provider's failing userinfo | As strict | They are new faults, and are off unless a test asks for them |
+
+## Tests, oracles and checkers, since e4404e80
+
+| test | verdict | reason |
+|---|---|---|
+| The alerts' simulation and its `World` | Stricter | Each seed runs without pauses of nodes and again with them, and four seeds are added. The pauses have dice of their own |
+| `a_node_that_cannot_list_the_rules_says_so` | Stricter | The alert may not end early |
+| The checker's refused cursors | Stricter | An upgrade no longer excuses one |
+| The simulated ingester's `keep_the_unstored_twins` | Stricter | It is gone, so the workload no longer asks the oracle what to keep |
+| The simulation's counts of repeated logs, and the loader's sweep | Stricter | Each had no bound. The first may now be in a twentieth of 1,000 or more runs. In the second, 56 of 120 histories may double a doubtful line, which is just what was measured |
+| `sickness::expect_new_file` | As strict | Its new limit of 12 s for a flush is never below the nine round trips that it had |
+| `a_bucket_that_is_slow_throughout…` | Stricter | The limits of 2,600 and 3,300 reads fell to 2,100 |
+| `a_folders_leader_that_runs_keeps_the_lead` | Rightly changed | It demanded that an unreachable leader stays ([TA5](bugs/TA5-a-folders-useless-leader-is-never-replaced.md)). Its rival is now a command, which claims the lead in the same way but does not complain |
+| `an_error_of_a_disk_that_cannot_be_written…` | Replaced, by stricter tests | Its function is gone. `accidents::failing_disk` fails a real node's reads and syncs, and counts the rows |
+| `they_rank_so_on_a_node_of_negative_niceness_too` | Rightly removed | Its function is gone, and each niceness is now added to the node's own |
+| `the_rest_of_a_stalled_message_is_a_later_piece` | Rightly removed | It demanded the fault. `connections_that_stall…` now demands whole messages |
+| `connections_never_take_over_a_quarter_of_the_files` | Changed with J22, below | It was a sixteenth, and is still exact |
+| `roles_divide_what_is_budgeted` | Rightly changed | It is still exact, and has the window too. Beside the catalog, writes get 4,998 MiB of 8 GiB, where they got 5,283 ([KN58](bugs/KN58-the-budgets-pass-the-first-alarm.md)) |
+| `by_rows`, and its model | Stricter | The model has tombstones. A repeated log without a time must now be left out where ids have counted it, and is still kept where one copy is stored |
+| The bucket's twenty tests in `backend/tests.rs`, and the stand-in for S3 | Moved, and rightly changed | Their ETags are no MD5s, so their replies now name an encryption, as S3's then do. No assertion changed, and a new test refuses an upload with neither sign |
+| `a_node_on_the_wrong_prefix…` | Rightly changed | Its stray node needs `--new-store` to start. The assertions are the same, and `accidents::mistyping` has the refusal |
+| `a_line_that_is_read_otherwise_is_known_past_the_id_window` | Stricter | It now waits until ids have expired |
+| The load of `operation/upgrading.rs` | Stricter | Two more senders use keys and no times, and must get plain acks |
+| The chart's test, `quotients.slt` and the sweep's references | Stricter | Each has a further case |
+| `another_upload_of_purged_lines…`, `the_upload_of_an_ingester…`, `only_the_cut_lines…`, `what_was_acknowledged_had_been_synced` | As strict | Their steps moved into shared functions |
+| The tests' `rsyslog.conf` | Rightly changed | It makes each document ahead of the queue, which cut lines at a NUL |
+| Four tests of the Collector's losses | As strict | They asserted the loss. Now they assert its opposite, and are expected to fail with just that message |
+| Known issues that now pass: repeated logs without a time, regrouped keyed requests, unchanged saves, the budgets, queries' niceness, a key's new service, a mistyped store, a span from the future, a million short logs, a failing webhook | Stricter | Each demands what it was expected to miss, and most have more cases |
+| `known_issue_keys_alone_keep_no_trail` | Rightly replaced | It wanted a query recorded. Its successor demands that changes are and queries are not, which is more than V40 promised |
+| The heat map's test in `demo.test.ts` | Rightly changed | It takes `2 s`, and no longer `0.5 s` |
 
 ## Outside scripts that were said to be wrong
 
@@ -54,27 +104,47 @@ The list was made from every changed or removed line of test code, and from a co
 | AX9's, of the audit trail | The claim holds, and the replacement is as strict | Its timeout is for each read, and lines of progress renew it: the streamed request with a timeout of 2 s ran for 4.0 s on both servers. The replacement also hangs up with `curl --max-time`, and has the same verdicts. Run once on each, it broke all three checks on 040acfe7, and held on b0345681 |
 | KN64's, of Jaeger's dependencies | The claim holds in part | It demands only a 200, which a fast exact answer would give too. But the cure that it names, an estimate that nobody chose, was rightly ruled out. It should start its node with `--sample-dependencies`. Without that flag the 504 remains, as J111 allows |
 | The sweep of SQL statements | The claim holds | One log in 53 has no severity, so a node parses its body, as 040acfe7 did (J24). A payment's JSON then gives it a `user.id`, which the statements read and the reference lacks. It should send `Stratum-Parse: off`. That the wrong answers are the very same on both releases was not checked by a run |
+| [KN90](bugs/KN90-the-sweep-of-counts-disagrees.md)'s sweep of counts | The claim holds, and the copy is as strict | Its buckets now go on as the manual's do. A null `step_ms` counts as an absent one did, and only histograms use it. `Stratum-Parse: off` stores the rows that the reference has (J24), so it says nothing of parsed logs. Its questions, seeds and comparison are the same. The three mends were run together, so nothing shows which explains each of the 11 differences |
 
 ## Promises
 
 The ids are those of an independent list of what 0.2's manual promised.
 
+### Weakened
+
+Each has a row in the README's known issues, and a line in the changelog.
+
 | promise | verdict | reason |
 |---|---|---|
-| K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is now stored again. So is one beside a damaged file, or among too many rows. 0.2 left those out, and told the sender. The changelog says so. It trades a loss for a double, but retries of what 0.2 stored were to stay known. Mend: judge them as after lost ids, or list this as a known issue |
-| K36, V176: ids expire, and what a record takes | **Dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1. The changelog says so |
-| J17: Loki's rejected entries get a 400 | **Weakened** | The reply is a 204 with a header that shippers do not read, so senders no longer learn of it. That is sound, since the 400 doubled batches without end. But **the changelog does not have it** |
-| J151: like rules share one search | **Weakened a little** | It is one on each query node, each for its own rules' services. The changelog does not have it |
-| J91: when a file's lines are left out | Not weakened | The exception is narrower. An `app.2.log` that is fetched later is still within it, though the example no longer shows that |
-| J131: the last ten revisions stay | **Weakened in effect** | Every save makes one, so ten unchanged runs of `stratum apply` erase all earlier versions. Only [AL18](bugs/AL18-a-refused-save-overwrites-a-rollback.md)'s file says so. Mend: delete repeated revisions first |
-| J18: a syslog message is stored whole up to 256 KiB | **Weakened a little** | One of over 4 KiB is divided if its sender stalls for 5 s while the node is full. No text is lost |
-| J93, V14: the follower stores every line; a limited write is refused whole | Changed | The follower and syslog now pass over lines of a service that the key may not write, and report them. They used to stop |
-| J136, J141, J148: rules' limits | Narrowed a little | A rule for silence fails beyond 100,000 groups even with a `limit`. A rule's services count in its 400 bytes, and unconfirmed alerts in its memory |
-| V77: masking | Narrowed a little | The decimals of a fraction are no longer masked |
-| V73, V45, J14, J48 | **New exceptions** | A purged record without a time can return once its id is lost. Audit events are lost if the last ingester stops first. rsyslog drops what a proxy refuses. The Collector drops a span from the future. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
-| V40, V50, V63, V108, J103, J107, J110, J128, J140 | Changed, and not weakened | The changelog has each |
+| K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one beside a damaged file, or among too many rows. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not the other two. Mend: give those a 503 |
+| K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
+| J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent`, `Accept` or `Accept-Encoding` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
+| J151: like rules share one search | **Still weakened a little** | It is one on each query node, each for its own rules' services |
+| V77: masking | **Still narrowed a little** | The decimals of a fraction of up to 17 digits are not masked. Longer ones are again |
+| J93, J99: the follower stores every line | **Restored in part** | Lines of a service that the key may not write wait in their file until the key is widened. They are lost if rotation deletes it first. 0.2 stopped at them, and held the file |
+| V61, K32: a purge does not keep out new records | **Newly weakened** | A new log of the same time and content as a purged one is rejected, unless its neighbours show that it is new. The reply counts it |
+| V76: a store with no purge under way pays nothing | **Newly weakened** | After any purge of logs, a small block that is older than it costs a call to the leader, and the tombstones of its services and times. `retention.md` still makes the promise. Mend: state the cost there |
+| J124: a link has the same rows, in Live too | **Newly weakened** | A link that reaches back to a late row also has rows that Live never listed. In 0.2 it lacked the late ones. The table in `web-ui.md` still says "the same rows". Mend: let the link hold the start of the range and the snapshot at which Live began |
+| J150: a notification is sent until it is confirmed | **Newly weakened** | Finished alerts are given up once a receiver's backlog is full, and the rule fails. 0.2 dropped those beyond 20,000 in silence. They are also kept only for an hour or a day by a node that lacks their receiver |
+| K45, K60, J110: a node without a leader answers stale, and a 503 has one of three causes | **Weakened** | A stale node that finds no trace gives a 503 at once, where it gave a 404 with a header. That is more honest, but `guarantees.md` does not list it. Mend: add that cause |
+| V70, V73, V45, J14, J23 | **New exceptions** | A purged record can return if it has no time and its id is lost, or among new neighbours. Audit events are lost if the last ingester or leader stops first, and so is syslog that a node has read when it stops with the last leader. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
 
-In the changelog, "Access and the audit trail" is empty. Its entries stand under "Searches, SQL and Jaeger's API".
+### Restored, or not weakened
+
+| promise | verdict | reason |
+|---|---|---|
+| J131: the last ten revisions stay | Restored | Every save makes one ([AL18](bugs/AL18-a-refused-save-overwrites-a-rollback.md)), so ten unchanged runs of `stratum apply` erased all earlier versions. Now the last ten that differ stay too |
+| J18: a syslog message is stored whole up to 256 KiB | Restored | One whose sender stalls is no longer divided. A length before a message without a priority counts only where the manual says, but both RFCs demand a priority |
+| J136, J141, J148: rules' limits | Restored | A rule for silence with a `limit` is judged among any number of groups. A rule's services no longer count in its 400 bytes, nor a dead receiver's backlog in its memory |
+| J48: the Collector loses nothing that it acknowledged | Restored, and wider | A span from the future is moved back by whole days. A refused key and a deep value of a resource lose nothing |
+| V73: a retry does not undo a purge | Restored | Tombstones count for pieces whose ids 0.2 has deleted, and for very small ones. The exceptions are above |
+| V1, V150: a bad key gets a 401 or a 403, and a write that is refused for good raises an alert | Changed, and not weakened | With `Stratum-Acknowledged` over gRPC it gets `UNAVAILABLE`, so nothing is dropped. The alert for refused writes then comes after ten minutes, where `StratumDataDropped` came at once. The log still names the sender |
+| V14: a limited write is refused whole | Changed | Syslog passes over messages of a service that the key may not write, and reports them. It used to stop |
+| J22: idle senders of syslog take a sixteenth of the open files | Changed | They may take a quarter, so that fewer wait. The changelog says so |
+| V133: `serve` creates a store where there is none | Changed | Beside a similar name it needs `--new-store`. The changelog says so |
+| J91: when a file's lines are left out | Not weakened | The exception is narrower. An `app.2.log` that is fetched later is still within it, though the example no longer shows that |
+| K25, K66, K70, K71, K140, J16, J57, J61, V2, V4, V19, V25, V41, V44, V141 | Stronger | Each has fewer exceptions, or covers more |
+| V40, V50, V63, V108, J103, J107, J128, J140 | Changed, and not weakened | The changelog has each |
 
 ## The rules that a limited caller sees
 
@@ -83,6 +153,6 @@ This is `crates/api/src/admin/visible_rules.rs`. No server with that file was ru
 | case | verdict | reason |
 |---|---|---|
 | Other services' plain names, negated or not, and other tenants' rules | No leak | They are taken out, and the query is written anew |
-| A rule of 0.2 with a relation, as in `in_trace:(service:ledger)` | **A leak** | The migration keeps it if it is no shorter than the default. Its selector lacks the term, so narrowing changes nothing, and `as_seen_by` returns the query as it was typed, with whatever the relation names. Mend: return the typed query only if `!rule.has_a_relation()` |
-| A pattern that could meet the caller's | **A small leak, by design** | Someone limited to `*-eu` sees `service:merger-acme*`. That rule can apply to them, but the manual says that they see no other name. Mend: say so there |
+| A rule of 0.2 with a relation, as in `in_trace:(service:ledger)` | Was a leak; mended | The migration keeps it if it is no shorter than the default. Its selector lacks the term, so narrowing changed nothing, and `as_seen_by` returned the query as it was typed. It now does that only if `!rule.has_a_relation()` |
+| A pattern that could meet the caller's | A small leak, by design | Someone limited to `*-eu` sees `service:merger-acme*`, since that rule can apply to them. The manual now says so |
 | A rule such as `-service:ledger` | Harmless | It is shown with an empty query, which tells only that another name was there |
