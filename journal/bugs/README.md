@@ -374,7 +374,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
-| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | fixed; caused by a fix |
+| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | partly fixed; caused by a fix |
+| [TN1](TN1-a-recovered-receipt-hides-its-row.md) | After a recovery, under a rule, a retry doubles logs with a uid and undoes a purge | fixed; caused by a fix |
+| [TN2](TN2-a-retry-without-its-observed-time.md) | Under a rule, a log that comes again without its observed time is doubled or undoes a purge | fixed; caused by a fix |
 | [TI2](TI2-an-older-leader-strips-the-mark-of-holes.md) | A leader of 0.2 strips a receipt's mark of holes | fixed |
 | [TI3](TI3-a-resend-moves-a-shared-receipt.md) | After one resend under a rule, a request's other logs are acknowledged though they are gone | open |
 | [TI5](TI5-an-older-block-under-a-key-is-doubled.md) | A whole block whose ids 0.2 has deleted is doubled if it has a key | partly fixed; caused by a fix |

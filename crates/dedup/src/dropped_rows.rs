@@ -31,7 +31,7 @@ impl Known {
             .collect()
     }
 
-    /// The rows whose names are stored, in order, each with the time of its stored row.
+    /// The rows whose names are stored, in order, each with the latest time that its stored row can have.
     pub fn stored_names(&self, identity: &Identity) -> Vec<(u32, Nanos)> {
         let named = identity.parts.iter().filter(|it| it.shape == Shape::Named);
         let stored = named.filter_map(|part| {
@@ -47,12 +47,6 @@ impl Known {
 }
 
 impl Identity {
-    /// Whether every try of this row would be found by its name, at the time of its stored row.
-    pub fn is_found_by_name(&self, row: u32) -> bool {
-        let row = &self.rows[row as usize];
-        row.names_itself && !row.may_change_service && !self.requires_certainty
-    }
-
     /// Has these `rows`, which are in order, stored again whatever their ids say.
     pub fn set_dropped_rows(&mut self, rows: Vec<u32>) {
         self.dropped_rows = rows;

@@ -6,7 +6,7 @@ use itertools::izip;
 use stratum_catalog::Revision;
 use stratum_dedup::Known;
 use stratum_format::Rows;
-use stratum_model::{Expiry, Nanos, ServiceRange, Tenant};
+use stratum_model::{Expiry, Tenant};
 
 use crate::{
     WriteError,
@@ -27,10 +27,7 @@ pub(crate) async fn note(
         true => Vec::new(),
         false => catalog.hidden_by_rules(tenant, signal)?,
     };
-    let is_spared = |Member { request, .. }: &Member| {
-        rows_under(&hidden, known, request).is_empty()
-            && names_under(&hidden, known, request).is_empty()
-    };
+    let is_spared = |it: &Member| rows_under(&hidden, known, &it.request).is_empty();
     if hidden.is_empty() || members.iter().all(is_spared) {
         return Ok(vec![Ok(()); members.len()]);
     }
@@ -41,6 +38,7 @@ pub(crate) async fn note(
     Ok(futures::future::join_all(Vec::from_iter(searches)).await)
 }
 
+/// The search can only spare a row. One that it misses may be stored at another time, so that proves nothing.
 async fn note_in(
     flusher: &Flusher,
     tenant: &Tenant,
@@ -48,14 +46,12 @@ async fn note_in(
     dropped: &Arc<[Expiry]>,
     request: &mut Request,
 ) -> Result<(), WriteError> {
-    let names = names_under(dropped, known, request);
+    let mut rows = rows_under(dropped, known, request);
+    let mut names = known.stored_names(&request.identity);
+    names.retain(|it| rows.binary_search(&it.0).is_ok());
     let spared = (flusher.row_finder).spared_by(dropped, tenant, history, request, &names);
     let spared = spared.await?;
-    let mut rows = rows_under(dropped, known, request);
-    rows.extend((names.iter().map(|it| it.0)).filter(|&it| request.identity.is_found_by_name(it)));
     rows.retain(|it| spared.binary_search(it).is_err());
-    rows.sort_unstable();
-    rows.dedup();
     request.identity.set_dropped_rows(rows);
     Ok(())
 }
@@ -67,19 +63,6 @@ fn rows_under(expiries: &[Expiry], known: &Known, request: &Request) -> Vec<u32>
     let expired = rows.filter_map(|(number, row, stored)| {
         let (service, level, time) = (row.service(), row.severity().name(), stored?);
         (expiries.iter().any(|it| it.covers(service, level, time))).then_some(number)
-    });
-    expired.collect()
-}
-
-/// Those of [`Known::stored_names`] whose copies would have expired at some level.
-fn names_under(expiries: &[Expiry], known: &Known, request: &Request) -> Vec<(u32, Nanos)> {
-    let mut names = known.stored_names(&request.identity).into_iter().peekable();
-    let rows = (0..).zip(request.parts.iter().flat_map(Rows::iter));
-    let expired = rows.filter_map(|(number, row)| {
-        let (_, time) = names.next_if(|it| it.0 == number)?;
-        let service = || ServiceRange::new(row.service(), row.service());
-        let may_cover = |it: &Expiry| time < it.before && it.selector.may_match_among(&service());
-        expiries.iter().any(may_cover).then_some((number, time))
     });
     expired.collect()
 }

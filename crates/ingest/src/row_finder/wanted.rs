@@ -165,10 +165,12 @@ impl LateRows {
         });
         let rows = rows.map(|(number, row)| {
             let delivery = self.delivery.unwrap_or(row.delivery());
-            Some((
-                number,
-                fingerprint_with(&mut fingerprinter, row, self.time(number, row), delivery)?,
-            ))
+            let own = fingerprint_with(&mut fingerprinter, row, self.time(number, row), delivery)?;
+            // Another try's time may be observed or stamped, and `EqualRows::count` matches this with both.
+            match self.times.contains_key(&number) {
+                true => Some((number, own.with_time_observed(true))),
+                false => Some((number, own)),
+            }
         });
         rows.flatten().collect()
     }
