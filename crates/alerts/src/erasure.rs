@@ -3,15 +3,17 @@
 //! The value is never stored. So the node that is asked for the purge marks, in each shard's object, the groups whose
 //! alerts quote it. The shard's owner takes those marks over as it merges, and so does not write the alerts back.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 use object_store::{ObjectStore, path::Path};
-use stratum_model::{Nanos, Tenant};
-use stratum_saved::quotes;
+use stratum_model::{Nanos, ServiceRange, Tenant};
+use stratum_saved::{Kind, Library, quotes};
 
 use crate::{
     alert::Alert,
     level_1::{decode, encode},
-    reading::Labels,
+    rule::Rule,
     state::{RuleState, Stamp},
     stored::{self, Unavailable, tenant_of},
 };
@@ -20,16 +22,29 @@ use crate::{
 const ATTEMPTS_MAX: usize = 10;
 
 /// Forgets the tenant's alerts that quote any of the `values`: at once if they are over, and else as they end.
+/// The purge may be limited to one `service`.
 pub async fn erase(
-    objects: &dyn ObjectStore,
+    library: &Library,
     tenant: &Tenant,
     values: &[String],
+    service: Option<&str>,
     now: Nanos,
 ) -> Result<(), &'static str> {
+    let (objects, services) = (
+        library.objects(),
+        service.map(|it| ServiceRange::new(it, it)),
+    );
     let erased = async {
+        let listed = library.list(Kind::Alerts, Some(tenant)).await;
+        let rules: HashMap<_, _> = (listed.map_err(|_| Unavailable)?.into_iter())
+            .filter_map(|(_, saved)| Rule::parse(saved.as_deref().ok()?).ok())
+            .map(|it| (it.name.clone(), it))
+            .collect();
+        let is_erased =
+            |alert: &Alert| reveals(alert, rules.get(&alert.rule), values, services.as_ref());
         for path in stored::list(objects).await?.into_keys() {
             if tenant_of(&path).as_ref() == Some(tenant) {
-                erase_in(objects, &path, values, now).await?;
+                erase_in(objects, &path, &is_erased, now).await?;
             }
         }
         Ok(())
@@ -37,31 +52,61 @@ pub async fn erase(
     erased.await.map_err(|Unavailable| "the purge has begun, but has not reached the alerts' histories: send it again")
 }
 
+/// Whether the `alert` has any of the `values` from records of the purged `services`, or from an earlier revision of
+/// its `rule`. To erase what the rule still says would hide nothing.
+fn reveals(
+    alert: &Alert,
+    rule: Option<&Rule>,
+    values: &[String],
+    services: Option<&ServiceRange>,
+) -> bool {
+    let is_in = |text: &String| {
+        let json = serde_json::Value::from(text.as_str()).to_string();
+        values.iter().any(|it| quotes(&json, it))
+    };
+    let search = search_of(&alert.link);
+    let unedited = rule.filter(|rule| {
+        [Some(&alert.labels), None]
+            .into_iter()
+            .any(|group| search_of(&rule.link(group, alert.began)) == search)
+    });
+    let unrelated = unedited.filter(|rule| services.is_some_and(|it| !rule.may_read(it)));
+    let labels = alert.labels.iter().filter(|&(name, value)| {
+        name != "service"
+            && rule.is_none_or(|it| it.definition.labels.get(name) != Some(value))
+            && unrelated.is_none_or(|it| it.group_fields.iter().all(|field| field.0 != *name))
+    });
+    let description = (alert.description.as_ref())
+        .filter(|_| rule.is_none_or(|it| it.definition.description != alert.description));
+    labels.map(|it| it.1).chain(description).any(is_in)
+        || unedited.is_none() && search.iter().any(is_in)
+}
+
+/// The query and the filters of an alert's `link`.
+fn search_of(link: &str) -> Vec<String> {
+    let (_, query) = link.split_once('?').unwrap_or_default();
+    url::form_urlencoded::parse(query.as_bytes())
+        .filter(|it| matches!(&*it.0, "q" | "filters"))
+        .map(|it| it.1.into_owned())
+        .collect()
+}
+
 async fn erase_in(
     objects: &dyn ObjectStore,
     path: &Path,
-    values: &[String],
+    is_erased: &(dyn Fn(&Alert) -> bool + Sync),
     now: Nanos,
 ) -> Result<(), Unavailable> {
-    let is_in = |text: &str| {
-        let json = serde_json::Value::from(text).to_string();
-        values.iter().any(|it| quotes(&json, it))
-    };
-    let is_in_labels = |labels: &Labels| labels.iter().any(|it| it.0 != "service" && is_in(it.1));
-    let is_in_alert = |alert: &&Alert| {
-        let (_, query) = alert.link.split_once('?').unwrap_or_default();
-        let mut parameters = url::form_urlencoded::parse(query.as_bytes());
-        is_in_labels(&alert.labels)
-            || alert.description.as_deref().is_some_and(is_in)
-            || parameters.any(|(name, text)| matches!(&*name, "q" | "filters") && is_in(&text))
-    };
     for _ in 0..ATTEMPTS_MAX {
         let Some((version, json)) = stored::read(objects, path).await? else {
             return Ok(());
         };
         let (mut state, mut has_any) = (decode(&json, &[], now), false);
         for rule in state.rules.values_mut() {
-            let alerts = rule.alerts().chain(&rule.history).filter(is_in_alert);
+            let alerts = rule
+                .alerts()
+                .chain(&rule.history)
+                .filter(|it| is_erased(it));
             let groups = alerts.map(|it| (it.group, now)).collect_vec();
             has_any |= !groups.is_empty();
             rule.erase(groups);

@@ -50,7 +50,7 @@ mod writer;
 
 pub use self::{
     erasure::erase,
-    node::{Arrivals, Node, Question, Row, SearchError, Stamps, StateCopy, Table},
+    node::{Arrivals, Node, Purged, Question, Row, SearchError, Stamps, StateCopy, Table},
     notifier::{Notifier, Receiver, ReceiverKind},
     preview::{Preview, preview},
     reading::label_value,

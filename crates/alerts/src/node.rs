@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use stratum_model::{Nanos, Signal, Tenant, TimeRange};
+use stratum_model::{Nanos, ServiceRange, Signal, Tenant, TimeRange};
 
 use crate::state::Stamp;
 
@@ -31,8 +31,8 @@ pub trait Node: Send + Sync {
     /// For each retention that applies, the time before which its rows are gone.
     fn expired_before(&self, tenant: &Tenant, signal: Signal) -> Vec<Nanos>;
 
-    /// Ranges that cover the times of the rows that purges have removed.
-    fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<TimeRange>;
+    /// These cover the rows that purges have removed.
+    fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<Purged>;
 
     /// Whether the store's feature level allows that.
     fn keeps_states_by_name(&self) -> bool;
@@ -44,6 +44,14 @@ pub trait Node: Send + Sync {
     async fn keep_on_disk(&self, path: &str, copy: Option<StateCopy>);
 
     async fn kept_on_disk(&self) -> Vec<StateCopy>;
+}
+
+/// Bounds on some of a purge's rows.
+pub struct Purged {
+    pub asked_at: Nanos,
+    pub times: TimeRange,
+    /// `None` if they are unknown.
+    pub services: Option<ServiceRange>,
 }
 
 /// The rows that were stored between two snapshots.

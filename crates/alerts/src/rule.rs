@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use serde_json::{Value, json};
-use stratum_model::{DAY, Nanos, Signal, Tenant};
+use stratum_model::{DAY, Nanos, ServiceRange, Signal, Tenant};
 use stratum_saved::{AlertRule, Document, Invalid, Saved};
 use stratum_search::{GroupField, OfService, Search, spell_value};
 
@@ -121,6 +121,16 @@ impl Rule {
 
     pub fn minds_silence(&self) -> bool {
         self.definition.no_data || self.definition.below.is_some()
+    }
+
+    /// Whether its `services`, and the one that its query is for, may be among these.
+    pub fn may_read(&self, range: &ServiceRange) -> bool {
+        let may_match = |pattern: &String| match pattern.split_once('*') {
+            Some((prefix, _)) => range.may_contain(prefix),
+            None => range.contains(pattern),
+        };
+        (self.definition.services.as_ref()).is_none_or(|it| it.iter().any(may_match))
+            && (self.of_service.as_ref()).is_none_or(|it| range.contains(&it.service))
     }
 
     /// Whether its query names another service, or excludes this one by name.

@@ -14,7 +14,7 @@ use crate::{
     alert::Alert,
     late,
     many_groups::Answer,
-    node::{Question, SearchError},
+    node::{Purged, Question, SearchError},
     quota::Quota,
     reading::{Loss, Reading, Readings},
     rule::{Rule, question},
@@ -233,11 +233,15 @@ impl Searcher {
             match answer.await {
                 Ok(table) => {
                     let readings = Readings::new(&table, &first.rule);
-                    let losses = [false, true].map(|it| self.loss(&first.rule, end, it));
+                    let (tenant, signal) =
+                        (&first.rule.tenant, first.rule.definition.signal.into());
+                    let purged = node.purged(tenant, signal);
+                    let cuts = node.expired_before(tenant, signal);
                     for member in part {
                         let was_judged = member.with(|state, _| state.has_judged(end));
                         let mut reading = readings.of(&member.rule);
-                        reading.loss = losses[usize::from(was_judged == Some(true))];
+                        reading.loss =
+                            self.loss(&member.rule, end, was_judged == Some(true), &purged, &cuts);
                         take(member, &reading);
                         tokio::task::consume_budget().await;
                     }
@@ -253,13 +257,22 @@ impl Searcher {
     }
 
     /// Whether rows of the window are gone that it had, or would have had, when it was due.
-    fn loss(&self, rule: &Rule, end: Nanos, was_judged: bool) -> Option<Loss> {
+    fn loss(
+        &self,
+        rule: &Rule,
+        end: Nanos,
+        was_judged: bool,
+        purged: &[Purged],
+        cuts: &[Nanos],
+    ) -> Option<Loss> {
         let (node, window) = (&self.context.node, rule.definition.window.0);
-        let (tenant, signal) = (&rule.tenant, rule.definition.signal.into());
-        let is_purged =
-            (node.purged(tenant, signal).iter()).any(|it| it.min < end && end - window <= it.max);
-        let mut cuts =
-            (node.expired_before(tenant, signal).into_iter()).filter(|it| end - window < *it);
+        let is_purged = purged.iter().any(|it| {
+            it.times.min < end
+                && end - window <= it.times.max
+                && (was_judged || end + rule.definition.delay() <= it.asked_at)
+                && it.services.as_ref().is_none_or(|it| rule.may_read(it))
+        });
+        let mut cuts = cuts.iter().copied().filter(|it| end - window < *it);
         if was_judged {
             return (is_purged || cuts.next().is_some()).then_some(Loss::SinceJudging);
         }

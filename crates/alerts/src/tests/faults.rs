@@ -356,3 +356,23 @@ async fn rules_are_judged_while_the_bucket_does_not_give_their_state() {
         assert_eq!(world.managed(), ["cart", "dead", "pay"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a finished alert is announced again")]
+async fn known_issue_a_state_that_is_readable_again_repeats_a_finished_alert() {
+    let world = World::new(&[("cart", 20..250)]);
+    world.save("busy", json!({ "above": 0 })).await;
+    let node = world.start("a");
+    world.until(100).await;
+    node.stop().await;
+    let states = crate::stored::list(&world.bucket).await.unwrap();
+    (world.bucket).fail_only(states.keys().exactly_one().unwrap().as_ref());
+    let _node = world.start("a");
+    world.until(400).await;
+    let heard = || Vec::from_iter(world.heard().into_iter().filter(|it| it.contains("busy")));
+    let before = heard();
+    assert_eq!(before.last().unwrap(), "resolved busy cart");
+    world.bucket.fail_only("nothing");
+    world.until(700).await;
+    assert_eq!(heard(), before, "a finished alert is announced again");
+}

@@ -288,7 +288,7 @@ async fn a_purged_value_leaves_the_history_and_its_owner_does_not_write_it_back(
     let _nodes = ["a", "b"].map(|it| world.start(it));
     world.until(200).await;
     let (library, values) = (world.library(), ["card-a", "card-b"].map(String::from));
-    crate::erase(library.objects(), &Tenant::default(), &values, world.now())
+    crate::erase(&library, &Tenant::default(), &values, None, world.now())
         .await
         .unwrap();
     world.until(900).await;
@@ -300,6 +300,61 @@ async fn a_purged_value_leaves_the_history_and_its_owner_does_not_write_it_back(
         ["card-a", "card-b", "card-c"].map(|it| json.contains(it)),
         [false, false, true]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services() {
+    let by_host = "| stats count() by host";
+    let cases = [
+        (json!({ "above": 0, "labels": { "env": "prod" } }), true),
+        (
+            json!({ "above": 0, "description": "See /prod/runbook" }),
+            true,
+        ),
+        (
+            json!({ "above": 0, "query": "env:prod | stats count() by service" }),
+            true,
+        ),
+        (
+            json!({ "above": 0, "query": by_host, "services": ["db*"] }),
+            true,
+        ),
+        (
+            json!({ "above": 0, "query": by_host, "services": ["w*"] }),
+            false,
+        ),
+        (json!({ "above": 0, "query": by_host }), false),
+    ];
+    for ((rule, is_kept), is_edited) in cases.into_iter().cartesian_product([false, true]) {
+        let world = World::new(&[("db-prod-3", 20..30)]);
+        world.save("busy", rule.clone()).await;
+        let _node = world.start("a");
+        world.until(200).await;
+        if is_edited {
+            world
+                .save("busy", json!({ "above": 0, "services": ["shop"] }))
+                .await;
+        }
+        world.until(300).await;
+        let length = async || world.status().await["history"].as_array().unwrap().len();
+        assert_eq!(length().await, 1, "{rule}");
+        let (library, values) = (world.library(), ["prod".to_owned()]);
+        crate::erase(
+            &library,
+            &Tenant::default(),
+            &values,
+            Some("web"),
+            world.now(),
+        )
+        .await
+        .unwrap();
+        world.until(500).await;
+        assert_eq!(
+            length().await,
+            usize::from(is_kept && !is_edited),
+            "{rule} {is_edited}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

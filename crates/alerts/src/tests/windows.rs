@@ -163,7 +163,7 @@ async fn heard_after_a_removal(
     let _node = world.start("a");
     world.until(400).await;
     match is_purged {
-        true => world.conditions.lock().purged = Some(world.lines.lock().remove(2).seconds),
+        true => world.conditions.lock().purged = Some((world.lines.lock().remove(2).seconds, 400)),
         false => world.conditions.lock().retention_seconds = Some(212),
     }
     world.lines.lock().push(Lines {
@@ -192,4 +192,33 @@ async fn windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show() {
 async fn known_issue_a_late_row_has_a_ratio_judged_by_what_a_purge_left() {
     let heard = heard_after_a_removal(true, true, 205..206).await;
     assert!(heard.is_empty(), "the purge has tripped it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_fails_only_the_rules_that_read_its_rows_in_a_window_that_was_due() {
+    for (services, asked_at, fails) in [
+        (json!(null), 190, true),
+        (json!(["cart"]), 190, true),
+        (json!(["pay", "ca*"]), 190, true),
+        (json!(["*rt"]), 190, true),
+        (json!(["car", "pay*"]), 190, false),
+        (json!(null), 60, false),
+    ] {
+        let world = World::new(&[("pay", -99..900)]);
+        let rule = json!({ "window": "1h", "above": 9000, "services": services });
+        world.save("busy", rule).await;
+        let node = world.start("a");
+        world.until(100).await;
+        node.stop().await;
+        world
+            .at(200, |it| it.purged = Some((50..51, asked_at)))
+            .await;
+        let _node = world.start("a");
+        world.until(300).await;
+        let has_failed = world
+            .heard()
+            .iter()
+            .any(|it| it.contains("StratumRuleFailed"));
+        assert_eq!(has_failed, fails, "{services} {asked_at}");
+    }
 }

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde_json::{Value, json, value::to_raw_value};
-use stratum_model::{DAY, Nanos, SECOND, Signal, Tenant, TimeRange, nanos};
+use stratum_model::{DAY, Nanos, SECOND, ServiceRange, Signal, Tenant, TimeRange, nanos};
 use stratum_saved::{Expected, Kind, Library};
 use stratum_search::parse_time;
 use stratum_store::faulty::FaultyStore;
@@ -66,8 +66,8 @@ pub struct Conditions {
     /// A search that reads lines of this service is refused.
     pub too_large: Option<&'static str>,
     pub retention_seconds: Option<i64>,
-    /// The seconds of the lines that a test has taken away.
-    pub purged: Option<Range<i64>>,
+    /// The seconds of the lines of `cart` that a test has taken away, and when it did.
+    pub purged: Option<(Range<i64>, i64)>,
     pub bucket_is_down: bool,
     pub bucket_is_full: bool,
     /// These nodes reach the receivers, and nothing else.
@@ -207,11 +207,15 @@ impl Node for TestNode {
         Vec::from_iter(retention.map(|it| self.0.now() - it * SECOND))
     }
 
-    fn purged(&self, _: &Tenant, _: Signal) -> Vec<TimeRange> {
+    fn purged(&self, _: &Tenant, _: Signal) -> Vec<Purged> {
         let purged = self.0.conditions.lock().purged.clone();
-        Vec::from_iter(purged.map(|it| TimeRange {
-            min: ORIGIN + it.start * SECOND,
-            max: ORIGIN + (it.end - 1) * SECOND,
+        Vec::from_iter(purged.map(|(it, second)| Purged {
+            asked_at: ORIGIN + second * SECOND,
+            times: TimeRange {
+                min: ORIGIN + it.start * SECOND,
+                max: ORIGIN + (it.end - 1) * SECOND,
+            },
+            services: Some(ServiceRange::new("cart", "cart")),
         }))
     }
 

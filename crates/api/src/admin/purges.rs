@@ -86,6 +86,14 @@ impl Request {
         Ok(Search::for_removal(signal, &self.query)?)
     }
 
+    /// The one service to which it is limited, found as that of an alert rule is.
+    fn service(&self, search: &Search) -> Option<String> {
+        let count =
+            Search::compile(search.signal(), &format!("{} | stats count()", self.query)).ok()?;
+        let of_service = count.of_service()?;
+        (count.predicate() == search.predicate()).then_some(of_service.service)
+    }
+
     /// For each field that it leaves out, the records that the default spares. `times` are its own.
     fn spared(&self, search: &Search, times: TimeRange) -> Vec<(Unstated, ScanRequest)> {
         let rows = |search: &Search, times| search.request(times, Output::Rows(Vec::new()));
@@ -176,7 +184,10 @@ async fn begin(
             // First, since a purge that resumes after a crash no longer knows what it sought.
             let values = search.sought_values();
             library.erase(tenant, &values).await?;
-            let erased = stratum_alerts::erase(library.objects(), tenant, &values, now.time).await;
+            let service = request.service(&search);
+            let erased =
+                stratum_alerts::erase(&library, tenant, &values, service.as_deref(), now.time)
+                    .await;
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
             tracing::warn!(%tenant, id = begun.purge.id, rows = begun.purge.rows, "began a purge");
             erased.map_err(Failure::unavailable)?;

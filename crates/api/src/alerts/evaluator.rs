@@ -6,9 +6,9 @@ use async_trait::async_trait;
 use http::StatusCode;
 use itertools::Itertools;
 use serde_json::json;
-use stratum_alerts::{Arrivals, Node, Question, SearchError, Stamps, StateCopy, Table};
+use stratum_alerts::{Arrivals, Node, Purged, Question, SearchError, Stamps, StateCopy, Table};
 use stratum_catalog::{Level, Now, Snapshot};
-use stratum_model::{Kind, Nanos, SECOND, Signal, SnapshotNumber, Tenant, TimeRange};
+use stratum_model::{Kind, Nanos, SECOND, ServiceRange, Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_search::format_time;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
@@ -134,15 +134,22 @@ impl Node for Evaluator {
             .collect()
     }
 
-    fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<TimeRange> {
+    fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<Purged> {
         let snapshot = self.node.catalog().ok().and_then(|it| it.local_snapshot());
         let purges = snapshot.iter().flat_map(|it| it.purges(tenant));
         let ranges = purges.filter(|it| it.signal == signal).flat_map(|purge| {
             // Its times include the moment at which it was asked for.
             let asked_at = purge.purge_time();
-            (purge.times.ranges().iter()).filter(move |it| (it.min, it.max) != (asked_at, asked_at))
+            (purge.times.ranges().iter())
+                .filter(move |it| (it.min, it.max) != (asked_at, asked_at))
+                .map(move |&times| Purged {
+                    asked_at,
+                    times,
+                    services: Some(purge.services.clone())
+                        .filter(|it| *it != ServiceRange::default()),
+                })
         });
-        ranges.copied().collect()
+        ranges.collect()
     }
 
     fn keeps_states_by_name(&self) -> bool {
