@@ -1,0 +1,14 @@
+# TO4: Slow regex searches in a burst of writes leave a node whose queries time out
+
+- **State:** open
+- **Test:** none. It is a race, and there was no time to write one
+- **Caused by a fix:** e85e5784
+
+## How it showed
+Independent testing ran four slow regex searches beside 48 writers for 12 s, on one node with two cores. Small queries still got a 504 on the idle node 115 s later, while `/ready` gave 200. It broke 3 of 3 runs, and e4404e80 held 2 of 2.
+
+## Cause
+By reading: `Ready::work` in `scan/src/run_queue.rs` forgets its permit, and then waits for its turn. If the extra worker of `long_poll::step_aside` is aborted there, its task stays queued without a permit.
+
+## What is left to try
+Keep the permit across the wait, and forget it inside `poll`. No cure was tried.
