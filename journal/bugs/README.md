@@ -407,6 +407,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |
+| [TL1](TL1-a-leaderless-node-writes-nothing-ahead.md) | A node that has found no leader makes changes unrecorded | fixed |
+| [TL2](TL2-a-recovery-purges-a-file-that-was-put-back.md) | A recovery purges later logs of a file that was put back | fixed; caused by a fix |
+| [TL3](TL3-an-idle-ingester-does-not-wait-for-peers.md) | With keys alone, an idle ingester does not wait for a stopping peer's events | fixed; caused by a fix |
+| [TL4](TL4-slow-reads-of-keys-stop-revocations.md) | While each read of the keys takes 5 s, no revocation applies | fixed; caused by a fix |
+| [TL5](TL5-one-hung-read-outlasts-a-repair.md) | After one read of the keys hangs, a repair is not seen | fixed; caused by a fix |
+| [TL6](TL6-an-older-peer-tells-no-services.md) | A service that only a peer of 0.2 allows gets a 403 | open |
+| [TL7](TL7-a-backup-lacks-events-written-ahead.md) | A backup has a killed node's change, but not its event | open |
+| [TL8](TL8-a-clean-stop-deletes-an-unstored-event.md) | A clean stop deletes the event of a change that was never stored | fixed; caused by a fix |
 | [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | partly fixed |
 | [WE8](WE8-errors-blame-the-wrong-thing.md) | Errors name the wrong cause | fixed |
 | [WE9](WE9-small-faults-of-explore.md) | Small faults of charts, exports and the range picker | fixed |

@@ -128,6 +128,16 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a backup leaves them out")]
+    fn known_issue_a_backup_lacks_the_events_that_were_written_ahead() {
+        assert_ne!(
+            StoreFolder::Changes.holds(),
+            Holds::Local,
+            "a backup leaves them out"
+        );
+    }
+
+    #[test]
     fn each_kind_of_object_is_in_its_folder() {
         for kind in Kind::LISTED {
             assert_eq!(StoreFolder::of_kind(kind).name(), kind.folder());

@@ -3,7 +3,13 @@
 //! The contents are polled, because Kubernetes swaps a link above a file and network file systems
 //! send no events.
 
-use std::{fs, path::PathBuf, sync::mpsc, thread, time::Duration};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use anyhow::Context;
 
@@ -15,8 +21,11 @@ const STILL_POLLS: u32 = 4;
 const UNSETTLED_POLLS_MAX: u32 = 6;
 /// Even then they must be the same after this pause, and not be empty, as in the middle of a rewrite.
 const REWRITE_PAUSE: Duration = Duration::from_millis(10);
-/// A poll whose read takes longer has failed. Or a mount that hangs would stop revocations in silence.
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read that takes longer has failed. Or a mount that hangs would stop revocations in silence.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// It doubles up to this while reads hang, since each leaves its thread behind.
+const READ_TIMEOUT_MAX: Duration = Duration::from_mins(5);
+const HANGS: &str = "reading it hangs";
 
 /// Applies the files now, and again after each change. Only the first failure is returned: after a
 /// later one, what was applied last stays, and `on_failure` is called.
@@ -28,7 +37,7 @@ pub fn follow<const N: usize>(
 ) -> anyhow::Result<()> {
     let files = paths.map(Source::open);
     let mut tried = read(&files);
-    let mut read = reader(files)?;
+    let mut read = reader(files);
     let apply = move |contents: &Contents<N>| match contents {
         Ok(contents) => apply(contents),
         Err(problem) => Err(anyhow::anyhow!("{problem}")),
@@ -50,7 +59,9 @@ pub fn follow<const N: usize>(
                 thread::sleep(REWRITE_PAUSE);
                 seen.as_ref().is_ok_and(|it| !it.iter().any(Vec::is_empty)) && read() == seen
             };
-            let is_due = still == STILL_POLLS || unsettled >= UNSETTLED_POLLS_MAX && is_whole();
+            let hangs = seen.as_ref().is_err_and(|it| it == HANGS);
+            let is_due =
+                hangs || still == STILL_POLLS || unsettled >= UNSETTLED_POLLS_MAX && is_whole();
             if is_due && seen != tried {
                 let outcome = apply(&seen);
                 is_failing.set(u8::from(outcome.is_err()));
@@ -76,19 +87,19 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
     thread.spawn(work).map(drop).context("cannot start threads")
 }
 
-/// Reads on a thread of its own. While one read hangs, each call waits for that one.
-fn reader<const N: usize>(files: [Source; N]) -> anyhow::Result<impl FnMut() -> Contents<N>> {
-    let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
-    spawn(move || while asked.recv().is_ok() && answer.send(read(&files)).is_ok() {})?;
-    let mut is_reading = false;
-    Ok(move || {
-        if !is_reading {
-            ask.send(()).ok();
-        }
-        let answer = answers.recv_timeout(READ_TIMEOUT);
-        is_reading = answer.is_err();
-        answer.unwrap_or_else(|_| Err("reading it hangs".to_owned()))
-    })
+/// Each read has a thread of its own, so that one which hangs holds up no other.
+fn reader<const N: usize>(files: [Source; N]) -> impl FnMut() -> Contents<N> {
+    let (files, mut timeout) = (Arc::new(files), READ_TIMEOUT);
+    move || {
+        let (files, (answer, answered)) = (files.clone(), mpsc::channel());
+        spawn(move || _ = answer.send(read(&files))).map_err(|it| it.to_string())?;
+        let answer = answered.recv_timeout(timeout);
+        timeout = match answer {
+            Ok(_) => READ_TIMEOUT,
+            Err(_) => READ_TIMEOUT_MAX.min(2 * timeout),
+        };
+        answer.unwrap_or_else(|_| Err(HANGS.to_owned()))
+    }
 }
 
 type Contents<const N: usize> = Result<[Vec<u8>; N], String>;
@@ -167,21 +178,27 @@ mod tests {
     }
 
     #[test]
-    fn a_read_that_hangs_is_a_failure() {
+    fn a_read_that_hangs_is_a_failure_until_the_file_is_repaired() {
         let (folder, (hanging, _writer)) = (tempfile::tempdir().unwrap(), std::io::pipe().unwrap());
-        let [path, link] = ["keys", "link"].map(|it| folder.path().join(it));
+        let [path, new] = ["keys", "new"].map(|it| folder.path().join(it));
         fs::write(&path, "a key").unwrap();
-        let (fail, failures) = mpsc::channel();
+        let (fail, outcomes) = mpsc::channel();
+        let (apply, next) = (fail.clone(), || {
+            outcomes.recv_timeout(Duration::from_mins(1)).unwrap()
+        });
         follow(
             "--keys",
             [path.clone()],
-            move || _ = fail.send(()),
-            |_| Ok(()),
+            move || _ = fail.send("failed"),
+            move |_| Ok(apply.send("applied")?),
         )
         .unwrap();
-        std::os::unix::fs::symlink(format!("/dev/fd/{}", hanging.as_raw_fd()), &link).unwrap();
-        fs::rename(link, path).unwrap();
-        failures.recv_timeout(Duration::from_mins(1)).unwrap();
+        std::os::unix::fs::symlink(format!("/dev/fd/{}", hanging.as_raw_fd()), &new).unwrap();
+        fs::rename(&new, &path).unwrap();
+        assert_eq!([next(), next()], ["applied", "failed"]);
+        fs::write(&new, "a key").unwrap();
+        fs::rename(new, path).unwrap();
+        assert_eq!(next(), "applied");
     }
 
     #[test]

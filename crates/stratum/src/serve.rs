@@ -193,10 +193,15 @@ impl Server {
         closing.cancel();
         let last_answers =
             within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()).shared();
-        if let Some(audit) = audit.as_ref().filter(|it| it.needs_closing()) {
-            last_answers.clone().await;
+        if let Some(audit) = &audit {
+            let needs_closing = audit.needs_closing();
+            if needs_closing {
+                last_answers.clone().await;
+            }
             let trail = async {
-                audit.close().await;
+                if needs_closing {
+                    audit.close().await;
+                }
                 audit.until_peers_have_closed(&running.catalog).await;
             };
             let time_left = AUDIT_END.saturating_sub(signalled.elapsed());

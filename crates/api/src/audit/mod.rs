@@ -95,8 +95,10 @@ struct Unstored {
     under_way: HashMap<u64, UnderWay>,
     entries: u64,
     queue: Queue,
-    /// Dropped once the queue's events are stored.
+    /// Told once the queue's events are stored.
     waiting: Vec<oneshot::Sender<()>>,
+    /// Whether the writer has events in hand.
+    is_storing: bool,
     /// When the writer last had nothing in hand that it had yet to store.
     caught_up_at: Option<Instant>,
 }
@@ -254,6 +256,16 @@ impl Trail {
         is_a_change
     }
 
+    /// False if a node that records only changes has no event, and no change under way.
+    fn needs_closing(&self) -> bool {
+        let state = self.state.lock();
+        let is_idle = state.under_way.is_empty()
+            && state.queue.is_empty()
+            && !state.is_storing
+            && self.written_ahead.is_empty();
+        self.records(event::QUERY) || !is_idle
+    }
+
     /// For a node that is about to exit, and so to cut off the requests that are still under way.
     fn end_all(&self) {
         let entries = Vec::from_iter(self.state.lock().under_way.keys().copied());
@@ -262,8 +274,8 @@ impl Trail {
         }
     }
 
-    /// Waits until all events so far are stored.
-    async fn flush(&self) {
+    /// Waits until all events so far are stored. False if the writer has given them up.
+    async fn flush(&self) -> bool {
         let (waiting, stored) = oneshot::channel();
         {
             let mut state = self.state.lock();
@@ -271,7 +283,7 @@ impl Trail {
             state.waiting.push(waiting);
         }
         self.is_urgent.notify_one();
-        stored.await.ok();
+        stored.await.is_ok()
     }
 }
 

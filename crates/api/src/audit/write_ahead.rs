@@ -79,7 +79,9 @@ async fn keep(
     written: oneshot::Sender<()>,
     ended: CancellationToken,
 ) {
-    let (Ok(library), Some(now)) = (node.library(), writer::now(&node)) else {
+    // Documents can be changed before a node has heard the cluster's time.
+    let own_time = || Some((chrono::Utc::now().timestamp_nanos_opt()?, Instant::now()));
+    let (Ok(library), Some(now)) = (node.library(), writer::now(&node).or_else(own_time)) else {
         return;
     };
     let Some(export) = writer::encode(&node, vec![event], now).await else {
@@ -111,7 +113,7 @@ async fn put(objects: &dyn ObjectStore, path: &Path, export: &Bytes) {
 
 async fn until_stored(trail: &Trail, ended: CancellationToken) -> bool {
     ended.cancelled().await;
-    timeout(STORING_TIME_MAX, trail.flush()).await.is_ok()
+    timeout(STORING_TIME_MAX, trail.flush()).await == Ok(true)
 }
 
 /// Stores the events that other processes have abandoned. Whatever fails is left for the next round.

@@ -27,7 +27,7 @@ use tower::ServiceExt;
 
 use super::{
     Recorded,
-    event::{Event, QUERY, pair},
+    event::{Event, pair},
     redact::Redactor,
     write_ahead,
 };
@@ -61,13 +61,9 @@ impl AuditWriter {
         Self { node, _task }
     }
 
-    /// False if a node that records only changes has no event, and no change under way.
+    /// Whether there is, or may yet be, anything for [`Self::close`] to store.
     pub fn needs_closing(&self) -> bool {
-        let trail = self.node.audit();
-        let state = trail.state.lock();
-        let is_idle =
-            state.under_way.is_empty() && state.queue.is_empty() && trail.written_ahead.is_empty();
-        trail.records(QUERY) || !is_idle
+        self.node.audit().needs_closing()
     }
 
     /// For a node that has given its last answers. Waits until all their events are stored.
@@ -114,7 +110,10 @@ pub fn audit_routes(node: AppState) -> Router {
 
 /// A 202 while the node is stopping, and has yet to store its last events.
 async fn closing(State(node): State<AppState>) -> StatusCode {
-    match node.is_leaving() && node.audit().needs_ingester.load(Relaxed) {
+    match node.is_leaving()
+        && node.audit().needs_ingester.load(Relaxed)
+        && node.audit().needs_closing()
+    {
         true => StatusCode::ACCEPTED,
         false => StatusCode::OK,
     }
@@ -141,29 +140,36 @@ async fn write(node: &AppState) {
         let Some(now) = now(node) else {
             continue;
         };
-        let (events, _waiting) = {
+        let (events, waiting) = {
             let mut state = trail.state.lock();
             state.caught_up_at = Some(Instant::now());
+            state.is_storing = !state.queue.is_empty();
             (state.queue.take(), std::mem::take(&mut state.waiting))
         };
-        if events.is_empty() {
-            continue;
+        let is_stored = events.is_empty() || store_batch(node, events, now).await;
+        trail.state.lock().is_storing = false;
+        for waiter in waiting.into_iter().filter(|_| is_stored) {
+            waiter.send(()).ok();
         }
-        let length = events.len();
-        let Some(export) = encode(node, events, now).await else {
-            count("dropped", length);
-            continue;
-        };
-        let key = new_key();
-        for attempt in 0_u64.. {
-            let stored = timeout(ATTEMPT_TIMEOUT, store(node, export.clone(), &key, attempt));
-            if stored.await == Ok(Some(true)) {
-                break;
-            }
-            sleep(RETRY_PAUSE * u32::from(attempt > 0)).await;
-        }
-        count("stored", length);
     }
+}
+
+async fn store_batch(node: &AppState, events: Vec<Event>, now: (Nanos, Instant)) -> bool {
+    let length = events.len();
+    let Some(export) = encode(node, events, now).await else {
+        count("dropped", length);
+        return false;
+    };
+    let key = new_key();
+    for attempt in 0_u64.. {
+        let stored = timeout(ATTEMPT_TIMEOUT, store(node, export.clone(), &key, attempt));
+        if stored.await == Ok(Some(true)) {
+            break;
+        }
+        sleep(RETRY_PAUSE * u32::from(attempt > 0)).await;
+    }
+    count("stored", length);
+    true
 }
 
 pub(super) async fn encode(

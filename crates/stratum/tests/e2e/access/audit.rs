@@ -336,6 +336,31 @@ async fn known_issue_a_shorter_retention_shortens_the_trail() {
 }
 
 #[tokio::test]
+async fn a_change_is_recorded_though_its_node_starts_and_stops_without_a_leader() {
+    let (mut bed, [ann, _, root], _keys) = audited(&["query", "all"]).await;
+    bed.cluster.kill_all();
+    bed.cluster.nodes[0].start().unwrap();
+    let change = async || {
+        Some(
+            save(&client(&bed, 0, &ann), "first")
+                .send()
+                .await
+                .ok()?
+                .status(),
+        )
+    };
+    eventually("it is saved", change, |it| it.is_some_and(|it| it == 200)).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    await_events(
+        &client(&bed, 0, &root),
+        "attributes['subject'] = 'key:ann'",
+        1,
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn a_look_at_a_services_patterns_counts_as_a_query() {
     let (bed, secrets, _keys) = audited(&["all"]).await;
     let [ann, _, root] = secrets.each_ref().map(|key| client(&bed, 0, key));

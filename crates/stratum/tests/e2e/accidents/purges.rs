@@ -177,6 +177,28 @@ async fn a_salvage_spares_equal_records_that_were_stored_after_a_purge() {
     assert_eq!(bed.count("logs").await, 190);
 }
 
+#[tokio::test]
+async fn a_file_that_is_put_back_keeps_equal_logs_from_after_a_purge() {
+    let mut bed = Bed::start([node("ingest,query,catalog"), node("compact")]).await;
+    let export = leaky("pay", now() - HOUR, 100);
+    bed.store(&export.clone().with_key("first")).await;
+    until_purge_is(&bed, &purge_the_secret(&bed).await, "removed").await;
+    bed.cluster.nodes[1].kill();
+    let before = copy_of(&bed, "data/").await;
+    bed.store(&export.with_key("second")).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    let mut newer = copy_of(&bed, "data/").await;
+    newer.retain(|path, _| !before.contains_key(path));
+    lose_all(&bed, "data/").await;
+    put_all(&bed, &before).await;
+    recover(&mut bed, &["catalog/", "commits/"], &["--keep-all"]).await;
+    assert_eq!(bed.count("logs").await, 90);
+    stop(&mut bed).await;
+    put_all(&bed, &newer).await;
+    recover(&mut bed, &[], &["--keep-all"]).await;
+    assert_eq!(bed.count("logs").await, 190);
+}
+
 /// Purges a named document, loses all ids, and sends it again.
 async fn check_a_document_stays_purged(has_time: bool, is_recovered: bool) {
     let mut bed = Bed::start([node_with_grace("all", "24h")]).await;
