@@ -176,58 +176,19 @@ processors:
     log_statements:
       - &cut-attributes
         context: log
-        conditions: ['Len(ToKeyValueString(attributes)) > 1048576 - 4096']
+        conditions: ['Len(ToKeyValueString(attributes)) > 1048576 - 4096 and Len(ToKeyValueString(attributes)) - Len(Split(ToKeyValueString(attributes), "\"")) > 1048576 - 4096']
         statements:
-          - set(cache["values"], attributes)
-          - set(cache["room"], 1048576 - 4096)
-          # Values can be measured only as their JSON, less what escapes and base64 add. With a NaN they have no JSON.
-          - &json-to-measure set(cache["text"], String(cache["values"]))
-          - &or-pairs set(cache["text"], ToKeyValueString(cache["values"])) where cache["text"] == nil
-          - &unescape replace_pattern(cache["text"], "\\\\(?:u00..|.)", "x")
-          # Bytes are what is left once the strings are emptied. To flatten very many values would take minutes.
-          - &copy-text set(cache["commas"], cache["text"])
-          - &keep-commas replace_pattern(cache["commas"], "\"[^\"]*\"|[^,\"]+", "")
-          - &flatten-few flatten(cache["values"]) where Len(cache["commas"]) < 10000
-          - &empty-strings truncate_all(cache["values"], 0)
-          - &write-rest set(cache["base64"], ToKeyValueString(cache["values"], "\t", "\n"))
-          - &keep-base64 replace_pattern(cache["base64"], "(?m)\\t([A-Za-z0-9+/]{24,})=*$$|\\t?[^\\t]*", "$$1")
-          - &measure set(cache["is too large"], true) where Len(cache["text"]) - Len(cache["base64"]) / 4 > cache["room"]
-          - stringify_all(attributes) where cache["is too large"] == true
-          - truncate_all(attributes, 524288) where cache["is too large"] == true
-          - truncate_all(attributes, 65536) where cache["is too large"] == true and Len(ToKeyValueString(attributes)) > 786432
-          - truncate_all(attributes, 4096) where cache["is too large"] == true and Len(ToKeyValueString(attributes)) > 786432
-          - set(attributes["stratum.truncated"], true) where cache["is too large"] == true
+          - stringify_all(attributes)
+          - truncate_all(attributes, 524288)
+          - truncate_all(attributes, 65536) where Len(ToKeyValueString(attributes)) > 786432
+          - truncate_all(attributes, 4096) where Len(ToKeyValueString(attributes)) > 786432
+          - set(attributes["stratum.truncated"], true)
       - context: log
-        conditions: ['Len(body.string) > 1024 and Len(body.string) + Len(ToKeyValueString(attributes)) + Len(ToKeyValueString(resource.attributes)) + Len(ToKeyValueString(scope.attributes)) > 524288']
+        conditions: ['Len(body.string) > 1024']
         statements:
-          - set(cache["values"], attributes)
           # About what the rest takes as protobuf.
-          - set(cache["room"], 1048576 - 80 - Len(scope.name) - Len(ToKeyValueString(resource.attributes)) - Len(ToKeyValueString(scope.attributes)) - 4 * Len(attributes) - 8 * (Len(resource.attributes) + Len(scope.attributes)))
-          - *json-to-measure
-          - *or-pairs
-          - *unescape
-          - *copy-text
-          - *keep-commas
-          - *flatten-few
-          - *empty-strings
-          - *write-rest
-          - *keep-base64
-          - set(cache["room"], cache["room"] - Len(cache["text"]) + Len(cache["base64"]) / 4)
-          - set(cache["is too large"], true) where Len(body) > cache["room"]
-          # A map or a list is measured in the same way.
-          - set(cache["values"], {})
-          - set(cache["values"]["body"], body) where IsMap(body) or IsList(body)
-          - delete_key(cache, "text")
-          - *json-to-measure
-          - *or-pairs
-          - *unescape
-          - *copy-text
-          - *keep-commas
-          - *flatten-few
-          - *empty-strings
-          - *write-rest
-          - *keep-base64
-          - *measure
+          - set(cache["room"], 1048576 - 80 - Len(scope.name) - Len(ToKeyValueString(attributes)) + Len(Split(ToKeyValueString(attributes), "\"")) - 1 - Len(ToKeyValueString(resource.attributes)) - Len(ToKeyValueString(scope.attributes)) - 8 * (Len(attributes) + Len(resource.attributes) + Len(scope.attributes)))
+          - set(cache["is too large"], true) where Len(body.string) > cache["room"] and (((IsMap(body) or IsList(body)) and Len(body.string) - Len(Split(body.string, "\\\"")) > cache["room"]) or Len(body) > cache["room"])
           # That fails for a map or a list.
           - set(body, Decode(body, "utf-8")) where cache["is too large"] == true
           - set(body, Substring(body.string, 0, cache["room"] - 1024, true)) where cache["is too large"] == true

@@ -360,7 +360,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TE3](TE3-a-shorter-period-pages-for-the-past.md) | Shortening a rule's `every` pages for the past | fixed; caused by a fix |
 | [TE4](TE4-a-rule-with-fields-fires-for-ever.md) | After the upgrade, a rule whose `fields` hides a group fires for healthy services | fixed; caused by a fix |
 | [TE5](TE5-a-late-log-pages-for-removed-rows.md) | A late log pages for windows whose rows were since purged or expired | partly fixed; caused by a fix |
-| [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | fixed; caused by a fix |
+| [TF1](TF1-the-collector-cuts-records-that-fit.md) | The supplied Collector cuts records that fit | partly fixed; caused by a fix |
 | [TF2](TF2-a-first-word-becomes-the-service.md) | The first word of a syslog message without a header becomes its service | fixed; caused by a fix |
 | [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | fixed; caused by a fix |
 | [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | fixed; caused by a fix |
@@ -368,6 +368,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | partly fixed |
 | [TK2](TK2-a-loki-line-beats-its-labels.md) | A Loki line destroys the labels `service.name` and `host.name`, and beats its metadata's ids | fixed |
 | [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
+| [TM1](TM1-the-collector-drops-logs-that-it-used-to-cut.md) | The supplied Collector drops large logs that it used to cut | fixed; caused by a fix |
+| [TM2](TM2-forbidden-lines-of-a-moved-file.md) | Forbidden lines of a file that rotation only moved are not stored when the key is widened | open |
+| [TM3](TM3-a-bad-sector-of-ids-passes-for-an-outage.md) | `verify` and `backup` take a bad sector in a file of ids for an outage | open; caused by a fix |
+| [TM4](TM4-stalled-long-syslog-locks-others-out.md) | Senders of syslog that stall in long messages lock all others out | open; caused by a fix |
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TO1](TO1-an-unrelated-purge-fails-every-rule.md) | After an unrelated purge, a restart fails every rule | fixed; caused by a fix |

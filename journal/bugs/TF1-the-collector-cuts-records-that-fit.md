@@ -1,7 +1,7 @@
 # TF1: The supplied Collector cuts records that fit
 
-- **State:** fixed
-- **Test:** `go::collector::values::a_record_is_cut_only_if_it_is_too_large_as_protobuf`
+- **State:** partly fixed
+- **Test:** `go::collector::values::a_log_that_is_too_large_or_too_early_is_stored_and_marked`, `known_issue_bytes_or_control_characters_that_fit_are_cut`
 - **Caused by a fix:** CV27
 
 ## How it showed
@@ -11,12 +11,12 @@ Independent testing found it. An attribute of 800,000 bytes of JSON, which used 
 The Collector can measure a map only by writing it out, which puts a backslash before each quote, and writes bytes as base64.
 
 ## Fix
-Taking the quotes off was not enough. Values are now measured as their JSON with each escape as one byte, less a quarter of their base64. Bytes are told from strings by emptying the strings of a flattened copy, which leaves bytes alone.
+The quotes are counted and taken off.
 
-It remains an estimate. Attributes within 4 KiB of the limit are cut, and nested bytes count as their base64 among over 10,000 values, which take too long to flatten.
+Still open: over 780 KB of bytes, or control characters in a map whose escapes pass 1 MiB, are cut and marked though they would fit.
+
+## Tried and failed
+Values were measured as their JSON with each escape as one byte, less a quarter of their base64. That kept these records whole, but had others [dropped](TM1-the-collector-drops-logs-that-it-used-to-cut.md), so it was undone.
 
 ## Cost
-A few more passes over a record of over 512 KiB.
-
-## Checks
-The test has bytes and control characters, plain and in maps, as attributes and as bodies, on both sides of the limit. It fails with the former settings.
+One more pass over a large record.

@@ -1,0 +1,17 @@
+# TM1: The supplied Collector drops large logs that it used to cut
+
+- **State:** fixed
+- **Test:** `go::collector::values::a_log_that_is_larger_as_protobuf_than_its_text_is_cut_and_not_dropped`
+- **Caused by a fix:** TF1
+
+Found by independent testing. Five logs of over 1 MiB got a 200 and were never stored: long lists of paths, of lines and of bytes, backslashes beside a NaN, and a text with 200 doubles.
+
+**Cause.** `transform/size` took off all that escapes and base64 add, which had been its margin. What was left was less than the protobuf, so these were judged to fit.
+
+**Fix.** That measure is undone. The cost is that [TF1](TF1-the-collector-cuts-records-that-fit.md) is partly back, as a cut that is marked.
+
+**Turned down.** A margin for each value. It would be one more estimate, whose errors lose records.
+
+**Still open,** as part of CV27. Both measures drop a map of over 1 MiB with a NaN (`known_issue_a_large_map_with_a_nan_is_dropped_after_its_ack`), a list of 6,300 small maps of just over 1 MiB, and a body of 1 MiB with 1,500 attributes.
+
+The test has the cases of the script that showed the bug. It was not run without the fix.
