@@ -1,6 +1,6 @@
 # What the bug fixes cost
 
-Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each. [The fixes since 040acfe7](#the-fixes-since-040acfe7) are timed at the end.
+Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each. [The fixes since 040acfe7](#the-fixes-since-040acfe7) are timed at the end, and [again up to 746b3c5d](#up-to-746b3c5d).
 
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
@@ -526,3 +526,56 @@ A cell has the median and the range. A change is given only where the new median
 
 Each everyday class was asked 300 to 620 times a run, so its p99 is its fourth to seventh longest wait.
 Not timed: alerts with late rows, the longer-lived ids past 12 hours, `/values` on its own, and the other commits after f26d17c1.
+
+### Up to 746b3c5d
+
+040acfe7 was then timed against 746b3c5d, so these figures include the costs above.
+**On `dense`, the p99 of acks is 23% longer, and that of a search for one term 21%.** Only those two pairs of ranges do not overlap. The cause was not looked for.
+The median ack is 4 to 5% later under ingest and on `dense`, and no later in `acks`. The medians of everyday queries are within 7 ms. Stored bytes, PUTs, GETs and memory are about the same.
+No query failed, and no checked answer was wrong or stale. About a quarter of `dense`'s 1,880 answers a run were checked.
+
+A live record probably takes more CPU: the median is 12% higher, and the three pairs of runs gave 15%, 12% and 3% more. The median of `stratum ingest` is 17% longer, and its pairs gave 0%, 19% and 3%.
+Both medians lie within the old range. The ranges are wide, since both commits took more CPU in their third run. In 040acfe7's, the virtual machine's cores waited 10 s in all for their host, and in the other runs 0.2 to 4.4 s.
+
+The method, the commands and the table's rules are those above, with three runs each and 746b3c5d's `stratum-lab`. The file of a million lines is again a new one. GETs include those of compaction.
+
+| | 040acfe7 | 746b3c5d | change |
+|---|--:|--:|--:|
+| **Ingest, 250,000 records/s** | | | |
+| µs of CPU a live record, with compaction | 16.41 (15.59–18.65) | 18.34 (17.93–19.22) |  |
+| ack p50, ms | 536 (534–560) | 561 (552–577) | +5% |
+| ack p99, ms | 958 (953–1,009) | 1,011 (972–1,065) | +6% |
+| PUTs | 2,587 (2,572–2,606) | 2,563 (2,534–2,594) | −1% |
+| GETs | 1,866 (1,820–1,899) | 1,866 (1,847–1,875) |  |
+| largest node, MB | 1,495 (1,369–1,721) | 1,511 (1,496–1,756) |  |
+| history: bytes a record | 58.2 (58.0–58.6) | 58.2 (58.0–58.3) |  |
+| history: µs of CPU a record | 14.9 (13.2–16.4) | 14.2 (13.3–15.4) |  |
+| **`dense`, 200 people, 25,000 records/s** | | | |
+| one term: p50, ms | 131 (127–145) | 133 (132–134) |  |
+| one term: p99, ms | 364 (308–399) | 440 (436–517) | **+21%** |
+| one service: p50, ms | 123 (120–132) | 130 (122–130) |  |
+| one service: p99, ms | 274 (239–325) | 315 (300–383) |  |
+| rows: p50, ms | 199 (192–209) | 204 (202–211) |  |
+| rows: p99, ms | 478 (424–523) | 490 (467–568) |  |
+| needles: p50, ms | 144 (129–145) | 141 (136–141) |  |
+| needles: p99, ms | 328 (281–349) | 324 (307–342) |  |
+| scans: p50, ms | 233 (228–298) | 277 (253–281) |  |
+| scans: p99, ms | 806 (329–815) | 587 (529–814) |  |
+| ack p50, ms | 259 (256–268) | 269 (265–284) | +4% |
+| ack p99, ms | 567 (564–612) | 697 (663–731) | **+23%** |
+| PUTs | 2,244 (2,180–2,257) | 2,246 (2,168–2,263) |  |
+| GETs | 131,828 (115,514–133,406) | 121,229 (119,934–130,269) |  |
+| nodes' cores in use | 3.15 (2.99–3.65) | 3.45 (3.43–3.59) |  |
+| largest node, MB | 942 (777–1,152) | 997 (926–1,080) |  |
+| history: bytes a record | 52.5 (52.4–52.8) | 52.8 (52.5–53.0) |  |
+| history: µs of CPU a record | 13.5 (13.4–13.8) | 13.2 (12.1–14.9) | −2% |
+| **`acks`, 10 requests/s** | | | |
+| ack p50, ms | 192 (190–198) | 189 (184–201) | −2% |
+| ack p99, ms | 497 (471–571) | 479 (473–485) |  |
+| dollars a month for requests | 442 (441–446) | 444 (440–451) |  |
+| **`stratum ingest`, a million JSON lines** | | | |
+| seconds | 5.0 (5.0–6.5) | 5.9 (5.0–6.7) |  |
+| the command's own CPU, s | 7.3 (7.2–9.0) | 8.4 (7.3–9.2) |  |
+| the node's CPU, s | 5.44 (5.27–5.64) | 6.25 (5.11–6.40) | +15% |
+
+Not timed: purges, alerts, recoveries, and the commits after 746b3c5d.
