@@ -8,7 +8,7 @@ Found by a review of changed promises. A push with a rejected entry got a 204, w
 
 **Cause.** One client's fault changed the reply for all. By their sources, Promtail, Alloy and Fluent Bit do not retry a 400. `winston-loki` puts any failed batch before its next.
 
-**Fix.** The 400 is back. Only a request with no `User-Agent`, `Accept` or `Accept-Encoding`, as that client's are, keeps the 204.
+**Fix.** The 400 is back. Only a request with no `User-Agent` or `Accept`, as that client's are, keeps the 204.
 
 **Why that stays.** The rejected entry is in each later batch of that client. So a 400 stores every line again at each try: 30 rows of 10 after 130 s. Even if those were recognised, the batch would grow to 64 MiB, and then nothing would be stored.
 

@@ -98,9 +98,10 @@ impl RunQueue {
 impl Ready {
     async fn work(self: Arc<Self>) {
         let mut since = Instant::now();
-        while let Ok(task) = self.tasks.acquire().await {
-            task.forget();
+        while let Ok(permit) = self.tasks.acquire().await {
+            // A worker that is stopped while it waits for a core gives its permit back.
             let poll = || {
+                permit.forget();
                 let task = self.queries.lock().pop();
                 task.expect("each permit is for a task").run();
             };

@@ -70,9 +70,9 @@ pub async fn handle(
 }
 
 /// `winston-loki` puts a batch that has failed before its next, without end, so a 400 would have the
-/// other entries stored again and again. It has none of the headers that other clients add.
+/// other entries stored again and again. It lacks the headers that other clients add, and proxies do not.
 fn resends_after_a_400(request: &HeaderMap) -> bool {
-    !(["user-agent", "accept", "accept-encoding"].iter()).any(|it| request.contains_key(*it))
+    !(["user-agent", "accept"].iter()).any(|it| request.contains_key(*it))
 }
 
 /// Protobuf is always in snappy, which some clients say and some do not.
@@ -80,5 +80,17 @@ fn packing(headers: &HeaderMap) -> Result<Packing, Failure> {
     match export::header(headers, "content-encoding") {
         "snappy" => Packing::of_http(&HeaderMap::new()),
         _ => Packing::of_http(headers),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn winston_is_known_behind_a_proxy_that_asks_for_gzip() {
+        let with = |name| HeaderMap::from_iter([(name, http::HeaderValue::from_static("gzip"))]);
+        assert!(resends_after_a_400(&with(http::header::ACCEPT_ENCODING)));
+        assert!(!resends_after_a_400(&with(http::header::USER_AGENT)));
     }
 }
