@@ -62,7 +62,29 @@ That loss is unexplained. In 456 more histories four lacked lines, and in each t
 - The second passed all of Rust's tests but `evidence::a_storm_of_equal_lines_in_one_second_is_not_left_to_chance`, whose query was starved to a 504 at a load of 215. That is KN60, which is open.
 - The third, with the fixes of late retries, passed in 38 minutes. Only the journal, the list of known issues and one sentence of the changelog changed after it.
 
+## From e4404e80 on
+
+Independent testing of e4404e80 found TI1 to TI5, TJ1 to TJ6 and TK1 to TK9. That of the next fixes found TL1 to TL8, TM1 to TM6, TN1 to TN6 and TO1 to TO4. Sixteen of those 24 were caused by the fixes, and those of TF1 and TI1 were partly undone. The mends have had no independent test. The load reached 160.
+
+| run | result |
+|---|---|
+| A judged record, seed 7346, on e4404e80 | It showed TG1, TG2 and TI4 |
+| Seed 9203, before the mends of TM, TN and TO | Five retries were counted as rejected after both copies of the ids were lost. **Five backups named 238 to 559 more records than the judge found.** Those may be the audit events that keys now cause, but that was not confirmed |
+| The 204 outside scripts, on that build | 194 hold. KN41, KN44, AX9 and KN64 are broken as above. Five need release 0.1. SX10 found the machine too slow, and held on the last build |
+| All tests, on the merge | One failed: it expected a refusal that the fix of KN38 answers rightly. It now expects that answer, and the refusal for a map |
+| CI, on the last code | It passed |
+
+Both records ran at 10,000 records a second, with the judge that skips `@jaeger@warnings`.
+
+New leads:
+
+- Purges by `/.{2,}/` or `user.id:/^\d*$/` still match everything. A revision that is emptied during a folder's listing may pass for deleted in a backup.
+- A registrar with 2.2 s of latency was not replaced within 50 s. `adds_all` in `FileIds::of` can be true by chance. The audit writer retries a refused batch for ever.
+- `fields attributes | sort attributes` ignores the shown map. A rule takes `count_if(a) - count_if(b)` for a count that cannot fall.
+
 ## Leads
+
+These date from before e4404e80. Most now have a file among [the bugs](bugs/README.md).
 
 Each was seen once, or only read.
 

@@ -377,7 +377,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [TO1](TO1-an-unrelated-purge-fails-every-rule.md) | After an unrelated purge, a restart fails every rule | fixed; caused by a fix |
 | [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | partly fixed; caused by a fix |
 | [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md) | A state that is readable again repeats a finished alert, and ends one that holds | open; caused by a fix |
-| [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | open; caused by a fix |
+| [TM5](TM5-winston-behind-a-proxy.md) | Behind a proxy, `winston-loki` stores its lines again | fixed; caused by a fix |
+| [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | open |
+| [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | fixed |
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |

@@ -1,6 +1,6 @@
 # TO4: Slow regex searches in a burst of writes leave a node whose queries time out
 
-- **State:** open
+- **State:** fixed
 - **Test:** none. It is a race, and there was no time to write one
 - **Caused by a fix:** e85e5784
 
@@ -10,5 +10,5 @@ Independent testing ran four slow regex searches beside 48 writers for 12 s, on 
 ## Cause
 By reading: `Ready::work` in `scan/src/run_queue.rs` forgets its permit, and then waits for its turn. If the extra worker of `long_poll::step_aside` is aborted there, its task stays queued without a permit.
 
-## What is left to try
-Keep the permit across the wait, and forget it inside `poll`. No cure was tried.
+## Fix
+The permit is kept across the wait, and forgotten inside `poll`. The tester's script then held, in its one run.
