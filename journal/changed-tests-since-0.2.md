@@ -12,7 +12,6 @@ The list was made from every changed or removed line of test code, and from a co
 | `decoding_and_encoding_rank_below_the_catalog…` | **Weaker** | It showed that a node's writes outrank all queries, and now shows that only of large ones. The others step aside through the crate `cpu`, whose tests use a `Cores` of their own. Those would pass without `stratum_cpu::share` in `serve.rs`, `for_write` in `cpu_pool.rs` or `for_query` in `run_queue.rs`. Mend: call `share` in `Runtimes::start`, fill the cores through a `CpuPool`, and demand that a scan's polls are rationed |
 | `put_back::check_is_whole` | Stricter, but **it repeats until it passes** | It used to pass even if no node mended its catalog. Now one attempt must, and each must end whole. A node that refuses most restores without cause still passes. Mend: after a refusal, demand that the catalog lacks two versions or more |
 | The exact count in `the_calls_of_a_burst…`, and `so_are_they_if_the_logs_have_no_traces` | Stricter, but **looser than at first** | The first passes on any 504, and the second takes a start anywhere in 240 s ([WT18](bugs/WT18-two-tests-got-easier-inputs.md)). Mend: count those calls in `stratum-query`, without a deadline, and give the logs fixed times and demand the first that is sampled |
-| The checker's `ask_jaeger` | Rightly changed, **a little too wide** | A 503 with `Stratum-Stale` is judged as the stale 404 was, by its snapshot and its age. Of the failures, only a missing trace has that header. But nothing checks that it is retryable, a stale 404 still passes, and the change has no test. Mend: take it only with `"retryable": true`, refuse a stale 404, and test both |
 
 ## Tests, oracles and checkers, up to f26d17c1
 
@@ -73,6 +72,7 @@ The list was made from every changed or removed line of test code, and from a co
 |---|---|---|
 | The alerts' simulation and its `World` | Stricter | Each seed runs without pauses of nodes and again with them, and four seeds are added. The pauses have dice of their own |
 | `a_node_that_cannot_list_the_rules_says_so` | Stricter | The alert may not end early |
+| The checker's `ask_jaeger` | Was too wide; mended | A 503 with `Stratum-Stale` is judged as the stale 404 was, by its snapshot and its age. It must now be retryable, and a stale 404 is refused. `a_missing_trace_is_a_fresh_404…` tests both |
 | The checker's refused cursors | Stricter | An upgrade no longer excuses one |
 | The simulated ingester's `keep_the_unstored_twins` | Stricter | It is gone, so the workload no longer asks the oracle what to keep |
 | The simulation's counts of repeated logs, and the loader's sweep | Stricter | Each had no bound. The first may now be in a twentieth of 1,000 or more runs. In the second, 56 of 120 histories may double a doubtful line, which is just what was measured |

@@ -278,21 +278,32 @@ impl Target {
         let body = response.bytes().await?;
         let body: Value =
             serde_json::from_slice(&body).map_err(|error| Failure::Malformed(error.to_string()))?;
-        if !matches!((status, stale), (200 | 404, _) | (503, true)) {
-            let (message, retryable) = (body["error"].to_string(), body["retryable"].as_bool());
-            return Err(Failure::Refused {
-                status,
-                message,
-                retry_after: None,
-                retryable,
-            });
-        }
-        Ok(Answer {
+        jaeger_answer(status, snapshot, stale, &body)
+    }
+}
+
+/// Only a fresh node may say that there is no such trace. A stale one asks the caller to try again, and that is
+/// judged as an empty answer of its snapshot.
+fn jaeger_answer(
+    status: u16,
+    snapshot: Option<u64>,
+    is_marked_stale: bool,
+    body: &Value,
+) -> Result<Answer, Failure> {
+    let stale = is_marked_stale || body["stale"] == true;
+    match (status, stale, body["retryable"].as_bool()) {
+        (200, ..) | (404, false, _) | (503, true, Some(true)) => Ok(Answer {
             snapshot,
-            stale: stale || body["stale"] == true,
-            lines: lines::of_jaeger(&body),
+            stale,
+            lines: lines::of_jaeger(body),
             ..Answer::default()
-        })
+        }),
+        (.., retryable) => Err(Failure::Refused {
+            status,
+            message: body["error"].to_string(),
+            retry_after: None,
+            retryable,
+        }),
     }
 }
 
@@ -360,4 +371,21 @@ fn grpc_request<T: Message + Default>(key: Option<&str>, export: &Export) -> Req
         }
     }
     request
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_trace_is_a_fresh_404_or_a_stale_503_that_may_be_retried() {
+        let is_an_answer = |status, stale, retryable| {
+            jaeger_answer(status, Some(7), stale, &json!({ "retryable": retryable })).is_ok()
+        };
+        assert!(is_an_answer(404, false, false));
+        assert!(is_an_answer(503, true, true));
+        assert!(!is_an_answer(404, true, false));
+        assert!(!is_an_answer(503, true, false));
+        assert!(!is_an_answer(503, false, true));
+    }
 }
