@@ -78,7 +78,7 @@ Both records ran at 10,000 records a second, with the judge that skips `@jaeger@
 
 New leads:
 
-- Purges by `/.{2,}/` or `user.id:/^\d*$/` still match everything. A revision that is emptied during a folder's listing may pass for deleted in a backup.
+- Purges by `/.{2,}/` or `user.id:/^\d*$/` [matched everything](bugs/N-a-vague-pattern-purges-everything.md). A revision that was emptied during a folder's listing [passed for deleted](bugs/N-an-emptied-revision-passes-for-a-deletion.md). Both are fixed.
 - A registrar with 2.2 s of latency was not replaced within 50 s. `adds_all` in `FileIds::of` can be true by chance. The audit writer retries a refused batch for ever.
 - `fields attributes | sort attributes` ignores the shown map. A rule takes `count_if(a) - count_if(b)` for a count that cannot fall.
 

@@ -82,6 +82,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | open |
 | CV21 | A backup holds the cluster's secret | same as KN51 |
 | [CV22](CV22-a-purged-value-stays-in-old-revisions.md) | A purged value stays in the revisions of a deleted saved search | partly fixed |
+| [N](N-an-emptied-revision-passes-for-a-deletion.md) | In a folder, a revision that is emptied during a listing passes for a deletion | fixed; caused by a fix |
+| [N](N-a-vague-pattern-purges-everything.md) | A purge by a pattern that nearly every text matches removes everything | fixed |
 | [CV23](CV23-a-warning-quotes-a-refused-export.md) | The warning about a refused export quotes a value | partly fixed |
 | CV24 | Anyone who reaches `--syslog` can write, and a node without keys trusts a local proxy that adds no header | open |
 | [CV25](CV25-looking-into-a-backup-ends-it.md) | A node that is started on a backup to look ends it as a backup | partly fixed |
@@ -289,7 +291,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [OS3](OS3-a-409-loses-the-logs-key.md) | A 409 to the PUT of the log's key stops the store at a later crash | same as OS1 |
 | [OS4](OS4-one-held-object-stops-all-erasure.md) | One object that cannot be deleted stops all erasure | fixed |
 | [TJ2](TJ2-one-held-checkpoint-stops-all-erasure.md) | One checkpoint or commit's copy that cannot be deleted stops all erasure | partly fixed |
-| [N](N-a-held-checkpoint-fails-a-recovery.md) | An object that cannot be deleted fails a recovery | partly fixed |
+| [N](N-a-held-checkpoint-fails-a-recovery.md) | An object that cannot be deleted fails a recovery | fixed |
 | [N](N-a-backup-guards-what-a-rule-has-dropped.md) | A backup is refused for the last copy of records that a rule has dropped | fixed; caused by a fix |
 | [OS5](OS5-an-empty-first-page.md) | An empty first page of a listing keeps a node from starting | fixed |
 | [OS6](OS6-a-commit-without-its-copy.md) | A 409 lets a commit be acknowledged without its copy | same as OS1 |
@@ -370,12 +372,12 @@ A row without a file of its own links to where it was first described. Where suc
 | [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
 | [TM1](TM1-the-collector-drops-logs-that-it-used-to-cut.md) | The supplied Collector drops large logs that it used to cut | fixed; caused by a fix |
 | [TM2](TM2-forbidden-lines-of-a-moved-file.md) | Forbidden lines of a file that rotation only moved are not stored when the key is widened | open |
-| [TM3](TM3-a-bad-sector-of-ids-passes-for-an-outage.md) | `verify` and `backup` take a bad sector in a file of ids for an outage | open; caused by a fix |
+| [TM3](TM3-a-bad-sector-of-ids-passes-for-an-outage.md) | `verify` and `backup` take a bad sector in a file of ids for an outage | fixed; caused by a fix |
 | [TM4](TM4-stalled-long-syslog-locks-others-out.md) | Senders of syslog that stall in long messages lock all others out | open; caused by a fix |
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TO1](TO1-an-unrelated-purge-fails-every-rule.md) | After an unrelated purge, a restart fails every rule | fixed; caused by a fix |
-| [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | partly fixed; caused by a fix |
+| [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | fixed; caused by a fix |
 | [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md) | A state that is readable again repeats a finished alert, and ends one that holds | open; caused by a fix |
 | [TM5](TM5-winston-behind-a-proxy.md) | Behind a proxy, `winston-loki` stores its lines again | fixed; caused by a fix |
 | [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | open |
@@ -390,7 +392,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TN3](TN3-fresh-writes-wait-for-a-retrys-search.md) | Under a rule, fresh writes wait for the reads of a retry in their batch | partly fixed; caused by a fix |
 | [TN4](TN4-registrars-of-one-node-refuse-a-large-request.md) | A node with several registrars refuses one large request for ever | open |
 | [TN5](TN5-a-late-retry-matches-dropped-rows.md) | After the id window, a retry is acknowledged against rows that a rule has dropped | open |
-| [TN6](TN6-a-cut-off-ingester-undoes-a-purge.md) | An ingester that is briefly cut off stores purged logs again | open |
+| [TN6](TN6-a-cut-off-ingester-undoes-a-purge.md) | An ingester that is briefly cut off stores purged logs again | fixed |
 | [TI2](TI2-an-older-leader-strips-the-mark-of-holes.md) | A leader of 0.2 strips a receipt's mark of holes | fixed |
 | [TI3](TI3-a-resend-moves-a-shared-receipt.md) | After one resend under a rule, a request's other logs are acknowledged though they are gone | open |
 | [TI5](TI5-an-older-block-under-a-key-is-doubled.md) | A whole block whose ids 0.2 has deleted is doubled if it has a key | partly fixed; caused by a fix |
@@ -409,7 +411,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WE6](WE6-a-negative-number-is-exported-as-text.md) | An attribute of -5 is exported as `'-5` | fixed |
 | [TI4](TI4-a-late-reading-sets-now-back.md) | A late reading of the bucket's clock sets `now` back | fixed |
 | [TJ1](TJ1-an-unset-variable-between-stars-purges-all.md) | An unset variable between stars, or in a regex, purges every log | fixed |
-| [TJ3](TJ3-a-recovery-purges-later-equal-logs.md) | A recovery purges acknowledged logs that equal purged ones | partly fixed |
+| [TJ3](TJ3-a-recovery-purges-later-equal-logs.md) | A recovery purges acknowledged logs that equal purged ones | partly fixed; the rest is proved impossible |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |
@@ -419,7 +421,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TL4](TL4-slow-reads-of-keys-stop-revocations.md) | While each read of the keys takes 5 s, no revocation applies | fixed; caused by a fix |
 | [TL5](TL5-one-hung-read-outlasts-a-repair.md) | After one read of the keys hangs, a repair is not seen | fixed; caused by a fix |
 | [TL6](TL6-an-older-peer-tells-no-services.md) | A service that only a peer of 0.2 allows gets a 403 | open |
-| [TL7](TL7-a-backup-lacks-events-written-ahead.md) | A backup has a killed node's change, but not its event | open |
+| [TL7](TL7-a-backup-lacks-events-written-ahead.md) | A backup has a killed node's change, but not its event | fixed |
 | [TL8](TL8-a-clean-stop-deletes-an-unstored-event.md) | A clean stop deletes the event of a change that was never stored | fixed; caused by a fix |
 | [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | partly fixed |
 | [WE8](WE8-errors-blame-the-wrong-thing.md) | Errors name the wrong cause | fixed |

@@ -1,7 +1,7 @@
 # TJ2: One checkpoint or commit's copy that cannot be deleted stops all erasure
 
-- **State:** fixed, but for an object under `log-keys/`
-- **Test:** `simulation::holds::a_hold_stops_no_purge_of_later_rows`, and `known_issue_a_held_log_key_holds_up_every_purge`
+- **State:** fixed, but for an object under `log-keys/` that cannot be overwritten either
+- **Test:** `simulation::holds::a_hold_stops_no_purge_of_later_rows`, `a_log_key_that_cannot_be_deleted_is_emptied`, and `known_issue_an_immutable_log_key_holds_up_every_purge`
 
 ## How it showed
 Independent testing found that [OS4](OS4-one-held-object-stops-all-erasure.md) was only partly fixed. The bucket refuses to delete one object, and logs that are stored afterwards are purged. With a checkpoint held, no data file was deleted any more, and each sweep left another checkpoint. With a commit's copy held, the files went, but the purge stayed `removed`. Neither logged the manual's line.
@@ -18,8 +18,10 @@ An old checkpoint now outlives its files. A recovery works from the newest. If t
 
 Those two and the first test were seen to fail without the fix. `a_held_copy_of_a_commit_holds_up_a_purge_of_the_rows_in_it` guards against erasing too soon, and was written after it. The script that first showed the bug now holds.
 
+A key under `log-keys/` that cannot be deleted is emptied instead, which makes the logged files as unreadable.
+
 ## Cost
 An old checkpoint whose removal fails once stays until the next checkpoint is saved.
 
 ## What is left
-A held object under `log-keys/` keeps every purge from being `erased`, though the files are deleted and the leader logs why. That is right for rows that were logged under that key, even after the hold began. For others it is needless, but nothing records which files a key has encrypted. No fix was tried.
+A key that can be neither deleted nor overwritten keeps every purge from being `erased`, though the files are deleted and the leader logs why. That is right for rows that were logged under that key, even after the hold began. For others it is needless, but nothing records which files a key has encrypted. A key could note the versions of its files, but a tombstone does not tell the version of its row.

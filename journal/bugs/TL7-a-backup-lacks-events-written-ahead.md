@@ -1,8 +1,12 @@
 # TL7: A backup has a killed node's change, but not its event
 
-- **State:** open
-- **Test:** `layout::tests::known_issue_a_backup_lacks_the_events_that_were_written_ahead`
+- **State:** fixed
+- **Test:** `access::audit::a_backup_has_the_event_of_a_change_whose_node_was_killed`
 
 Independent testing made a backup within the two minutes before an abandoned event is stored. The restored store had the change, and no author.
 
-Backups leave `cluster/changes/` out. Its objects are OTLP, and none of the kinds of side object fits them, so they need one of their own. That was not built.
+**Cause.** Backups left `cluster/changes/` out.
+
+**Fix.** Its objects are overwritten and deleted as nodes work, like the states of alert rules, and are now treated as those are. The snapshot holds them, a restore unpacks them, and a node then stores them as abandoned ones.
+
+**Limit.** A backup has the documents as of the end of its run, and the records as of its snapshot. So a document that is saved in between, by a node that lives to store its event, has that event only in the next backup.

@@ -1,7 +1,7 @@
 # TO2: A purge that is narrowed by a term erases unrelated rules' histories
 
-- **State:** partly fixed
-- **Test:** `tests::judging::a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services`
+- **State:** fixed, but for terms that are equally rare
+- **Test:** `tests::judging::a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services`, `removal::purges::a_term_that_only_narrows_it_is_not_erased`
 - **Caused by a fix:** eb217962, for CV22
 
 ## How it showed
@@ -13,11 +13,15 @@ An alert was erased if any of its texts quoted any value of the search, wherever
 ## Fix
 A label, a description or a search that the rule still has is no reason to erase. Nor is a group, if the purge names one service that the rule does not read, and the alert's link shows that the rule's search has not changed since. A rule that is deleted or cannot be read spares nothing.
 
+The search does not tell which term is the secret, but the records do. For each of several terms, the purge counts the records of its range that match that term and not all the others. Only the terms that leave the fewest are erased, and none that leaves 10,000. A negated term never is. That holds for the revisions of documents too, which `env:prod` used to empty.
+
+To erase only a term that leaves none was turned down. Someone who purges a card number in `env:prod` and at once in `env:dev` would have erased it with neither.
+
 ## What is left
-Nothing tells which term is the secret. So a group that quotes a narrowing term is still erased if its rule may read the purged service, or if the purge has a step or does not name exactly one service. The test's last two cases show the first. There is no `known_issue_` test, since the same request must erase that group if `prod` is the secret.
+Terms that occur only together in the range are all erased, such as `env:prod` where every such record is the purged user's. No evidence tells them apart.
 
 ## Cost
-A purge lists its tenant's rules.
+A purge lists its tenant's rules. One with several terms runs a further search for each.
 
 ## Checks
 The outside script failed before and holds now. The test was not run without the fix.

@@ -85,7 +85,9 @@ pub use error::{CatalogError, Result};
 pub use leader::OnlyLogged;
 pub use protocol::{CarriedFile, NodeInfo, Rewrite, RowRange};
 pub use rebuild::{Lineages, RecoveryWarning, Upload};
-pub use recover::{DataFiles, Equality, InDoubt, Opened, Progress, Recovery, Tombstones, recover};
+pub use recover::{
+    DataFiles, Equality, InDoubt, LostTry, Opened, Progress, Recovery, Tombstones, recover,
+};
 pub use settings::Settings;
 pub use state::{Fingerprint, Level, Partition, Revision, Snapshot, Totals};
 pub use strain::{CompactionDebt, CompactorLoad, LIVE_AGE_MAX, ServiceNote, Trouble};

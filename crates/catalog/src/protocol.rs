@@ -354,8 +354,10 @@ pub struct Operation {
     pub level_max: u32,
     /// A commit's file, if that has not been uploaded.
     pub file: Option<CarriedFile>,
+    /// A commit's logs were compared with the purges of this version. It is refused if a later one may have any.
+    pub purges_as_of: Option<Version>,
 }
-message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max, 190 file });
+message!(Operation { 1 id, 2 change, 3 is_first_attempt, 180 level_max, 190 file, 210 purges_as_of });
 
 impl Operation {
     /// Not as a first attempt, and with no file.
@@ -366,6 +368,7 @@ impl Operation {
             is_first_attempt: false,
             level_max: Level::NEWEST.number(),
             file: None,
+            purges_as_of: None,
         }
     }
 

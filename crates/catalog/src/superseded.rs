@@ -3,9 +3,10 @@
 //! A legal hold takes the oldest, a bucket's own retention the newest, and a missing permission all, which then
 //! pile up. So it works inwards from each end, until a whole batch is refused.
 
+use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::error::Result;
+use crate::{env::Bucket, error::Result};
 
 const REQUESTS_AT_ONCE_MAX: usize = 32;
 
@@ -37,6 +38,14 @@ pub async fn remove<T: Clone, F: Future<Output = Result<()>>>(
         tracing::warn!(%error, objects = left.len(), "could not delete unused objects; a later sweep will try");
     }
     left
+}
+
+/// Leaves nothing of what an object held. If the bucket will not delete it, it is emptied, and so reads as damaged.
+pub async fn destroy(bucket: &dyn Bucket, path: &str) -> Result<()> {
+    match bucket.remove(path).await {
+        Ok(()) => Ok(()),
+        Err(error) => (bucket.write(path, Bytes::new()).await).map_err(|_| error),
+    }
 }
 
 #[cfg(test)]

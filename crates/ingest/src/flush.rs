@@ -21,6 +21,9 @@
 //! A commit that names a stored id is refused whole, and the batch begins again. Each such round
 //! leaves fewer new ids, so a storm of retries cannot starve a batch.
 //!
+//! The leader also refuses a file of logs if this node had not heard of a purge that may have equal ones. The
+//! batch then asks for the latest purges. That happens once at most, or a stream of purges could starve it.
+//!
 //! But a commit is not checked against ids that have expired. And a recovery cannot tell a refused file
 //! from a committed one, and compares it only with the files of the last few minutes. Hence nothing is
 //! uploaded before the leader has answered, and a file is named by a version from before that
@@ -36,7 +39,7 @@ use stratum_catalog::{CarriedFile, Catalog, CommitOutcome, Holder, Level, Revisi
 use stratum_dedup::{FileIds, HOLD_LIFETIME_MAX, Identity, Ids, Known, Selection};
 use stratum_format::{EncodedFile, Rows, encode_flush};
 use stratum_memory::job::Pool;
-use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Tenant};
+use stratum_model::{Entry, Kind, Lineage, Nanos, ObjectName, Signal, Tenant, Version};
 use stratum_store::Store;
 use stratum_telemetry::span;
 use tokio::time::{Instant, sleep, timeout};
@@ -51,6 +54,7 @@ use crate::{
     in_flight::{InFlight, Load},
     intake::{Request, too_many_ids},
     pressure::Pressure,
+    purged_ids::PurgedIds,
     retry_check::{Claim, RetryChecker},
     row_finder::RowFinder,
     stalls::Stalls,
@@ -92,6 +96,7 @@ pub(crate) struct Flusher {
     pub store: Store,
     pub retry_checker: RetryChecker,
     pub row_finder: RowFinder,
+    pub purged_ids: PurgedIds,
     pub encoding: CpuPool,
     /// For the small batches of fast SDKs, which cannot wait behind a large one.
     pub express_encoding: CpuPool,
@@ -111,6 +116,8 @@ struct Flush {
     unacknowledged: Vec<ObjectName>,
     /// `None` unless a client's leaving would withdraw its request.
     stalls: Option<Stalls>,
+    /// Whether this node has heard of every purge that began before the batch did.
+    knows_purges: bool,
 }
 
 impl Flush {
@@ -154,6 +161,7 @@ impl Flusher {
             groups: vec![batch],
             refused: Vec::new(),
             unacknowledged: Vec::new(),
+            knows_purges: false,
         };
         while let Some(mut members) = flush.groups.pop() {
             withdraw_abandoned(&mut members);
@@ -189,7 +197,7 @@ impl Flusher {
             Some(former) => Arc::new(all.ids.merged(&former)),
             None => all.ids.clone(),
         };
-        let history = self.catalog.history();
+        let (history, asked) = (self.catalog.history(), Instant::now());
         let answer = self
             .catalog
             .hold(flush.holder.clone(), question, ASK_TIMEOUT);
@@ -197,6 +205,15 @@ impl Flusher {
             flush.groups.push(members);
             return sleep(ASK_PAUSE).await;
         };
+        if self
+            .purged_ids
+            .may_be_missed(&object.tenant, known.horizon, asked)
+            && PurgedIds::may_be_among(&all.ids)
+        {
+            return self
+                .wait_for_purged_ids(&object.tenant, &known, flush, members)
+                .await;
+        }
         if heed_holes(&mut members, &known.stored, &all.ids) {
             return flush.groups.push(members);
         }
@@ -210,7 +227,7 @@ impl Flusher {
         }
         let is_late = |it: &Member| known.calls_for_a_search(&it.request.identity);
         if known.is_empty() && !members.iter().any(is_late) {
-            return self.store(object, flush, members, all).await;
+            return self.store((object, history), flush, members, all).await;
         }
         drop(all);
         // Others could take the same ids again and again.
@@ -245,12 +262,36 @@ impl Flusher {
                 .await;
             if !members.is_empty() {
                 let selection = select(&members, &known.stored);
-                self.store(object, flush, members, selection).await;
+                self.store((object, history), flush, members, selection)
+                    .await;
             } else if !flush.groups.is_empty() {
                 sleep(ASK_PAUSE).await;
             }
         };
         futures::join!(answer_retries, store_new);
+    }
+
+    /// The members that state their times go first, and the others are judged again afterwards.
+    async fn wait_for_purged_ids(
+        &self,
+        tenant: &Tenant,
+        known: &Known,
+        flush: &mut Flush,
+        mut members: Vec<Member>,
+    ) {
+        let is_timeless = |it: &mut Member| {
+            PurgedIds::may_be_among(&select(std::slice::from_ref(it), &Ids::default()).ids)
+        };
+        let timeless = Vec::from_iter(members.extract_if(.., is_timeless));
+        match self
+            .purged_ids
+            .give_back(tenant, known.horizon, RETRY_CHECK_WAIT_MAX)
+            .await
+        {
+            Ok(()) => flush.groups.insert(0, timeless),
+            Err(error) => refuse(timeless, error),
+        }
+        flush.groups.push(members);
     }
 
     /// Finds the stored rows that ids do not account for, and verifies all those that the members repeat.
@@ -311,10 +352,10 @@ impl Flusher {
         }
     }
 
-    /// `object` was named before the leader was asked.
+    /// `object` was named before the leader was asked, and the members were judged by the purges of that `history`.
     async fn store(
         &self,
-        object: ObjectName,
+        (object, history): (ObjectName, Option<Revision>),
         flush: &mut Flush,
         mut members: Vec<Member>,
         selection: Selection,
@@ -355,6 +396,8 @@ impl Flusher {
             }
         }
         let has_file = file.is_some();
+        let purges_as_of = (members[0].request.signal == Signal::Logs && !flush.knows_purges)
+            .then(|| history.map(|it| it.version).unwrap_or_default());
         if has_file && members.iter().any(Member::has_no_id) {
             flush.unacknowledged.push(object.clone());
         }
@@ -366,7 +409,7 @@ impl Flusher {
                     }
                     let is_adoptable = stands_alone && entry.bytes <= adoption::FILE_BYTES_MAX;
                     self.commit(
-                        (entry, carried),
+                        (entry, carried, purges_as_of),
                         is_adoptable,
                         flush,
                         &members,
@@ -391,7 +434,11 @@ impl Flusher {
                     member.answer(Ok(ack));
                 }
             }
-            Ok(CommitOutcome::AlreadyStored | CommitOutcome::BelowFloor) => {
+            Ok(CommitOutcome::AlreadyStored) => flush.groups.push(members),
+            Ok(CommitOutcome::BelowFloor) => {
+                if purges_as_of.is_some() {
+                    flush.knows_purges = self.catalog.hear_of_purges(ASK_TIMEOUT).await.is_ok();
+                }
                 flush.groups.push(members)
             }
             Ok(CommitOutcome::Withdrawn) => {
@@ -480,7 +527,7 @@ impl Flusher {
 
     async fn commit(
         &self,
-        (entry, carried): (Entry, Option<CarriedFile>),
+        (entry, carried, purges_as_of): (Entry, Option<CarriedFile>, Option<Version>),
         is_adoptable: bool,
         flush: &mut Flush,
         members: &[Member],
@@ -496,7 +543,13 @@ impl Flusher {
         let upload = (carried.as_ref()).map_or(Span::none(), |_| span!("upload", bytes = bytes));
         let outcome = self
             .catalog
-            .commit_unless(entry, carried, ids, is_adoptable, is_unwanted)
+            .commit_judged(
+                (entry, purges_as_of),
+                carried,
+                ids,
+                is_adoptable,
+                is_unwanted,
+            )
             .instrument(upload.in_scope(|| span!("commit")))
             .instrument(upload)
             .await

@@ -24,6 +24,7 @@ use crate::{
     linger::Linger,
     memory::Budget,
     pressure::Pressure,
+    purged_ids::PurgedIds,
     retry_check::RetryChecker,
     row_finder::RowFinder,
     shedding::{Sender, Shedder, Strain},
@@ -79,6 +80,7 @@ impl Ingester {
         let batcher = Batcher {
             flusher: Flusher {
                 retry_checker: RetryChecker::new(catalog.clone(), store.clone(), &config),
+                purged_ids: PurgedIds::new(catalog.clone(), store.clone()),
                 row_finder: RowFinder::new(catalog.clone(), store.clone(), &config),
                 catalog,
                 store,

@@ -26,6 +26,7 @@ mod intake;
 mod linger;
 mod memory;
 mod pressure;
+mod purged_ids;
 mod retry_check;
 mod row_finder;
 mod shedding;

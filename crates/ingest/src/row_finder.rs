@@ -11,8 +11,8 @@
 //!    whether it is certain to be a retry.
 //!
 //! What is found is noted in each request's identity, and `stratum_dedup` judges it. A request that
-//! overlaps a file which cannot be read is refused, retryably: it may repeat that file's rows. So is one
-//! whose step 4 an outage has interrupted, or its reply would count a certain retry as rejected.
+//! overlaps a file which cannot be read is refused, retryably: it may repeat that file's rows. That holds in step 4
+//! too, or a certain retry would be doubled or counted as rejected.
 //!
 //! A large request is sought a slice at a time, so that its search takes no more memory than a batch of small ones.
 //!
@@ -196,14 +196,28 @@ impl Search<'_> {
         if !with_gaps.is_empty() {
             let mut blocks = self.block_times(late, requests).await;
             for at in with_gaps {
-                match &mut blocks {
-                    Ok(Some(blocks)) => blocks.note_in(&mut requests[at].identity),
-                    Ok(None) => {}
-                    Err(error) => verdicts[at] = verdicts[at].clone().and(Err(error.clone())),
-                }
+                let request = &mut requests[at].identity;
+                let noted = blocks.as_mut().map_err(|it| it.clone()).and_then(|blocks| {
+                    let Some((blocks, unreadable)) = blocks else {
+                        return Ok(());
+                    };
+                    let own =
+                        Wanted::of_gaps(&late[at..=at], [request.gaps_to_check()].into_iter());
+                    self.check_readable(&own, unreadable)?;
+                    blocks.note_in(request);
+                    Ok(())
+                });
+                verdicts[at] = verdicts[at].clone().and(noted);
             }
         }
         verdicts
+    }
+
+    fn check_readable(&self, wanted: &Wanted, unreadable: &Unreadable) -> Result<(), WriteError> {
+        match unreadable.iter().find(|it| wanted.may_be_in(&it.0)) {
+            Some((_, error)) => Err(refusal(&self.finder.reader.store, "may have been", error)),
+            None => Ok(()),
+        }
     }
 
     /// Steps 1 to 3. Failures are added to the `verdicts`.
@@ -268,10 +282,7 @@ impl Search<'_> {
             }
             let (found, unreadable) = found.as_mut().map_err(|it| it.clone())?;
             if !unreadable.is_empty() {
-                let own = Wanted::of_rows(&late[at..=at]);
-                if let Some((_, error)) = unreadable.iter().find(|it| own.may_be_in(&it.0)) {
-                    return Err(refusal(&self.finder.reader.store, "may have been", error));
-                }
+                self.check_readable(&Wanted::of_rows(&late[at..=at]), unreadable)?;
             }
             let (identity, own) = (&mut request.identity, &found.own[at]);
             match self.stored_by {
@@ -342,13 +353,12 @@ impl Search<'_> {
         self.finder.reader.cpu.run(self.tenant, job).await
     }
 
-    /// Step 4. `None` if no later try would get further, because a file is damaged or too much must be read. No
-    /// piece is then certain.
+    /// Step 4. `None` if no later try would get further, because too much must be read. No piece is then certain.
     async fn block_times(
         &self,
         late: &[LateRows],
         requests: &[&mut Request],
-    ) -> Result<Option<BlockTimes>, WriteError> {
+    ) -> Result<Option<(BlockTimes, Unreadable)>, WriteError> {
         let gaps = || requests.iter().map(|it| it.identity.gaps_to_check());
         let (reader, wanted) = (&self.finder.reader, &Wanted::of_gaps(late, gaps()));
         let rows_to_read = &AtomicUsize::new(0);
@@ -365,19 +375,10 @@ impl Search<'_> {
             };
             read.boxed()
         };
-        let (found, unreadable) =
-            match timeout(GAPS_TIMEOUT, self.read_live_files(wanted, read)).await {
-                Ok(outcome) => outcome?,
-                Err(_) if !reader.can_cache_blocks_of(rows_to_read.load(Ordering::Relaxed)) => {
-                    return Ok(None);
-                }
-                Err(_) => return Err(WriteError::unavailable(SLOW)),
-            };
-        let is_damage =
-            |it: &StoreError| matches!(it, StoreError::Missing(_) | StoreError::Damaged(_));
-        match unreadable.iter().find(|it| !is_damage(&it.1)) {
-            Some((_, outage)) => Err(WriteError::unavailable(outage)),
-            None => Ok(unreadable.is_empty().then_some(found)),
+        match timeout(GAPS_TIMEOUT, self.read_live_files(wanted, read)).await {
+            Ok(outcome) => outcome.map(Some),
+            Err(_) if !reader.can_cache_blocks_of(rows_to_read.load(Ordering::Relaxed)) => Ok(None),
+            Err(_) => Err(WriteError::unavailable(SLOW)),
         }
     }
 }

@@ -28,6 +28,7 @@ use crate::{
     linger::Linger,
     memory::Budget,
     pressure::{self, Pressure},
+    purged_ids::PurgedIds,
     retry_check::RetryChecker,
     row_finder::RowFinder,
     *,
@@ -38,6 +39,7 @@ mod adoption;
 mod equal_rows;
 mod flushes;
 mod late_retries;
+mod purges;
 mod retry_checks;
 mod slow_retries;
 mod times;
@@ -93,6 +95,7 @@ impl Cluster {
     fn flusher(&self) -> Flusher {
         let store = Store::from_object_store(self.bucket.clone());
         Flusher {
+            purged_ids: PurgedIds::new(self.catalog.clone(), store.clone()),
             row_finder: RowFinder::new(self.catalog.clone(), store.clone(), &config(NEVER)),
             retry_checker: RetryChecker::new(self.catalog.clone(), store.clone(), &config(NEVER)),
             catalog: self.catalog.clone(),

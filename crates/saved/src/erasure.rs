@@ -1,4 +1,7 @@
 //! Takes a purged value out of the earlier revisions of documents.
+//!
+//! A revision is emptied and not deleted, since a writer that was paused would take its number for a free one. The
+//! value is never stored, so a current revision that quotes it is *marked*, and emptied by whoever replaces it.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -8,39 +11,93 @@ use stratum_model::Tenant;
 use crate::{
     Kind,
     library::READS_MAX,
-    revisions::{self, Revision, folder_of_kind},
+    revisions::{self, Revision, folder_of_kind, mark_path},
 };
 
-/// Empties each of a tenant's revisions that a later one has replaced, and that quotes any of the `values`.
-/// It is not deleted, since a writer that was paused would take its number for a free one.
+/// For an operator. Only a mark's name is ever read.
+const MARK_TEXT: &str = "The revision of this number quotes a purged value.\n";
+
+/// Empties or marks each of a tenant's revisions that quotes any of the `values`.
 pub async fn erase(objects: &dyn ObjectStore, tenant: &Tenant, values: &[String]) -> Result<()> {
     for kind in Kind::ALL.into_iter().filter(|_| !values.is_empty()) {
         let all = revisions::list(objects, &folder_of_kind(kind, Some(tenant))).await?;
         let documents = all.into_iter().into_group_map_by(|it| it.folder.clone());
-        let replaced = documents
+        let revisions = documents
             .into_values()
-            .flat_map(|it| it.into_iter().rev().skip(1));
-        let replaced = Vec::from_iter(replaced.filter(|it| !it.is_deletion()));
-        let erase = |revision: Revision| async move {
-            let path = &revision.object.location;
-            let json = match objects.get(path).await {
-                Err(NotFound { .. }) => return Ok(()),
-                found => found?.bytes().await?,
-            };
-            if values
-                .iter()
-                .any(|it| quotes(&String::from_utf8_lossy(&json), it))
-            {
-                objects.put(path, PutPayload::new()).await?;
+            .flat_map(|it| it.into_iter().rev().enumerate());
+        let revisions = Vec::from_iter(revisions.filter(|it| !it.1.is_deletion()));
+        let erase = |(age, revision): (usize, Revision)| async move {
+            let json = content_of(objects, &revision).await?;
+            let json = String::from_utf8_lossy(&json);
+            if !values.iter().any(|it| quotes(&json, it)) {
+                return Ok(());
             }
-            Ok::<_, object_store::Error>(())
+            if age > 0 {
+                return empty(objects, &revision).await;
+            }
+            mark(objects, &revision).await?;
+            empty_marked(objects, &revision.folder).await
         };
-        stream::iter(replaced)
+        stream::iter(revisions)
             .map(Ok)
             .try_for_each_concurrent(READS_MAX, erase)
             .await?;
     }
     Ok(())
+}
+
+/// Empties a document's revisions that are marked and replaced. One that was saved again unchanged counts as marked.
+///
+/// Whoever makes a mark calls this afterwards, since one who has just replaced that revision may not have seen it.
+pub async fn empty_marked(objects: &dyn ObjectStore, folder: &str) -> Result<()> {
+    let mut has_marked = true;
+    while std::mem::take(&mut has_marked) {
+        let (all, marked) = revisions::list_with_marks(objects, folder).await?;
+        let replaced = all.iter().rev().skip(1);
+        for revision in replaced.filter(|it| marked.contains(&it.number)) {
+            let content = content_of(objects, revision).await?;
+            let later = all
+                .iter()
+                .rev()
+                .take_while(|it| it.number > revision.number);
+            for (age, later) in later.enumerate().filter(|_| !content.is_empty()) {
+                match content_of(objects, later).await? == content {
+                    true if age > 0 => empty(objects, later).await?,
+                    true => {
+                        mark(objects, later).await?;
+                        has_marked = true;
+                    }
+                    false => {}
+                }
+            }
+            empty(objects, revision).await?;
+            objects
+                .delete(&mark_path(folder, revision.number))
+                .await
+                .ok();
+        }
+    }
+    Ok(())
+}
+
+/// Nothing, if it is gone.
+async fn content_of(objects: &dyn ObjectStore, revision: &Revision) -> Result<Vec<u8>> {
+    match objects.get(&revision.object.location).await {
+        Err(NotFound { .. }) => Ok(Vec::new()),
+        found => Ok(found?.bytes().await?.into()),
+    }
+}
+
+async fn empty(objects: &dyn ObjectStore, revision: &Revision) -> Result<()> {
+    (objects
+        .put(&revision.object.location, PutPayload::new())
+        .await)
+        .map(drop)
+}
+
+async fn mark(objects: &dyn ObjectStore, revision: &Revision) -> Result<()> {
+    let path = mark_path(&revision.folder, revision.number);
+    objects.put(&path, MARK_TEXT.into()).await.map(drop)
 }
 
 /// Whether some `json` has the `value`: in any case, and not as a part of a longer word.

@@ -169,7 +169,7 @@ impl Library {
         Ok(revision)
     }
 
-    /// Empties the tenant's earlier revisions that quote any of these `values`.
+    /// Empties the tenant's earlier revisions that quote any of these `values`, and current ones as they are replaced.
     pub async fn erase(&self, tenant: &Tenant, values: &[String]) -> Result<(), Error> {
         Ok(crate::erasure::erase(&*self.objects, tenant, values).await?)
     }
@@ -250,7 +250,12 @@ impl Library {
             Err(error) => return Err(error.into()),
         }
         // A writer that was paused may have found its number free only because it was long outdated.
-        let mut all = revisions::list(&*self.objects, folder).await?;
+        let (mut all, marked) = revisions::list_with_marks(&*self.objects, folder).await?;
+        if !marked.is_empty()
+            && let Err(error) = crate::erasure::empty_marked(&*self.objects, folder).await
+        {
+            tracing::warn!(%error, folder, "could not empty a revision that quotes a purged value: send the purge again");
+        }
         let is_recent = all
             .iter()
             .rev()
@@ -341,14 +346,34 @@ impl Library {
         }
         let reads = stream::iter(live).map(|revision| async move {
             let unreadable = |why| Err(Error::Unreadable(revision.object.location.clone(), why));
-            let read = match timeout(READ_TIMEOUT, self.read(&revision)).await {
+            let read = match timeout(READ_TIMEOUT, self.read_newest(revision.clone())).await {
                 Ok(Err(Error::Bucket(error))) => unreadable(error.to_string()),
                 Ok(read) => read,
                 Err(_) => unreadable("it takes too long".into()),
             };
-            (revision.tenant, read)
+            Some((revision.tenant, read.transpose()?))
         });
-        Ok(reads.buffered(READS_MAX).collect().await)
+        let listed: Vec<_> = reads.buffered(READS_MAX).collect().await;
+        Ok(listed.into_iter().flatten().collect())
+    }
+
+    /// A `revision` may have been replaced and emptied since it was listed. `None` if a deletion replaced it.
+    async fn read_newest(&self, mut revision: Revision) -> Result<Option<Arc<Saved>>, Error> {
+        loop {
+            let damage = match self.read(&revision).await {
+                Err(damage @ Error::Damaged(_)) => damage,
+                read => return read.map(Some),
+            };
+            let last = revisions::list(&*self.objects, &revision.folder)
+                .await?
+                .pop();
+            revision = last
+                .filter(|it| it.number > revision.number)
+                .ok_or(damage)?;
+            if revision.is_deletion() {
+                return Ok(None);
+            }
+        }
     }
 
     async fn read(&self, revision: &Revision) -> Result<Arc<Saved>, Error> {
@@ -489,18 +514,55 @@ mod tests {
         }
     }
 
+    /// Of all the revisions that are not empty.
+    async fn stored_values(library: &Library) -> Vec<String> {
+        let mut values = Vec::new();
+        for it in revisions::list(&*library.objects, "saved").await.unwrap() {
+            values.extend(library.read(&it).await.map(|it| it.json.to_string()));
+        }
+        values
+    }
+
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the value is still stored")]
-    async fn known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value() {
-        let library = node(&Arc::default(), 1);
+    async fn a_document_that_is_edited_during_or_after_a_purge_loses_its_value() {
+        for (repeats, delay) in itertools::iproduct!(0..3, 0..12) {
+            let (bucket, tenant) = (Arc::default(), Tenant::default());
+            let (editor, purger) = (node(&bucket, 1), node(&bucket, 3));
+            for value in [7, 4111] {
+                put(&editor, "a", value, Expected::Anything).await.unwrap();
+            }
+            let edit = async {
+                tokio::time::sleep(Duration::from_millis(500 * delay)).await;
+                for value in std::iter::repeat_n(4111, repeats).chain([0]) {
+                    put(&editor, "a", value, Expected::Anything).await.unwrap();
+                }
+            };
+            let values = ["4111".into()];
+            tokio::join!(purger.erase(&tenant, &values), edit)
+                .0
+                .unwrap();
+            assert_eq!(
+                stored_values(&node(&bucket, 0)).await,
+                ["7", "0"],
+                "{repeats} {delay}"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_revision_that_is_emptied_after_its_listing_gives_way_to_the_next() {
+        let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
         put(&library, "a", 4111, Expected::Anything).await.unwrap();
+        library.erase(&tenant, &["4111".into()]).await.unwrap();
+        let listed = revisions::list(&*library.objects, "saved").await.unwrap();
+        let read = async || library.read_newest(listed[0].clone()).await.unwrap();
+        put(&library, "a", 0, Expected::Anything).await.unwrap();
+        assert_eq!(read().await.unwrap().revision, 2);
         library
-            .erase(&Tenant::default(), &["4111".into()])
+            .delete(Searches, &tenant, "a", Expected::Anything)
             .await
             .unwrap();
-        put(&library, "a", 0, Expected::Anything).await.unwrap();
-        let all = revisions::list(&*library.objects, "saved").await.unwrap();
-        assert!(all[0].is_deletion(), "the value is still stored");
+        assert!(read().await.is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -27,6 +27,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod time;
+mod vagueness;
 mod values;
 mod whole_line;
 
@@ -38,7 +39,7 @@ pub use group_fields::{GroupField, GroupValue, services_filter};
 pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;
 pub use relation::{Link, Relation, RelationKind, SpanKey, Under, in_traces, in_traces_by_reading};
-pub use removal::{format_retention, is_ambiguous_retention, parse_retention};
+pub use removal::{Sought, format_retention, is_ambiguous_retention, parse_retention};
 pub use search::Search;
 pub use spell::{spell_pattern, spell_pattern_start, spell_value};
 pub use stats::{Cell, GROUPS_MAX, Role, Stats, TIME_STEPS_MAX};

@@ -3,18 +3,18 @@
 
 use std::time::Duration;
 
-use regex_syntax::hir::Look;
 use stratum_model::Signal;
-use stratum_plan::EVERY_KEY;
+use stratum_plan::{EVERY_KEY, Predicate};
 
 use crate::{
     Search,
     mistake::{Mistake, Result},
-    syntax::{Form, Query, StepKind, Term},
+    syntax::{Form, Query, Statement, Step, StepKind, Term},
+    vagueness::is_vague,
 };
 
-const EMPTY: &str = "this is empty or matches any text, as an unset variable would leave it. To remove \
-    every record write service:*, and for an empty value write FIELD:/^$/";
+const EMPTY: &str = "this is empty or matches any text, or nearly, as an unset variable would leave it. To \
+    remove every record write service:*, for any value of a field FIELD:*, and for an empty one FIELD:/^$/";
 const DAY: Duration = Duration::from_hours(24);
 
 impl Search {
@@ -48,22 +48,77 @@ impl Search {
         }
     }
 
-    /// The texts that it looks for, any of which may be the secret. Services and levels are none.
-    pub fn sought_values(&self) -> Vec<String> {
-        let filters = self
-            .statement
-            .steps
+    /// The parts of a search for removal that look for texts, any of which may be the secret.
+    pub fn sought(&self) -> Vec<Sought> {
+        let Statement { filter, steps, .. } = &self.statement;
+        let of_part = |part: &Query, steps: &[Step], at: Option<&Step>| {
+            let mut statement = Statement {
+                filter: part.clone(),
+                steps: steps.to_vec(),
+                ..self.statement.clone()
+            };
+            (statement.steps).retain(|it| !matches!(it.kind, StepKind::Where(_)));
+            if let Some(step) = at {
+                let filter = std::mem::replace(&mut statement.filter, Query::All(Vec::new()));
+                (statement.steps).push(Step {
+                    kind: StepKind::Where(filter),
+                    ..step.clone()
+                });
+            }
+            let search = Self::of(self.signal(), self.text(), statement);
+            search.map_or(Predicate::TRUE, |it| it.predicate().clone())
+        };
+        let later = steps
             .iter()
-            .filter_map(|step| match &step.kind {
-                StepKind::Where(filter) => Some(filter),
+            .enumerate()
+            .filter_map(|(at, step)| match &step.kind {
+                StepKind::Where(filter) => Some((filter, &steps[..at], Some(step))),
                 _ => None,
             });
-        let terms = filters
-            .chain([&self.statement.filter])
-            .flat_map(Query::terms);
-        let terms = terms.filter(|it| !matches!(it.field.as_deref(), Some("service" | "level")));
-        let values = terms.map(|it| it.value.trim_matches('*').to_owned());
-        values.filter(|it| !it.is_empty()).collect()
+        let (mut parts, mut other_values) = (Vec::new(), Vec::new());
+        for (filter, before, step) in later.chain([(filter, &[][..], None)]) {
+            let typed = filter.typed_parts();
+            let typed_values = Vec::from_iter(typed.iter().flat_map(|it| values_of(it)));
+            other_values.extend(
+                values_of(filter)
+                    .into_iter()
+                    .filter(|it| !typed_values.contains(it)),
+            );
+            let typed = typed.into_iter().map(|it| (values_of(it), it));
+            let typed = typed.filter(|it| !it.0.is_empty());
+            parts.extend(typed.map(|(values, it)| (values, of_part(it, before, step))));
+        }
+        let all = Predicate::all(parts.iter().map(|it| it.1.clone()));
+        let is_alone = parts.len() == 1;
+        let sought = parts.into_iter().map(|(values, own)| Sought {
+            values,
+            spared: (!is_alone)
+                .then(|| Predicate::all([own, Predicate::NotTrue(all.clone().into())])),
+        });
+        let line = (!other_values.is_empty()).then_some(Sought {
+            values: other_values,
+            spared: None,
+        });
+        sought.chain(line).collect()
+    }
+}
+
+/// A part of a search that all its records match.
+pub struct Sought {
+    pub values: Vec<String>,
+    /// The records that match it, and that the other such parts keep from removal. `None` if it stands alone.
+    pub spared: Option<Predicate>,
+}
+
+/// Services, levels and what is ruled out are none.
+fn values_of(query: &Query) -> Vec<String> {
+    match query {
+        Query::All(parts) | Query::Any(parts) => parts.iter().flat_map(values_of).collect(),
+        Query::Term(term) if !matches!(term.field.as_deref(), Some("service" | "level")) => {
+            let value = term.value.trim_matches('*');
+            Vec::from_iter((!value.is_empty()).then(|| value.to_owned()))
+        }
+        Query::Term(_) | Query::Not(_) | Query::Related(..) => Vec::new(),
     }
 }
 
@@ -92,23 +147,8 @@ fn says_nothing(term: &Term) -> bool {
         Form::Word if term.value == "//" || term.value.ends_with("://") => true,
         Form::Word => term.value.trim().chars().all(|it| it == '*'),
         Form::Quoted => term.value.trim().is_empty(),
-        Form::Regex => needs_no_text(&term.value) || takes_any_text(&term.value),
+        Form::Regex => is_vague(&term.value),
     }
-}
-
-/// As `/card|/` and `/\b\b/` do, it matches the empty text within another.
-fn needs_no_text(regex: &str) -> bool {
-    regex_syntax::parse(regex).is_ok_and(|it| {
-        let it = it.properties();
-        let is_whole =
-            it.look_set_prefix().contains(Look::Start) && it.look_set_suffix().contains(Look::End);
-        it.minimum_len() == Some(0) && !is_whole
-    })
-}
-
-/// As `/.+/` does, it matches texts that have no character in common.
-fn takes_any_text(regex: &str) -> bool {
-    regex::Regex::new(regex).is_ok_and(|it| ["a", "Z", "7"].iter().all(|text| it.is_match(text)))
 }
 
 /// Whether it has an `m` with no hours or seconds beside it. Months that are read as minutes would expire
@@ -178,6 +218,8 @@ mod tests {
             "a OR \" \"",
             "/a|/",
             "body:/.*/",
+            "/.{2,}/",
+            r"user.id:/^\d*$/",
             "| fields body",
             "| parse json",
             "a | where \"\"",
@@ -206,8 +248,7 @@ mod tests {
 
     #[test]
     fn a_search_for_a_variable_is_refused_just_if_that_is_unset() {
-        let values =
-            r#"$V "$V" *$V* /$V/ /\b$V\b/ /\b(x|$V)\b/ /^$V/ /$V$/ /^.*$V.*$/ /$V.+/ /(?i)$V\w*/"#;
+        let values = r#"$V "$V" *$V* /$V/ /\b$V\b/ /\b(x|$V)\b/ /^$V/ /$V$/ /^.*$V.*$/ /$V.+/ /(?i)$V\w*/ /$V.{2,}/ /^$V\d*$/ /^$V\d+$/ /$V=$V/ /$V\s\w+/"#;
         for (field, value) in
             itertools::iproduct!(["", "body:", "*:", "user.id:"], values.split(' '))
         {

@@ -203,7 +203,9 @@ impl Bucket {
                 if outage.answers() == answers {
                     self.suspect_outage();
                 }
-                let around = self.read_around_bad_sectors(object, range).await;
+                let around = self
+                    .read_around_bad_sectors(&object.to_string(), range)
+                    .await;
                 around.ok_or(error)
             }
             result => result,
@@ -216,13 +218,9 @@ impl Bucket {
         }
     }
 
-    async fn read_around_bad_sectors(
-        &self,
-        object: &ObjectName,
-        range: Range<u64>,
-    ) -> Option<Bytes> {
+    pub async fn read_around_bad_sectors(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
         let root = self.backend.folder.clone()?;
-        let file = root.path.join(object.to_string());
+        let file = root.path.join(path);
         let _permit = self.gets_in_flight.acquire().await;
         let read = move || {
             root.check()

@@ -1,13 +1,15 @@
-//! Lists a folder in place of `LocalFileSystem`, whose listings fall short in three ways:
+//! Lists a folder in place of `LocalFileSystem`, whose listings fall short in four ways:
 //!
 //! - they end with an error at the first name that is no valid path, such as macOS's `Icon\r`. Stratum
 //!   writes no such names, so here they are passed over;
 //! - they enter every folder, and fail at one that may not be read, such as `lost+found`, or at a link
 //!   that leads back up. Here only folders that Stratum could have made are entered;
 //! - they hide `NAME#1`, the file to which a PUT writes before it renames it. A node that is killed
-//!   leaves that behind, and [`remove_unfinished`] finds it.
+//!   leaves that behind, and [`remove_unfinished`] finds it;
+//! - they can show a revision as emptied, and lack the one that replaced it just before. That would pass for a deletion.
 
 use std::{
+    collections::HashSet,
     fmt, fs, io,
     path::PathBuf,
     sync::Arc,
@@ -24,6 +26,8 @@ use object_store::{
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, path::Path,
 };
 use stratum_model::{Kind, Tenant};
+
+use crate::layout::{Holds, Side, StoreFolder};
 
 #[derive(Debug)]
 pub(crate) struct FolderListing {
@@ -85,30 +89,41 @@ async fn read_folder(root: PathBuf, folder: Path) -> Result<ListResult> {
             extensions: Default::default(),
         };
         let path = root.join(folder.as_ref());
-        let entries = unless_gone(fs::read_dir(&path)).map_err(naming(&path))?;
-        for entry in entries.into_iter().flatten() {
-            let entry = entry.map_err(naming(&path))?;
-            let parse = |name| Path::parse(format!("{folder}/{name}")).ok();
-            let Some(location) = entry.file_name().into_string().ok().and_then(parse) else {
-                continue;
-            };
-            // It follows links, and one that leads nowhere is gone.
-            let metadata = match unless_gone(fs::metadata(entry.path())) {
-                Err(_) if !could_be_own_folder(&location) && entry.path().is_symlink() => continue,
-                metadata => metadata.map_err(naming(&entry.path()))?,
-            };
-            match metadata {
-                Some(it) if it.is_dir() && could_be_own_folder(&location) => {
-                    found.common_prefixes.push(location)
+        let holds = StoreFolder::of_path(folder.as_ref()).map(StoreFolder::holds);
+        let has_revisions = holds == Some(Holds::Side(Side::Revisions));
+        let (mut seen, mut may_lack_any) = (HashSet::new(), true);
+        while std::mem::take(&mut may_lack_any) {
+            let entries = unless_gone(fs::read_dir(&path)).map_err(naming(&path))?;
+            for entry in entries.into_iter().flatten() {
+                let entry = entry.map_err(naming(&path))?;
+                let parse = |name| Path::parse(format!("{folder}/{name}")).ok();
+                let location = entry.file_name().into_string().ok().and_then(parse);
+                let Some(location) =
+                    location.filter(|it| !has_revisions || seen.insert(it.clone()))
+                else {
+                    continue;
+                };
+                // It follows links, and one that leads nowhere is gone.
+                let metadata = match unless_gone(fs::metadata(entry.path())) {
+                    Err(_) if !could_be_own_folder(&location) && entry.path().is_symlink() => {
+                        continue;
+                    }
+                    metadata => metadata.map_err(naming(&entry.path()))?,
+                };
+                may_lack_any |= has_revisions && metadata.as_ref().is_none_or(|it| it.len() == 0);
+                match metadata {
+                    Some(it) if it.is_dir() && could_be_own_folder(&location) => {
+                        found.common_prefixes.push(location)
+                    }
+                    Some(it) if it.is_file() => found.objects.push(ObjectMeta {
+                        location,
+                        last_modified: it.modified()?.into(),
+                        size: it.len(),
+                        e_tag: None,
+                        version: None,
+                    }),
+                    _ => {}
                 }
-                Some(it) if it.is_file() => found.objects.push(ObjectMeta {
-                    location,
-                    last_modified: it.modified()?.into(),
-                    size: it.len(),
-                    e_tag: None,
-                    version: None,
-                }),
-                _ => {}
             }
         }
         found.common_prefixes.sort();
@@ -211,5 +226,42 @@ impl ObjectStore for FolderListing {
 impl fmt::Display for FolderListing {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         fmt::Display::fmt(&self.files, formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_emptied_revision_is_never_listed_without_a_later_one() {
+        const FOLDER: &str = "saved/searches/shop/0a";
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join(FOLDER);
+        fs::create_dir_all(&folder).unwrap();
+        let write = move |number: u32, content: &str| {
+            let staged = folder.join("staged#1");
+            fs::write(&staged, content).unwrap();
+            fs::rename(staged, folder.join(format!("{number:010}.json"))).unwrap();
+        };
+        write(0, "{}");
+        let writer = std::thread::spawn(move || {
+            for number in 1..2000 {
+                write(number, "{}");
+                write(number - 1, "");
+            }
+        });
+        while !writer.is_finished() {
+            let listed = read_folder(root.path().into(), FOLDER.into())
+                .await
+                .unwrap();
+            let revisions = listed
+                .objects
+                .iter()
+                .filter(|it| target_of(&it.location).is_none());
+            let last = revisions.max_by_key(|it| &it.location).unwrap();
+            assert_ne!(last.size, 0, "{} passes for a deletion", last.location);
+        }
+        writer.join().unwrap();
     }
 }

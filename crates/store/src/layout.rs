@@ -85,10 +85,10 @@ folders! {
     Cluster "cluster" Holds::Catalog,
     Saved "saved" Holds::Side(Side::Revisions),
     Alerts "alerts" Holds::Side(Side::States),
+    Changes "cluster/changes" Holds::Side(Side::States),
     SignOuts "cluster/sign-outs" Holds::Side(Side::Expiring),
     // In a backup they would let purged rows outlive their erasure.
     LogKeys "log-keys" Holds::Local,
-    Changes "cluster/changes" Holds::Local,
     Unlisted "unlisted" Holds::Local,
     Watermark "watermark" Holds::Local,
     Damaged "damaged" Holds::Local,
@@ -126,16 +126,6 @@ impl StoreFolder {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a backup leaves them out")]
-    fn known_issue_a_backup_lacks_the_events_that_were_written_ahead() {
-        assert_ne!(
-            StoreFolder::Changes.holds(),
-            Holds::Local,
-            "a backup leaves them out"
-        );
-    }
 
     #[test]
     fn each_kind_of_object_is_in_its_folder() {

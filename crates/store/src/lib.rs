@@ -181,6 +181,16 @@ impl Store {
         meaning::of(&self.bucket.backend, path, error).await
     }
 
+    /// For one who gives up on such a read. `None` unless this is a folder whose disk is shown to work. What the
+    /// file's bad sectors held then reads as zeros.
+    pub async fn read_around_bad_sectors(
+        &self,
+        path: &str,
+        range: std::ops::Range<u64>,
+    ) -> Option<Bytes> {
+        self.bucket.read_around_bad_sectors(path, range).await
+    }
+
     /// Whether the bucket has been seen to take only one write a second to a name.
     pub fn limits_rewrites(&self) -> bool {
         self.bucket.backend.write_limit.was_met()

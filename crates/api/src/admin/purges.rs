@@ -14,7 +14,7 @@ use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, TimeRange};
 use stratum_plan::{Output, ScanRequest};
 use stratum_query::{Matches, QueryError, QueryOptions};
 use stratum_search::{
-    Search, format_time, parse_time,
+    Search, Sought, format_time, parse_time,
     purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated},
 };
 
@@ -161,11 +161,8 @@ async fn begin(
             ..dry_run(&matches, times, now.time)
         };
         for (field, spared) in request.spared(&search, times) {
-            if engine
-                .has_any_to_purge(tenant, spared, options(snapshot))
-                .await?
-                .value
-            {
+            let count = engine.count_to_purge(tenant, (spared, 1), options(snapshot));
+            if count.await?.value > 0 {
                 begun.must_state.push(field);
             }
         }
@@ -182,7 +179,7 @@ async fn begin(
         begun.sample.retain(|_| request.dry_run && may_read);
         if !request.dry_run {
             // First, since a purge that resumes after a crash no longer knows what it sought.
-            let values = search.sought_values();
+            let values = secrets(&queries, &search, times, || options(snapshot)).await?;
             library.erase(tenant, &values).await?;
             let service = request.service(&search);
             let erased =
@@ -195,6 +192,34 @@ async fn begin(
         Ok(Json(begun))
     };
     node.query_within(&principal, timeout, || false, work).await
+}
+
+/// The values of a `search` that are to be erased from documents and alerts too. Of several terms, those are the
+/// ones that leave the fewest records behind. The others, such as `env:prod`, only narrow it.
+async fn secrets(
+    queries: &crate::Queries,
+    search: &Search,
+    times: TimeRange,
+    options: impl Fn() -> QueryOptions,
+) -> Result<Vec<String>, Failure> {
+    /// A term that leaves so many is no secret.
+    const COUNT_MAX: usize = 10_000;
+    let (mut secrets, mut counted) = (Vec::new(), Vec::new());
+    for Sought { values, spared } in search.sought() {
+        let Some(spared) = spared else {
+            secrets.extend(values);
+            continue;
+        };
+        let rows = ScanRequest::new(search.signal(), times, spared, Output::Rows(Vec::new()));
+        let count = (queries.engine).count_to_purge(&queries.tenant, (rows, COUNT_MAX), options());
+        counted.push((count.await?.value, values));
+    }
+    let rarest = counted
+        .into_iter()
+        .filter(|it| it.0 < COUNT_MAX)
+        .min_set_by_key(|it| it.0);
+    secrets.extend(rarest.into_iter().flat_map(|it| it.1));
+    Ok(secrets)
 }
 
 fn dry_run(matches: &Matches, times: TimeRange, now: Nanos) -> Begun {

@@ -77,7 +77,7 @@ pub async fn back_up(
     progress: &(dyn Fn(BackupProgress) + Sync),
 ) -> Result<Backup> {
     place::check_has_nothing_foreign(&StoreBucket::new(target.clone())).await?;
-    let store = StoreBucket::new(store);
+    let store = StoreBucket::to_check(store);
     back_up_in(&store, system::command_on(target), files, progress).await
 }
 

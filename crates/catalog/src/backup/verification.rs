@@ -20,7 +20,7 @@ const READS_MAX: usize = 5;
 /// Says what is wrong with the manifest's copy, with each side object, and with each object of a backup's
 /// ids if it `reads_ids`.
 pub async fn verify_unlisted(store: Store, reads_ids: bool) -> Result<Vec<String>> {
-    let bucket = &StoreBucket::new(store);
+    let bucket = &StoreBucket::to_check(store);
     let mut problems = side_objects_and_ids(bucket, reads_ids).await?;
     let cure = "Delete it, and a node or `stratum backup` writes it again";
     let copy = ClusterManifest::damaged_copy(bucket).await?;

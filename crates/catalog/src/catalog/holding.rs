@@ -86,6 +86,11 @@ impl Catalog {
         Ok(known)
     }
 
+    /// Afterwards [`Self::hold`] tells of every purge that began before this call. It makes one attempt.
+    pub async fn hear_of_purges(&self, timeout: Duration) -> Result<()> {
+        self.link.heartbeat(timeout).await.map(drop)
+    }
+
     async fn hold_some(&self, holder: Holder, ids: Arc<Ids>, timeout: Duration) -> Result<Known> {
         // The timeout is not the link's, which would take a slow look-up for a sign that the leader
         // is gone.

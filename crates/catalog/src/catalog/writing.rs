@@ -41,7 +41,7 @@ pub enum CommitOutcome {
     Committed(Committed),
     /// Some of the ids are stored already, so nothing was added. [`Catalog::hold`] tells which.
     AlreadyStored,
-    /// The object was named so long ago that it may have been collected.
+    /// The object was named so long ago that it may have been collected. Or see [`Catalog::commit_judged`].
     BelowFloor,
     /// Too many files await compaction.
     Backlogged,
@@ -124,6 +124,20 @@ impl Catalog {
         is_adoptable: bool,
         is_unwanted: impl Fn() -> bool,
     ) -> Result<CommitOutcome> {
+        self.commit_judged((entry, None), file, ids, is_adoptable, is_unwanted)
+            .await
+    }
+
+    /// The same, of a file whose rows were compared with the purges of some version. It is refused as
+    /// [`CommitOutcome::BelowFloor`] if a later purge may have equal ones.
+    pub async fn commit_judged(
+        &self,
+        (entry, purges_as_of): (Entry, Option<Version>),
+        file: Option<CarriedFile>,
+        ids: Arc<Ids>,
+        is_adoptable: bool,
+        is_unwanted: impl Fn() -> bool,
+    ) -> Result<CommitOutcome> {
         let id = commit_id(&entry)?;
         let object = entry.object.clone();
         let withdrawal = || is_unwanted().then(|| Change::Withdraw(object.clone()));
@@ -136,8 +150,12 @@ impl Catalog {
             logged_too: Arc::default(),
             grants: Vec::new(),
         };
-        let outcome = self.apply_or(id, commit, file, withdrawal);
-        CommitOutcome::of(outcome.await?)
+        let operation = Operation {
+            file,
+            purges_as_of,
+            ..Operation::new(id, commit)
+        };
+        CommitOutcome::of(self.apply_or(operation, withdrawal).await?)
     }
 
     /// Adds new ids for rows that are all stored under others, as when a retry has been regrouped.
@@ -282,7 +300,7 @@ impl Catalog {
     }
 
     async fn apply(&self, id: OperationId, change: Change) -> Result<Outcome> {
-        self.apply_or(id, change, None, || None).await
+        self.apply_or(Operation::new(id, change), || None).await
     }
 
     /// The leader claims a commit's ids, unless this node can.
@@ -312,12 +330,16 @@ impl Catalog {
         self.link.call(&request, ATTEMPT_TIMEOUT).await
     }
 
-    /// After each attempt that fails, `replacement` may give another change to send under the `id`.
+    /// After each attempt that fails, `replacement` may give another change to send under its id.
     async fn apply_or(
         &self,
-        id: OperationId,
-        mut change: Change,
-        mut file: Option<CarriedFile>,
+        Operation {
+            id,
+            mut change,
+            mut file,
+            purges_as_of,
+            ..
+        }: Operation,
         replacement: impl Fn() -> Option<Change>,
     ) -> Result<Outcome> {
         let host = &self.link.context.host;
@@ -326,6 +348,7 @@ impl Catalog {
             let operation = Operation {
                 is_first_attempt,
                 file: file.take(),
+                purges_as_of,
                 ..Operation::new(id, change.clone())
             };
             let term = self.latest().map(|it| it.heartbeat.term);

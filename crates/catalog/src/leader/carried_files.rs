@@ -44,6 +44,7 @@ use crate::{
     env::{Bucket, MetadataDb, within},
     error::{CatalogError, Result},
     protocol::{CarriedFile, Operation},
+    superseded,
 };
 
 /// Of one version. They add 6 ms to each of its writes.
@@ -149,7 +150,7 @@ impl CarriedFiles {
         };
         for path in paths {
             self.leadership.until_seen_afresh().await;
-            bucket.remove(&path).await?;
+            superseded::destroy(&**bucket, &path).await?;
         }
         Ok(())
     }

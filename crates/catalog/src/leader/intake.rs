@@ -44,7 +44,8 @@ impl Prepared {
     /// One that an earlier leader applied to the same state, for this leader's first version. Any file
     /// that it carries must have been uploaded.
     pub fn again(mut operation: Arc<Operation>) -> Self {
-        Arc::make_mut(&mut operation).file = None;
+        let own = Arc::make_mut(&mut operation);
+        (own.file, own.purges_as_of) = (None, None);
         Self {
             operation,
             has_stored_id: false,

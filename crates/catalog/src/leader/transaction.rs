@@ -8,6 +8,7 @@ use stratum_model::{
 };
 
 use super::{
+    erasure::may_have_rows_of,
     rederive::{self, Marks},
     removals,
     rewrite::{self, Draft},
@@ -52,6 +53,17 @@ fn with_rows_in(state: &State, times: TimeRange) -> impl Iterator<Item = &Arc<En
     entries
         .map(|it| it.1)
         .filter(|it| it.object.kind != Kind::Tombstones)
+}
+
+/// Whether a purge that was not yet listed at this `version` may have rows that equal those of the `file`.
+fn may_be_purged_since(state: &State, file: &Entry, version: Version) -> bool {
+    let purges = (state.file_index()).get(&file.object.tenant, file.signal, Kind::Tombstones);
+    let mut purges = purges
+        .iter()
+        .flat_map(|it| it.overlapping(file.times.hull()));
+    purges.any(|(added, purge)| {
+        added.version > version && purge.rows > 0 && may_have_rows_of(purge, file)
+    })
 }
 
 /// What a tick needs from outside the state.
@@ -106,7 +118,9 @@ impl Transaction {
         let applied = match &operation.change {
             _ if !self.head.level.admits(operation.level_max) => Err(Outcome::BelowFloor),
             Change::Commit { .. } if has_stored_id => Err(Outcome::AlreadyStored),
-            Change::Commit { entry, .. } => entry.iter().try_for_each(|entry| self.commit(entry)),
+            Change::Commit { entry, .. } => {
+                (entry.iter()).try_for_each(|entry| self.commit(entry, operation.purges_as_of))
+            }
             Change::Swap { remove, add } => self.swap(remove, add),
             Change::Rederive(object) => self.rederive(object),
             Change::Withdraw(_) => Err(Outcome::Withdrawn),
@@ -179,9 +193,12 @@ impl Transaction {
         self.batch.extend(rows);
     }
 
-    fn commit(&mut self, entry: &Arc<Entry>) -> Result<(), Outcome> {
+    fn commit(&mut self, entry: &Arc<Entry>, purges_as_of: Option<Version>) -> Result<(), Outcome> {
         if is_backlogged(&self.state) {
             return Err(Outcome::Backlogged);
+        }
+        if purges_as_of.is_some_and(|it| may_be_purged_since(&self.state, entry, it)) {
+            return Err(Outcome::BelowFloor);
         }
         self.add(entry);
         Ok(())

@@ -32,7 +32,7 @@ use stratum_model::{Entry, Kind, ObjectName, Version};
 use stratum_store::StoreFolder;
 
 use super::{FileInventory, LIVE_PATH, LiveList, Plan, Recovered, inventory::Standing};
-use crate::{env::Bucket, error::Result, state::State};
+use crate::{env::Bucket, error::Result, state::State, superseded};
 
 const FOLDER: &str = StoreFolder::Unlisted.name();
 const ABANDONED_SUFFIX: &str = ".abandoned";
@@ -130,13 +130,17 @@ impl Markers {
     /// Removes those of these files, which a catalog is about to list, and the names of the live files
     /// of the one before it.
     pub async fn remove_of(&self, bucket: &dyn Bucket, listed: &[Arc<Entry>]) -> Result<()> {
+        if self.has_live_list {
+            superseded::destroy(bucket, LIVE_PATH).await?;
+        }
         let listed = listed.iter().map(|it| &it.object);
-        let mut stale: Self = listed
-            .filter(|it| self.files.contains(it))
-            .cloned()
-            .collect();
-        stale.has_live_list = self.has_live_list;
-        stale.remove(bucket, &Self::default()).await
+        for file in listed.filter(|it| self.files.contains(it)).sorted() {
+            // Any later list of the live files has this one, so its marker does not count.
+            if let Err(error) = bucket.remove(&Self::path(file)).await {
+                tracing::warn!(%error, %file, "could not delete the marker of a file that is listed again");
+            }
+        }
+        Ok(())
     }
 
     fn paths_without(&self, others: &Self) -> Vec<String> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_dedup::Ids;
-use stratum_model::{Entry, ObjectName, Version};
+use stratum_model::{Delivery, Entry, ObjectName, Version};
 
 use crate::{
     error::Result,
@@ -94,9 +94,23 @@ pub trait Tombstones: Send + Sync {
     async fn apply(
         &self,
         input: &Arc<Entry>,
-        by: Equality,
+        lost_try: Option<&LostTry>,
         output: ObjectName,
     ) -> Result<Option<Rewrite>>;
+}
+
+/// An upload that may never have been committed. It may be another try of purged records, with other deliveries.
+#[derive(Clone, Debug)]
+pub struct LostTry {
+    pub(super) keyed_requests: Vec<Delivery>,
+}
+
+impl LostTry {
+    /// Whether a row with this `delivery` goes if it only says the same as a purged one. A key tells records apart.
+    pub fn is_known_by_content(&self, delivery: Option<Delivery>) -> bool {
+        !delivery
+            .is_some_and(|it| matches!(it, Delivery::Key(_)) || self.keyed_requests.contains(&it))
+    }
 }
 
 /// When two rows are equal.
@@ -104,7 +118,7 @@ pub trait Tombstones: Send + Sync {
 pub enum Equality {
     /// They say the same. That is for a file which is known to hold no record of its own.
     Content,
-    /// They also have the same [`Delivery`](stratum_model::Delivery), or none.
+    /// They also have the same [`Delivery`], or none.
     Record,
     /// The same, or they name themselves alike and have the same time, whatever else differs.
     Name,

@@ -50,7 +50,7 @@ use self::{
     surviving::SurvivingObjects,
 };
 pub use self::{
-    data_files::{DataFiles, Equality, Opened, Tombstones},
+    data_files::{DataFiles, Equality, LostTry, Opened, Tombstones},
     report::{InDoubt, Progress, Recovery},
 };
 use crate::{
@@ -63,6 +63,7 @@ use crate::{
     provenance::Provenance,
     rebuild::{Checkpoint, Markers},
     state::{State, microseconds},
+    superseded,
     system::{self, ClusterManifest},
 };
 
@@ -123,6 +124,8 @@ pub(crate) async fn recover_in(
         };
         manifest.restore(bucket).await?;
         manifest.raise_format(bucket, level).await?;
+        // Its times are in the lost catalog's uptime. To that one, its loss only prolongs some waits.
+        superseded::destroy(bucket, UNKNOWN_PATH).await?;
         leadership.announce_recovery(version).await;
 
         for (file, content) in &surviving.only_logged {
@@ -193,8 +196,6 @@ pub(crate) async fn recover_in(
         left_out.write(bucket, markers, &state).await?;
         let mut recovery = rebuilt.recovery;
         recovery.set_aside = bucket.replace_metadata_db(version, &*leadership).await?;
-        // Its times are in the lost catalog's uptime.
-        bucket.remove(UNKNOWN_PATH).await?;
         let metadata_db = bucket.open_metadata_db(now, leadership.clone()).await?;
         let image = image_of(&state, history, segments, ids);
         image.write(&*metadata_db).await?;

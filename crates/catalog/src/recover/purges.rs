@@ -4,13 +4,17 @@
 //! would undo a purge. So the tombstones of every purge that may have been committed are applied to the
 //! files that it keeps.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
+use futures::TryStreamExt;
 use stratum_model::{Entry, Kind, ObjectName, PurgeState, Version};
 
 use super::{
     DataFiles, Recovery,
-    data_files::{Equality, ReadOnly},
+    data_files::{LostTry, ReadOnly},
     keeping::new_name,
     surviving::SurvivingObjects,
 };
@@ -20,7 +24,7 @@ use crate::{
         Context, Marks,
         rewrite::{self, Draft},
     },
-    rebuild::Upload,
+    rebuild::{Upload, ids_of},
     state::{Position, Record, Snapshot, State},
 };
 
@@ -98,7 +102,15 @@ impl Recovery {
             .iter()
             .filter(|it| it.is_flushed());
         let flushes: HashSet<_> = flushes.map(|it| &it.entry.object).collect();
-        let in_question: HashSet<_> = in_question.iter().map(|it| &it.entry.object).collect();
+        let lost_tries = ids_of(files, in_question).map_ok(|it| LostTry {
+            keyed_requests: it.deliveries_of_keyed_requests(),
+        });
+        let lost_tries: Vec<_> = lost_tries.try_collect().await?;
+        let lost_tries: HashMap<_, _> = in_question
+            .iter()
+            .map(|it| &it.entry.object)
+            .zip(lost_tries)
+            .collect();
 
         let mut draft = Entries::default();
         draft.add(std::mem::take(&mut self.live));
@@ -132,13 +144,11 @@ impl Recovery {
                 snapshot.entries(&object.tenant, purge.signal, Kind::Data, purge.times.hull());
             for input in Vec::from_iter(inputs.filter(|it| !is_clean(it))) {
                 let output = new_name(&object.tenant, surviving, context);
-                // Only an upload that lost its commit can be another try of purged records, with another delivery.
                 let origin = self.origin_of(&input).clone();
-                let by = match in_question.contains(&origin) {
-                    true => Equality::Content,
-                    false => Equality::Record,
-                };
-                if let Some(rewrite) = tombstones.apply(&input, by, output).await? {
+                if let Some(rewrite) = tombstones
+                    .apply(&input, lost_tries.get(&origin), output)
+                    .await?
+                {
                     rewrite::apply(&mut draft, &rewrite);
                     self.origins.extend(
                         rewrite

@@ -186,6 +186,11 @@ impl Bucket for SimulatedBucket {
     }
 
     async fn write(&self, path: &str, bytes: Bytes) -> Result<()> {
+        let is_held =
+            |it: &super::universe::Stored| it.holds_are_immutable && it.held_paths.contains(path);
+        if is_held(&self.universe.stored.lock()) {
+            return Err(crate::CatalogError::unavailable("it is held"));
+        }
         self.write_control(path, bytes, None).await.map(drop)
     }
 

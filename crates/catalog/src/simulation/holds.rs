@@ -201,26 +201,67 @@ fn a_held_checkpoint_that_has_outlived_its_files_is_not_believed() {
 }
 
 /// The key is that of an earlier leader, which never saw the purged row.
+async fn purge_beside_a_held_log_key(cluster: &Cluster, is_immutable: bool) {
+    let worker = restart(cluster).await;
+    carry_three_rows(&worker, 2).await;
+    carry_three_rows(&worker, 3).await;
+    hold(cluster, "log-keys/");
+    cluster.universe.stored.lock().holds_are_immutable = is_immutable;
+    purge_a_new_row(&restart(cluster).await).await;
+    let seen = cluster.universe.seen.lock();
+    assert!(seen.contains("erased purge"), "not erased");
+}
+
 #[test]
-#[should_panic(expected = "not erased")]
-fn known_issue_a_held_log_key_holds_up_every_purge() {
+fn a_log_key_that_cannot_be_deleted_is_emptied() {
     check(|cluster| async move {
-        let worker = restart(&cluster).await;
-        carry_three_rows(&worker, 2).await;
-        carry_three_rows(&worker, 3).await;
-        hold(&cluster, "log-keys/");
-        purge_a_new_row(&restart(&cluster).await).await;
-        let seen = cluster.universe.seen.lock();
-        assert!(seen.contains("erased purge"), "not erased");
+        purge_beside_a_held_log_key(&cluster, false).await;
+        let stored = cluster.universe.stored.lock();
+        assert!(
+            stored
+                .held_paths
+                .iter()
+                .all(|it| stored.control[it].is_empty())
+        );
     });
 }
 
 #[test]
-#[should_panic(expected = "it is held")]
-fn known_issue_a_held_list_of_unknown_objects_fails_a_recovery() {
+#[should_panic(expected = "not erased")]
+fn known_issue_an_immutable_log_key_holds_up_every_purge() {
+    check(|cluster| async move { purge_beside_a_held_log_key(&cluster, true).await });
+}
+
+#[test]
+fn held_markers_and_lists_fail_no_recovery() {
     check(|cluster| async move {
+        let worker = restart(&cluster).await;
+        let upload = worker.upload(three_rows(&worker, 1), Lineage::default());
+        upload.await.unwrap();
+        merge_all(&worker).await;
         lose(&cluster, &[]).await;
-        cluster.universe.stored.lock().held_paths = [UNKNOWN_PATH.into()].into();
+        hold(&cluster, "unlisted/");
+        (cluster.universe.stored.lock().held_paths).insert(UNKNOWN_PATH.into());
         recover_and_judge(&cluster, InDoubt::Stop).await;
+        {
+            let stored = cluster.universe.stored.lock();
+            assert!(stored.control[UNKNOWN_PATH].is_empty());
+        }
+        store_three_rows(&restart(&cluster).await, 2).await;
+    });
+}
+
+#[test]
+fn an_immutable_list_of_unknown_objects_leaves_the_old_catalog_usable() {
+    check(|cluster| async move {
+        let worker = restart(&cluster).await;
+        store_three_rows(&worker, 1).await;
+        cluster.member(0).process.kill();
+        {
+            let stored = &mut *cluster.universe.stored.lock();
+            (stored.held_paths, stored.holds_are_immutable) = ([UNKNOWN_PATH.into()].into(), true);
+        }
+        recover(&cluster, InDoubt::Stop).await.unwrap_err();
+        store_three_rows(&restart(&cluster).await, 2).await;
     });
 }

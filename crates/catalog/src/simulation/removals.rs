@@ -366,7 +366,7 @@ impl Tombstones for Recovered {
     async fn apply(
         &self,
         input: &Arc<Entry>,
-        _: crate::Equality,
+        _: Option<&crate::LostTry>,
         name: ObjectName,
     ) -> Result<Option<Rewrite>> {
         let Self(Purge { rows: purged, .. }, files) = self;

@@ -83,6 +83,8 @@ pub struct Stored {
     pub held: Option<ObjectName>,
     /// The same, of any objects but those of ids.
     pub held_paths: BTreeSet<String>,
+    /// Whether those may not be overwritten either.
+    pub holds_are_immutable: bool,
     /// Every read of the ids in a file gives an error, after so long.
     pub refuses_lineages: Option<Duration>,
     /// How long the reply to a PUT is held back, in milliseconds.

@@ -36,6 +36,7 @@ pub struct StoreBucket {
     read_damage: Arc<Damage>,
     anchors: Arc<Anchors>,
     hedge: Arc<Hedge>,
+    waits_for_ids: bool,
 }
 
 impl StoreBucket {
@@ -47,6 +48,15 @@ impl StoreBucket {
             damage,
             read_damage,
             anchors: Arc::default(),
+            waits_for_ids: true,
+        }
+    }
+
+    /// For a command that only checks or copies it, and so reports a bad sector in a file of ids at once.
+    pub fn to_check(store: Store) -> Self {
+        Self {
+            waits_for_ids: false,
+            ..Self::new(store)
         }
     }
 
@@ -286,7 +296,7 @@ impl Bucket for StoreBucket {
     }
 
     fn id_segments(&self) -> Arc<dyn SegmentStore> {
-        Arc::new(IdSegments::new(self.store.clone()))
+        Arc::new(IdSegments::new(self.store.clone(), self.waits_for_ids))
     }
 
     fn folder(&self) -> Option<&Path> {

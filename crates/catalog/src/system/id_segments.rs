@@ -13,19 +13,23 @@ pub struct IdSegments {
     store: Store,
     folder: &'static str,
     copies: Option<Box<Self>>,
+    /// Whether its reader tries again for a while, since an error may pass. Otherwise a bad sector is damage.
+    waits: bool,
 }
 
 impl IdSegments {
-    pub fn new(store: Store) -> Self {
+    pub fn new(store: Store, waits: bool) -> Self {
         let copies = Self {
             store: store.clone(),
             folder: SegmentName::COPIES_FOLDER,
             copies: None,
+            waits,
         };
         Self {
             store,
             folder: SegmentName::FOLDER,
             copies: Some(Box::new(copies)),
+            waits,
         }
     }
 
@@ -96,7 +100,14 @@ impl SegmentStore for IdSegments {
         name: SegmentName,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unavailable> {
-        get_range(&self.store, &self.path(name), range).await
+        let path = self.path(name);
+        match get_range(&self.store, &path, range.clone()).await {
+            Err(error) if !self.waits => {
+                let around = self.store.read_around_bad_sectors(path.as_ref(), range);
+                around.await.map(Some).ok_or(error)
+            }
+            read => read,
+        }
     }
 
     async fn check_no_stand_in(&self) -> Result<(), Unavailable> {

@@ -9,7 +9,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use stratum_catalog::{CatalogError, Equality, Rewrite, Snapshot, Tombstones};
+use stratum_catalog::{CatalogError, LostTry, Rewrite, Snapshot, Tombstones};
 use stratum_format::{
     FormatError, Identify, Remainder, Removal, Row, Segment, Tombstone, TombstoneBlock,
     TombstoneFooter, without_rows,
@@ -70,7 +70,7 @@ impl Remover {
                 break;
             }
             let clear = |file: Arc<Entry>| async move {
-                match purge.rows_in(&file, Equality::Record).await? {
+                match purge.rows_in(&file, None).await? {
                     Some(rows) => self.clear(file, rows).await,
                     None => Ok(Cleared::Clean(file.object.unique)),
                 }
@@ -121,7 +121,11 @@ impl Purge {
     }
 
     /// Those within a file's services and times, if there are any.
-    async fn rows_in(&self, file: &Entry, by: Equality) -> Result<Option<PurgedRows>, JobError> {
+    async fn rows_in(
+        &self,
+        file: &Entry,
+        lost_try: Option<&LostTry>,
+    ) -> Result<Option<PurgedRows>, JobError> {
         let blocks = Vec::from_iter(self.footer.blocks_of(file));
         let (extents, reads) = (
             Vec::from_iter(blocks.iter().map(|it| it.extent)),
@@ -142,7 +146,8 @@ impl Purge {
             by_service: rows,
             tenant: file.object.tenant.clone(),
             signal: file.signal,
-            identify: (by != Equality::Content).then_some(self.identify),
+            identify: self.identify,
+            lost_try: lost_try.cloned(),
         }))
     }
 
@@ -162,8 +167,9 @@ struct PurgedRows {
     by_service: BTreeMap<Arc<str>, Vec<Tombstone>>,
     tenant: Tenant,
     signal: Signal,
-    /// Without it, any row goes that says the same as a purged one.
-    identify: Option<Identify>,
+    identify: Identify,
+    /// If the file is one.
+    lost_try: Option<LostTry>,
 }
 
 impl PurgedRows {
@@ -187,13 +193,14 @@ impl Removal for PurgedRows {
         let content = Tombstone::content_of(row);
         let equal = &alike[alike.partition_point(|it| it.content < content)..];
         let equal = &equal[..equal.partition_point(|it| it.content == content)];
-        let is_the_same = |identify: Identify| {
-            let identity = identify(&self.tenant, self.signal, row);
+        let is_the_same = || {
+            let identity = (self.identify)(&self.tenant, self.signal, row);
             equal
                 .binary_search_by_key(&identity, |it| it.identity)
                 .is_ok()
         };
-        !equal.is_empty() && self.identify.is_none_or(is_the_same)
+        let is_enough = |it: &LostTry| it.is_known_by_content(row.delivery());
+        !equal.is_empty() && (self.lost_try.as_ref().is_some_and(is_enough) || is_the_same())
     }
 }
 
@@ -255,11 +262,7 @@ impl Tombstones for Purge {
         let check = async {
             let are_enough =
                 |it: &PurgedRows| it.by_service.values().flatten().count() as u64 >= file.rows;
-            let Some(rows) = self
-                .rows_in(file, Equality::Record)
-                .await?
-                .filter(are_enough)
-            else {
+            let Some(rows) = self.rows_in(file, None).await?.filter(are_enough) else {
                 return Ok(false);
             };
             Ok(self
@@ -273,11 +276,11 @@ impl Tombstones for Purge {
     async fn apply(
         &self,
         input: &Arc<Entry>,
-        by: Equality,
+        lost_try: Option<&LostTry>,
         name: ObjectName,
     ) -> stratum_catalog::Result<Option<Rewrite>> {
         let apply = async {
-            let Some(rows) = self.rows_in(input, by).await? else {
+            let Some(rows) = self.rows_in(input, lost_try).await? else {
                 return Ok(None);
             };
 

@@ -1,5 +1,7 @@
 //! What a flushed file's own ids say of each of its rows, for a recovery or an adoption.
 
+use stratum_model::Delivery;
+
 use super::{FileIds, RequestIds};
 use crate::{
     IdKind, Ids, Part, Shape,
@@ -66,6 +68,19 @@ impl FileIds {
     /// For each of the file's rows, whether it names itself by one of the `named` ids, at whatever time.
     pub fn rows_named_in(&self, named: &Ids) -> Vec<bool> {
         self.rows_in(|_, part| part.shape == Shape::Named && named[part.kind].contains(part.id))
+    }
+
+    /// Those of the rows that came under a key, in a block without an identity.
+    pub fn deliveries_of_keyed_requests(&self) -> Vec<Delivery> {
+        let parts = self
+            .requests
+            .iter()
+            .filter(|it| it.has_key)
+            .flat_map(|it| &it.ids.0);
+        let requests = parts.filter(|it| it.kind == IdKind::Request);
+        requests
+            .map(|it| Delivery::Request(it.id.hash as u32))
+            .collect()
     }
 
     /// Whether any record that names itself could be stored under another time.

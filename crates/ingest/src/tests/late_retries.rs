@@ -258,6 +258,25 @@ async fn nor_one_that_is_certain_only_by_the_rows_between_its_own() {
     retry_through_outages(store).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn damage_that_any_of_its_reads_meets_has_a_retry_refused() {
+    let mut store = Forgetful::new().await;
+    store.gives_uids = false;
+    store.send(&[(CART, 0..200)]).await.unwrap();
+    store.has_lost_ids = true;
+    for sound_reads in 0..8 {
+        let faults = [
+            vec![Fault::Delay(Duration::ZERO); sound_reads],
+            vec![Fault::Flip; 1000],
+        ];
+        store.cluster.bucket.inject(faults.concat());
+        match store.send(&[(CART, 10..15)]).await {
+            Ok(reply) => assert_eq!(reply, (5, 0), "after {sound_reads} reads"),
+            Err(error) => assert!(error.to_string().contains("data/"), "{error}"),
+        }
+    }
+}
+
 /// The bucket fails for a while, from each of the search's reads in turn. A takeover stalls it in the same way.
 async fn retry_through_outages(mut store: Forgetful) {
     let outages = itertools::iproduct!([Fault::Hang, Fault::Error], [3, 9], 0..5);

@@ -67,25 +67,29 @@ impl Engine {
         )
     }
 
-    /// Whether that would find any row.
-    pub fn has_any_to_purge<'a>(
+    /// How many rows that would find, up to `count_max`.
+    pub fn count_to_purge<'a>(
         &'a self,
         tenant: &'a Tenant,
-        request: ScanRequest,
+        (request, count_max): (ScanRequest, usize),
         options: QueryOptions,
-    ) -> Answering<'a, bool> {
+    ) -> Answering<'a, usize> {
         self.answer_once(
             tenant,
             terms(options),
             move |session: Arc<Session>| async move {
                 let account = session.query.account.clone();
-                let find = async move {
-                    let found = session.run(request, Arc::default(), |scan| scan.whole_rows());
-                    found
-                        .try_any(|(_, rows)| std::future::ready(!rows.is_empty()))
-                        .await
+                let count = async move {
+                    let mut found = session.run(request, Arc::default(), |scan| scan.whole_rows());
+                    let mut count = 0;
+                    while count < count_max
+                        && let Some((_, rows)) = found.try_next().await?
+                    {
+                        count += rows.len();
+                    }
+                    Ok(count.min(count_max))
                 };
-                account.run(find).await
+                account.run(count).await
             },
         )
     }

@@ -318,6 +318,29 @@ async fn a_change_is_recorded_though_its_node_is_killed_before_it_can_store_the_
 }
 
 #[tokio::test]
+async fn a_backup_has_the_event_of_a_change_whose_node_was_killed() {
+    let (mut bed, [ann, _, root], _keys) = audited(&["query,catalog", "ingest"]).await;
+    bed.cluster.nodes[1].kill();
+    assert_eq!(status(save(&client(&bed, 0, &ann), "first")).await, 200);
+    bed.cluster.kill_all();
+    let backup = tempfile::tempdir().unwrap();
+    let output = bed.cluster.nodes[0]
+        .command("backup")
+        .arg("--to")
+        .arg(backup.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let nodes = Vec::from_iter(bed.cluster.nodes.iter().map(|it| it.spec.clone()));
+    let store = stratum_lab::cluster::Store::folder(backup.path());
+    let restored = stratum_lab::cluster::Cluster::start(crate::bed::BINARY, store, nodes);
+    bed.cluster = restored.await.unwrap();
+    let expected = json!([["503 key:ann PUT /api/v1/saved/searches/{name} ? error"]]);
+    let events = async || statuses_and_bodies(&client(&bed, 0, &root)).await;
+    eventually("it is stored", events, |it| it.as_ref() == Some(&expected)).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "the trail was shortened")]
 async fn known_issue_a_shorter_retention_shortens_the_trail() {
     let (bed, secrets, _keys) = audited(&["all"]).await;

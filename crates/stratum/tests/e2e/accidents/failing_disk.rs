@@ -111,6 +111,33 @@ async fn bad_sectors_in_both_copies_of_the_ids_do_not_stop_writes_for_good() {
 }
 
 #[tokio::test]
+async fn verify_and_backup_call_a_bad_sector_of_the_ids_damage() {
+    let disk = Disk::new();
+    let cluster = with_archived_ids(&disk).await;
+    let [backup, other] = ["backup", "other"].map(|it| disk.0.path().join(it));
+    let back_up = |to| {
+        cluster.nodes[0]
+            .command("backup")
+            .arg("--to")
+            .arg(to)
+            .output()
+            .unwrap()
+    };
+    assert!(back_up(&backup).status.success());
+    disk.fail(&["read"], "*.ids");
+    let mut verify = std::process::Command::new(BINARY);
+    let verify = verify
+        .envs(cluster.nodes[0].spec.env.clone())
+        .args(["verify", "--store"])
+        .arg(&backup);
+    for output in [verify.output().unwrap(), back_up(&other)] {
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{said}");
+        assert!(said.contains(".ids is missing or damaged"), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn a_leader_that_cannot_write_is_replaced_by_a_node_that_can() {
     let disk = Disk::new();
     let store = Store::folder(disk.0.path().join("store"));

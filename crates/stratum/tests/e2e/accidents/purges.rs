@@ -250,8 +250,7 @@ async fn a_recovery_gives_back_the_ids_of_purged_records_without_a_time() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is back")]
-async fn known_issue_without_a_recovery_a_purged_record_without_a_time_returns() {
+async fn so_does_an_ingester_without_a_recovery() {
     check_a_document_stays_purged(false, false).await;
 }
 
@@ -335,10 +334,23 @@ async fn a_recovery_spares_equal_logs_that_were_committed_just_after_a_purge() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: 0")]
-async fn known_issue_a_recovery_purges_an_uncommitted_upload_under_another_key() {
+async fn a_recovery_spares_an_uncommitted_upload_under_another_key() {
     let second = (now() - HOUR) / 1_000_000_000 * 1_000_000_000;
-    let [purged, other] =
-        ["one", "two"].map(|it| logs_of("pay", [log(second, "alice")]).with_key(it));
-    assert_eq!(logs_left_beside(&other, &purged, &["alice"]).await, 1);
+    // Only the second gives its block an identity.
+    let check = async |time| {
+        let [purged, other] =
+            ["one", "two"].map(|it| logs_of("pay", [log(time, "alice")]).with_key(it));
+        assert_eq!(logs_left_beside(&other, &purged, &["alice"]).await, 1);
+        assert_eq!(logs_left_beside(&purged, &purged, &["alice"]).await, 0);
+    };
+    tokio::join!(check(second), check(second + 1));
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: 0")]
+async fn known_issue_a_recovery_purges_an_uncommitted_upload_without_a_key() {
+    let second = (now() - HOUR) / 1_000_000_000 * 1_000_000_000;
+    let export = logs_of("pay", [log(second, "alice")]);
+    let purged = export.clone().with_key("one");
+    assert_eq!(logs_left_beside(&export, &purged, &["alice"]).await, 1);
 }

@@ -237,15 +237,53 @@ async fn it_empties_the_earlier_revisions_that_quote_its_value() {
         assert_eq!(call(request.json(&json!({ "query": query }))).await.0, 200);
     }
     purge_the_secret(&bed).await;
+    let stored = saved_text(&bed).await;
+    assert_eq!(
+        ["harmless", SECRETS[0], "mended"].map(|it| stored.contains(it)),
+        [true, false, true]
+    );
+}
+
+#[tokio::test]
+async fn a_term_that_only_narrows_it_is_not_erased() {
+    for (query, erased) in [
+        ("alice prod", vec!["alice"]),
+        ("prod service:web (alice OR carol)", vec!["alice", "carol"]),
+        ("prod | parse logfmt | where user:alice", vec!["alice"]),
+        ("bob prod -dev", vec!["bob"]),
+        ("carol visa", vec!["carol", "visa"]),
+    ] {
+        let bed = Bed::single().await;
+        let bodies = [
+            "user=alice prod",
+            "user=alice dev",
+            "bob prod",
+            "prod",
+            "prod",
+            "carol visa",
+        ];
+        bed.store(&logs_of("web", bodies.map(|it| log(now(), it))))
+            .await;
+        let words = ["alice", "bob", "carol", "dev", "prod", "visa"];
+        for query in words.into_iter().chain(["mended"]) {
+            let request = bed.client(0).put("/api/v1/saved/searches/leak");
+            assert_eq!(call(request.json(&json!({ "query": query }))).await.0, 200);
+        }
+        let request = bed.client(0).post("/api/v1/purges");
+        assert_eq!(call(request.json(&json!({ "query": query }))).await.0, 200);
+        let stored = saved_text(&bed).await;
+        let gone = Vec::from_iter(words.into_iter().filter(|it| !stored.contains(it)));
+        assert_eq!(gone, erased, "{query}");
+    }
+}
+
+async fn saved_text(bed: &Bed) -> String {
     let folder = format!("{}saved/", stratum_lab::cluster::Store::S3_PREFIX);
     let mut stored = String::new();
     for object in bed.bucket.objects(&folder).await.unwrap() {
         stored += &String::from_utf8_lossy(&bed.bucket.read(&object.path).await.unwrap());
     }
-    assert_eq!(
-        ["harmless", SECRETS[0], "mended"].map(|it| stored.contains(it)),
-        [true, false, true]
-    );
+    stored
 }
 
 #[tokio::test]

@@ -1,0 +1,67 @@
+//! Purges that begin while a retry is on its way.
+
+use stratum_format::{TombstoneFooter, TombstoneWriter};
+use stratum_model::Version;
+use tokio::time::sleep;
+
+use super::*;
+
+impl Cluster {
+    /// Begins the purge of a block of logs at these `times`.
+    async fn purge(&self, times: &[Nanos]) {
+        let (tenant, mut writer) = (Tenant::default(), TombstoneWriter::default());
+        let (member, _) = self.member_at(self.catalog.clock().unwrap(), times);
+        for rows in &member.request.parts {
+            add_tombstones(&mut writer, &tenant, rows);
+        }
+        let bytes = writer.finish(Signal::Logs, Version(0), self.now);
+        let object = self.catalog.new_object(&tenant, Kind::Tombstones).unwrap();
+        let entry = TombstoneFooter::describe(&object, &bytes).unwrap();
+        self.flusher().store.put(&object, bytes).await.unwrap();
+        self.catalog.begin_purge(&entry).await.unwrap();
+    }
+
+    /// In whole milliseconds, so that only 16 of them give a block an identity.
+    fn forty_times(&self) -> Vec<Nanos> {
+        (0..40)
+            .map(|it| (self.now / 1_000_000 - it) * 1_000_000)
+            .collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_piece_that_was_judged_before_a_purge_is_judged_again() {
+    let cluster = Cluster::new().await;
+    let (ingester, times) = (cluster.ingester(Duration::ZERO), cluster.forty_times());
+    cluster
+        .bucket
+        .inject([Fault::Delay(Duration::from_millis(400))]);
+    let purge = async {
+        sleep(Duration::from_millis(200)).await;
+        cluster.purge(&times).await;
+    };
+    let (ack, ()) = tokio::join!(write(&ingester, "a", &times[..10]), purge);
+    assert_eq!(
+        (ack.unwrap().known_rows(), cluster.stored().await.1),
+        (10, 0)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_purges_starves_no_write() {
+    let cluster = Cluster::new().await;
+    let (ingester, times) = (cluster.ingester(Duration::ZERO), cluster.forty_times());
+    let slow = Fault::Delay(Duration::from_millis(400));
+    cluster.bucket.fail_under(Some(("data/", slow)));
+    let purges = async {
+        loop {
+            sleep(Duration::from_millis(100)).await;
+            cluster.purge(&times).await;
+        }
+    };
+    tokio::select! {
+        ack = write(&ingester, "new", &times[..10]) => assert_eq!(ack.unwrap().known_rows(), 0),
+        () = purges => {}
+    }
+    assert_eq!(cluster.stored().await.1, 10);
+}
