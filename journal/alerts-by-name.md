@@ -12,7 +12,7 @@
 ## Storage and searches are apart
 
 The plan was to run a shared search once for each shard, which is sixteen times. But a slow rule must not hold up its shard anyway, so runners are tasks of their own, and a runner's rules may lie in any of the node's shards.
-A shared search runs once on each node. That also made level 1 cheap: it is the same code with another function from a rule to its object (`stored::Layout`), and the old fields written beside the new.
+A shared search ran once on each node, [at first](bugs/N-a-shared-search-runs-on-each-node.md). That also made level 1 cheap: it is the same code with another function from a rule to its object (`stored::Layout`), and the old fields written beside the new.
 
 Turned down: one object for each rule ($65 a month for 3,000, and as many GETs for one look at the states); one for each tenant (one node would judge all its rules); handing a state from one search's object to the next at an edit (a protocol between two nodes, for every edit).
 
@@ -56,7 +56,7 @@ That model passed with TG1 and TG2, since it compared no end and no value. Each 
 | Alertmanager | It is told of each start that the webhook heard, and then holds it |
 
 On e4404e80 all 120 runs failed: 108 first for a value, and 12 for an early end. Now 599 of 600 runs pass (seeds 0 to 299).
-In the other, seed 67, a node told the webhook of a start and not Alertmanager, which got the same firing with the next window's start. The last check is stricter there than the manual, and was left as it is.
+In the other, seed 67, a node told the webhook of a start and not Alertmanager, which got the same firing with the next window's start. [That and what further seeds showed](bugs/N-merges-of-alert-states-go-wrong.md) was fixed later.
 
 ## What is left
 

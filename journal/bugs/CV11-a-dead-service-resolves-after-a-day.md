@@ -1,7 +1,7 @@
 # CV11: A service that stays dead resolves after a day
 
 - **State:** partly fixed
-- **Test:** `tests::judging::a_service_that_falls_silent_fires_until_it_is_back`
+- **Test:** `tests::judging::a_service_that_falls_silent_fires_until_it_is_back`, and `the_groups_of_a_service_that_stays_dead_are_never_forgotten` beside it
 
 ## How it showed
 A reading of the manual against its promises. Its alert ended, though its cause had not. Without receivers, rules told nobody and did not say so.
@@ -10,10 +10,10 @@ A reading of the manual against its promises. Its alert ended, though its cause 
 Every silent group was forgotten after a day, for the sake of replaced pods.
 
 ## Fix
-A group by `service` alone is remembered until the query excludes it. Any other is still forgotten, and its last notification says that it has not come back. A node that runs rules without receivers logs a warning.
+A group by `service` alone is remembered until the query excludes it. So is a group by `service` and other fields, under any alias, for as long as its service has no rows at all: that is no replaced pod. Any other is still forgotten, and its last notification says that it has not come back. A node that runs rules without receivers logs a warning.
 
 While no query node runs, Alertmanager still resolves everything after ten minutes, as `tests::delivery::known_issue_alertmanager_ends_an_alert_while_no_query_node_runs` shows.
-A longer life was turned down. That lapse is also what ends an alert which a rival renewed just before it died, or whose state is lost, and each of those would then page for as long.
+Release 0.2 promised just that. A longer life was turned down. That lapse is also what ends an alert which a rival renewed just before it died, or whose state is lost, and each of those would then page for as long.
 
 The test used to assert that a service is forgotten. It now asserts that of a pod.
 

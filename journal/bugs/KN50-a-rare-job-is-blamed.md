@@ -1,10 +1,22 @@
 # KN50: "Find the cause" can blame an hourly job's usual errors in a young store
 
-- **State:** open
-- **Test:** `tests::known_issue_a_job_that_ran_only_once_before_is_a_suspect`, in `stratum-suspects`
+- **State:** partly fixed; the rest is proved impossible
+- **Test:** `tests::a_job_that_has_kept_its_schedule_twice_is_no_suspect` and `tests::known_issue_a_job_that_ran_only_once_before_is_a_suspect`, in `stratum-suspects`
 
-[A review of changed tests](../testing-web.md) listed it. A burst that has only a twin or two in the baseline is a suspect.
+## How it showed
+[A review of changed tests](../testing-web.md) listed it, as WT22: `noise_is_no_suspect` had lost the case of a burst with one twin in the baseline. With up to three twins, as an hourly job has in four hours, the burst was a suspect too.
 
-**Cause.** Other incidents are left out of the baseline, so that an earlier outage does not hide the same one now. A job that has seldom run looks like those.
+## Cause
+Up to three other incidents are left out of the baseline, so that an earlier outage does not hide the same one now. A job that has seldom run looks like those.
 
-**Not tried.** After one earlier burst, a job and an outage that recurs leave the same rows. From the third on, their even spacing could tell them apart.
+## Fix
+Three or more bursts, with the selected one, are a habit if they are evenly spaced and alike in length.
+
+## What is left
+One twin. A job that has run twice and an outage that has come twice leave the same rows, and any two bursts are evenly spaced. The lost case had bursts of 30 and 35 s, and `an_outage_is_named_although_the_baseline_has_one_like_it` demands a suspect for ones of 80 and 100 s at the same times. Naming a job costs a glance, and hiding an outage costs more, so the case is not restored.
+
+## Cost
+Faults that are injected into one service on a fixed schedule count as a job from the third on, and no longer from the fifth.
+
+## Checks
+The first test was not run without the fix. The 46 faults of the manual were not measured again.

@@ -36,7 +36,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [AL20](AL20-an-empty-group-resolves-the-absent-one.md) | The end of an empty group resolves the absent one | fixed |
 | [AL21](AL21-many-groups-stop-other-services-rules.md) | One service's many groups stop other services' rules | fixed |
 | [AL22](AL22-alerts-lapse-if-their-node-dies-in-an-outage.md) | Firing alerts lapse if their node dies in an outage | fixed |
-| [AL23](AL23-a-restart-in-an-outage-leaves-a-failure-firing.md) | A restart in an outage leaves the failure alert firing | partly fixed |
+| [AL23](AL23-a-restart-in-an-outage-leaves-a-failure-firing.md) | A restart in an outage leaves the failure alert firing | partly fixed; the rest is proved impossible |
 | [AL24](AL24-a-full-bucket-makes-a-firing-rule-say-ok.md) | A full bucket makes a firing rule say `ok` | fixed |
 | [AL25](AL25-a-field-replaces-the-rules-label.md) | A group's field replaces the rule's own label | fixed |
 | [AL26](AL26-a-new-rule-says-ok-unjudged.md) | A new rule says `ok` before it was ever judged | fixed |
@@ -194,7 +194,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN49](N-a-frozen-leader-confirms-an-old-snapshot.md) | A node that is frozen with all its clocks can give a stale answer that is older than the limit | proved impossible |
 | [KN51](KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | open |
 | [KN52](KN52-a-killed-node-hides-a-change.md) | A killed node may have made a change unrecorded | partly fixed |
-| [KN50](KN50-a-rare-job-is-blamed.md) | "Find the cause" can blame an hourly job's usual errors in a young store | open |
+| [KN50](KN50-a-rare-job-is-blamed.md) | "Find the cause" can blame an hourly job's usual errors in a young store | partly fixed; the rest is proved impossible |
 | [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
 | [KN54](KN54-own-traces-keep-values.md) | Stratum's own traces keep the values that a search asked for | fixed |
 | [KN55](KN55-a-folder-of-0.1-stays-open.md) | A folder that release 0.1 made stays open to every local user | fixed |
@@ -378,7 +378,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TO1](TO1-an-unrelated-purge-fails-every-rule.md) | After an unrelated purge, a restart fails every rule | fixed; caused by a fix |
 | [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | fixed; caused by a fix |
-| [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md) | A state that is readable again repeats a finished alert, and ends one that holds | open; caused by a fix |
+| [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md) | A state that is readable again repeats a finished alert, and ends one that holds | fixed; caused by a fix |
+| [TP3](TP3-a-purge-erases-other-services-histories.md) | A purge for one service erases the histories of rules that do not read it | fixed; caused by a fix |
 | [TM5](TM5-winston-behind-a-proxy.md) | Behind a proxy, `winston-loki` stores its lines again | fixed; caused by a fix |
 | [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | open |
 | [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |
@@ -487,7 +488,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT19](../id-window.md) | A test past the id window never passes it | fixed |
 | [WT20](WT20-small-files-miss-their-tests.md) | Small files no longer reach the paths that some tests were for | open |
 | [WT21](../id-window.md) | A judge allows more rejections, and is tested at that bound | as strict |
-| [WT22](../testing-web.md) | A test of suspects lost a case | open |
+| [WT22](KN50-a-rare-job-is-blamed.md) | A test of suspects lost a case | same as KN50 |
 | [WT23](WT23-a-slow-bucket-gets-more-reads.md) | The limit on hedged reads was raised | fixed |
 | [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | partly fixed |
 | [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
@@ -521,7 +522,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-dead-receiver-blocks-the-others.md) | A dead receiver fills the quota, and keeps new alerts from the others | fixed; caused by a fix |
 | [N](N-an-edit-to-a-longer-period-is-not-judged.md) | A rule that is edited to `every: 1d` is not judged until the next day | fixed; caused by a fix |
 | [N](N-the-limits-of-rules-were-narrowed.md) | Rules that worked in 0.2 fail for their groups or their `services` | fixed; caused by a fix |
-| [N](N-a-shared-search-runs-on-each-node.md) | Rules that share a search run it once on each query node | open; caused by a fix |
+| [N](N-a-shared-search-runs-on-each-node.md) | Rules that share a search run it once on each query node | fixed; caused by a fix |
+| [N](N-merges-of-alert-states-go-wrong.md) | Some merges of two copies of a rule's state miss an alert, end one falsely or leave one open | partly fixed; caused by a fix |
 | [N](N-a-migration-deletes-a-newer-state.md) | The move to level 2 deletes a state that its last owner has just written | fixed; caused by a fix |
 | [N](N-three-small-faults-of-searches.md) | `search -n` with `stats`, `fields attributes`, and an empty key in `/difference` | fixed |
 | [N](N-unchanged-saves-erase-the-history.md) | Ten unchanged saves push out a document's earlier versions | fixed; caused by a fix |

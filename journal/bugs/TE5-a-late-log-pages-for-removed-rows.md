@@ -1,25 +1,32 @@
 # TE5: A late log pages for windows whose rows were since purged or expired
 
 - **State:** partly fixed
-- **Test:** `tests::windows::windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show`, and `known_issue_a_late_row_has_a_ratio_judged_by_what_a_purge_left` beside it
+- **Test:** `tests::windows::windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show`, `a_ratio_that_has_lost_rows_fires_only_in_the_groups_that_gained_some` beside it, `alerts::a_purge_trips_no_share_or_difference_unless_late_records_push_it` end to end, and `only_what_no_row_can_lower_rises` in `stratum-search`
 - **Caused by a fix:** CV1
 
 ## How it showed
 Independent testing found it. A `below` rule was healthy in every window, and most of its rows were then purged. One late log of another service had those windows judged again, and the rule fired for them. After an expiry it raised `StratumRuleFailed` instead.
 
+The first fix covered counts. It took any measure that is 0 without rows for one, and so `count_if(a) - count_if(b)` too, which a purge can raise and a late row can lower.
+
 ## Cause
 Any breach in a window that is judged again was news, whatever had changed it. Purges were unknown to the rules, and a window that had been judged whole counted as one that never was.
 
 ## Fix
-A reading says whether its window has lost rows, to an expiry or a purge, and whether that was before or after its first verdict (`Loss`). After it, nothing fails and no group is silent. A count or a rate can then trip only `above`, which lost rows cannot cause and late ones can.
+A reading says whether its window has lost rows, to an expiry or a purge, and whether that was before or after its first verdict (`Loss`). After it, nothing fails and no group is silent. The search says how further rows can move its measure (`Trend`).
+
+- A count or a rate can then trip only `above`, which lost rows cannot cause and late ones can.
+- If any other measure trips, a second search reads just the late rows. A group that has none does not fire.
+- A share, an average or a percentile of two sets of rows lies between those of each. So it fires only if the late rows trip it by themselves too. A sum or a difference fires only if they move it towards a limit.
 
 ## What is left
-A ratio, an average or a percentile can move either way, by the purge or by the late rows. It is judged by the rows that are left, and its summary says so. Two cures were thought through and not built:
+- If the late rows do push a group towards the limit, it is judged by the rows that are left, and its summary says so. Whether the whole window would have tripped depends on the purged rows. Ten of them and ten thousand leave the same rows, and a percentile would need their very values. `known_issue_a_late_row_has_its_own_groups_ratio_judged_by_what_a_purge_left` shows it. Keeping each group's sums for each of 1,000 windows would cure shares and averages, and was not built.
+- The late rows cannot be told apart after ten minutes, after a change of owner, or with `in_trace:` or `under:`. Every group is then judged by what is left, since a missed alert is worse than a false one.
 
-- Not judging such windows would let the purge of one user's logs over a day hide every late storm of that day.
-- Judging them silently after each purge, as a baseline, races with late rows while the purge runs. It does nothing for a retention rule, which removes rows all the time.
+Judging windows silently after each purge, as a baseline, was turned down. It races with late rows, and does nothing for a retention rule.
 
-An exact cure needs each group's partial result for each of 1,000 windows.
+## Cost
+One more search for each such window and rule.
 
 ## Checks
-The first test fails on e4404e80 and passes now.
+The first test fails on e4404e80, and the second was an expected failure. On real nodes, with a share and a difference for four services, 46e06746 raised eight alerts where two were right.

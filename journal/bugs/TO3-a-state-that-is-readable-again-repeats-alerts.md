@@ -1,7 +1,7 @@
 # TO3: A state that is readable again repeats a finished alert, and ends one that holds
 
-- **State:** open
-- **Test:** `tests::faults::known_issue_a_state_that_is_readable_again_repeats_a_finished_alert`, for the first case
+- **State:** fixed
+- **Test:** `tests::faults::a_state_that_is_readable_again_repeats_nothing_and_ends_nothing_that_holds`
 - **Caused by a fix:** eb217962, for [an unreadable state](N-an-unreadable-state-stops-its-rules.md)
 
 ## How it showed
@@ -12,7 +12,15 @@ Independent testing restarted a node while two alerts fired and GETs of `alerts/
 3. `StratumRuleFailed` was resolved after a second or two and raised again, though the fault went on.
 
 ## Cause
-By reading `merge.rs`: the provisional copy is always behind, even with a newer revision and later windows. `start_again` drops the receipts of the stale copy's alerts, and `take_unjudged_firings` gives up on other labels, so `end_others` ends the live alert. The third case has not been traced.
+The merge treated the provisional copy as a rival that had been wrong, and put right all that it had told the receivers. In the third case, the first window that was judged ended the failure of an outage, and raised that of a provisional state.
 
-## What is left to try
-No cure was tried, for lack of time. The merge could take the provisional copy's revision, ends and receipts, and only the groups and starts of the stored one. Undoing the fix would judge nothing during the fault, which is worse.
+## Fix
+Judging still goes on from the stored state's last window, since only that knows the silent groups and the windows that nobody has judged. But its alerts first get the ends, labels and receipts of the provisional copy (`provisional.rs`). A provisional state never ends its failure.
+
+Letting the provisional copy win was turned down: the windows between the two would be judged as late ones, and those find no silence.
+
+## Cost
+An alert of the stored state whose group has fired and ended again meanwhile is taken to last through the windows that neither copy has judged. Its end can thus be dated too late.
+
+## Checks
+The first case was an expected failure before. The outside script holds now, and its failure alert is raised once.

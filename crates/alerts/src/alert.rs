@@ -123,7 +123,7 @@ impl Alert {
         let is_of_all = group.is_empty() && series.silent.is_some();
         Self {
             rule: rule.name.clone(),
-            labels: labels_of(rule, group),
+            labels: labels_of(&rule.definition.labels, group),
             group: group_of(group),
             value,
             summary,
@@ -193,6 +193,17 @@ impl Alert {
         }
     }
 
+    /// Takes the start of an `earlier` alert of the same firing. Alertmanager, which shows the earliest start that it
+    /// has been given, is owed that one. A webhook that has either is not told again.
+    pub fn begin_as(&mut self, earlier: &Self) {
+        let start = earlier.start();
+        self.first = Some((start.value, start.summary).into());
+        (self.began, self.link) = (start.began, start.link);
+        (self.receipts)
+            .retain(|it| it.last_start.is_some() || earlier.receipt(&it.receiver).is_some());
+        self.is_unsent &= earlier.is_unsent;
+    }
+
     /// Whether the `receiver` has yet to confirm its start, or its end if it has one.
     pub fn is_owed_to(&self, receiver: &str) -> bool {
         (self.receipt(receiver)).is_none_or(|it| self.ended.is_some() && !it.has_end)
@@ -225,12 +236,12 @@ impl Alert {
 }
 
 /// Those of an alert. Routes depend on the rule's own, so a field that would change one is renamed.
-pub fn labels_of(rule: &Rule, group: &Labels) -> Labels {
+pub fn labels_of(of_rule: &Labels, group: &Labels) -> Labels {
     let mut all: BTreeMap<_, _> = group.clone();
-    for (name, own) in &rule.definition.labels {
+    for (name, own) in of_rule {
         if let Some(field) = all.insert(name.clone(), own.clone()).filter(|it| it != own) {
             let mut name = format!("field_{name}");
-            while all.contains_key(&name) || rule.definition.labels.contains_key(&name) {
+            while all.contains_key(&name) || of_rule.contains_key(&name) {
                 name.push('_');
             }
             all.insert(name, field);

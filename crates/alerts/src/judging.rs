@@ -1,15 +1,15 @@
 //! How what a window holds changes a rule's state. No I/O, no clocks.
 
-use std::{collections::HashMap, time::Duration};
+use std::{cell::LazyCell, collections::HashMap, time::Duration};
 
 use stratum_model::{DAY, Nanos};
-use stratum_search::format_time;
+use stratum_search::{Trend, format_time};
 
 use crate::{
     alert::{Alert, group_of},
     node::Row,
     quota::Reservation,
-    reading::{Loss, Reading, borrowed, owned},
+    reading::{Labels, Loss, Reading, borrowed, owned},
     rule::Rule,
     state::{RuleState, Series},
 };
@@ -20,8 +20,11 @@ const FIRING_MAX: usize = 5_000;
 const REPEATED_BYTES_MAX: usize = 2 << 20;
 /// With those that are only pending, or are watched for falling silent.
 const SERIES_MAX: usize = 20_000;
-/// A group whose silence has fired for so long is taken to be gone for good, as a replaced pod is. A service never is.
+/// A group whose silence has fired for so long is taken to be gone for good, as a replaced pod is. A service never is,
+/// nor are the groups of one that has no rows at all.
 const SILENCE_MAX: Nanos = DAY;
+/// Of one rule. Without its entry, the end of a rival's alert may be dated up to `for` too early.
+const LAPSED_MAX: usize = 16;
 /// A new alert needs room for itself, and for its notification to a receiver of each kind.
 const COPIES_OF_AN_ALERT: usize = 3;
 
@@ -65,13 +68,16 @@ impl RuleState {
                 self.series.push(series);
                 continue;
             }
-            if at < self.evaluated_by_rival && self.rival_has_raised(&series, at) {
+            if self.rival_has_raised(&series, at) {
                 // The rival may have put this window off.
                 if summary.is_some() && at == rule.last_end(at) {
                     self.unjudged.insert(at..at + rule.every());
                 }
                 self.series.push(series);
                 continue;
+            }
+            if let (Some(since), None, None) = (series.breached, &summary, &series.firing) {
+                self.lapsed.push_back((group_of(&series.labels), since..at));
             }
             series.breached = summary.as_ref().map(|_| series.breached.unwrap_or(at));
             let is_due = series
@@ -116,6 +122,7 @@ impl RuleState {
                 }
             }
         }
+        (self.lapsed).drain(..self.lapsed.len().saturating_sub(LAPSED_MAX));
         let failure = if is_crowded {
             Some(format!(
                 "over {firing_max} of its groups fire, or over {SERIES_MAX} must be watched. Group by less"
@@ -132,7 +139,7 @@ impl RuleState {
                 "records had expired, or been purged, before the windows up to {} were judged",
                 format_time(at)
             ))
-        } else if self.is_provisional {
+        } else if self.provisional_after.is_some() {
             Some("the bucket does not give its state under alerts/, so it is judged without the groups and alerts that it had".into())
         } else if self.dropped > 0 {
             Some(format!(
@@ -152,12 +159,13 @@ impl RuleState {
     }
 
     /// Whether an alert that was taken over from another copy covers the window that ends `at`, or a later one.
-    fn rival_has_raised(&self, series: &Series, at: Nanos) -> bool {
-        match &series.firing {
-            Some(alert) => alert.measured.is_some_and(|[_, end]| at < end),
-            None => (self.past_of(group_of(&series.labels)))
-                .any(|it| it.ended_by != 0 && (it.began..it.ended).contains(&at)),
-        }
+    pub fn rival_has_raised(&self, series: &Series, at: Nanos) -> bool {
+        at < self.evaluated_by_rival
+            && match &series.firing {
+                Some(alert) => alert.measured.is_some_and(|[_, end]| at < end),
+                None => (self.past_of(group_of(&series.labels)))
+                    .any(|it| it.ended_by != 0 && (it.began..it.ended).contains(&at)),
+            }
     }
 
     /// Takes out the series, adds those that the reading calls for, and says what it found of each. Also
@@ -195,13 +203,20 @@ impl RuleState {
             }
         }
         all.extend(known.into_iter().zip(found));
+        let by_service = rule.group_fields.iter().find(|it| it.1.is_service());
+        let alive = LazyCell::new(|| by_service.map(|it| reading.values_of(&it.0)));
+        let is_of_a_dead_service = |labels: &Labels| {
+            let service = by_service.and_then(|it| labels.get(&it.0));
+            service
+                .is_some_and(|it| labels.len() == 1 || alive.iter().all(|all| !all.contains(&**it)))
+        };
         for (series, found) in &mut all {
             if let Found::Rows(row) = found {
                 (series.seen, series.silent, series.is_excluded) = (at, None, false);
                 series.is_dropped_without_rows = !row.is_kept_without_rows;
                 series.has_every_label = true;
             } else if series.is_superseded(reading)
-                || reading.loss.is_none() && !series.is_missed(rule, at)
+                || reading.loss.is_none() && !series.is_missed(rule, at, is_of_a_dead_service)
             {
                 *found = Found::Nothing;
             }
@@ -235,10 +250,9 @@ impl Series {
     }
 
     /// It has no rows in the window that ends `at`. Returns whether any are still expected.
-    fn is_missed(&mut self, rule: &Rule, at: Nanos) -> bool {
+    fn is_missed(&mut self, rule: &Rule, at: Nanos, never_goes: impl Fn(&Labels) -> bool) -> bool {
         let is_recent = at - *self.silent.get_or_insert(at) < rule.hold() + SILENCE_MAX;
-        let is_a_service = self.labels.keys().eq(["service"]);
-        !self.labels.is_empty() && !self.is_excluded && (is_recent || is_a_service)
+        !self.labels.is_empty() && !self.is_excluded && (is_recent || never_goes(&self.labels))
     }
 }
 
@@ -262,10 +276,10 @@ pub fn is_inconclusive(
     match reading.loss {
         None => false,
         Some(Loss::BeforeJudging) => !is_above,
-        Some(Loss::SinceJudging) if reading.table.is_count() => {
+        Some(Loss::SinceJudging) if reading.table.trend == Trend::Rises => {
             !is_above && (value.is_none() || value < below || has_fired && above.is_some())
         }
-        // Late rows may have moved a ratio either way, and a missed alert is worse than a false one.
+        // Late rows may have moved a ratio either way. A pass asks which groups they can have tripped.
         Some(Loss::SinceJudging) => value.is_none(),
     }
 }
@@ -275,7 +289,12 @@ pub fn breach_of_row(rule: &Rule, reading: &Reading, row: &Row) -> Option<String
 }
 
 /// In words, how a group meets the rule's condition, if it does.
-fn breach(rule: &Rule, reading: &Reading, value: Option<f64>, has_rows: bool) -> Option<String> {
+pub fn breach(
+    rule: &Rule,
+    reading: &Reading,
+    value: Option<f64>,
+    has_rows: bool,
+) -> Option<String> {
     let (rule, window) = (&rule.definition, rule.definition.window);
     let shown = |number: f64| match Duration::try_from_secs_f64(number / 1e9) {
         Ok(duration) if reading.table.is_duration => format!("{duration:?}"),

@@ -2,6 +2,7 @@
 //!
 //! 1. [`note_arrivals`] learns from the commits which windows have gained rows.
 //! 2. A *pass* asks each of those again. Mostly all that meets the condition there has fired already.
+//!    If the window has lost rows too, a ratio counts only in the groups that the late rows can have tripped.
 //! 3. Otherwise the windows around it are replayed on an empty state, since `for` depends on them. An alert of the
 //!    replay that overlaps none of the same group is news, and the rule's state takes it over.
 
@@ -14,6 +15,7 @@ use std::{
 
 use itertools::Itertools;
 use stratum_model::{HOUR, Nanos, Signal, TimeRange};
+use stratum_search::Trend;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -21,11 +23,11 @@ use tokio::{
 
 use crate::{
     alert::{Alert, group_of},
-    judging::{breach_of_row, is_inconclusive, is_watched},
-    node::Node,
+    judging::{breach, breach_of_row, is_inconclusive, is_watched},
+    node::{Node, Question, Row},
     quota::Reservation,
-    reading::{Loss, Reading, borrowed, owned},
-    rule::Rule,
+    reading::{Loss, Reading, Readings, borrowed},
+    rule::{Rule, question},
     runner::Searcher,
     shard::Member,
     state::{RuleState, Series},
@@ -54,7 +56,13 @@ pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Memb
                 Some(times) => times.get(&key).map_or(&[][..], Vec::as_slice),
                 None => &[TimeRange::since(state.edited - BEFORE_EDIT_MAX)],
             };
+            let before = state.unjudged.clone();
             times.iter().for_each(|it| state.note_rows(rule, *it, *now));
+            if state.unjudged != before && arrivals.times.is_some() {
+                let mut new = state.unjudged.clone();
+                before.ranges().for_each(|it| new.remove(it));
+                (state.gained_after).extend(state.snapshot.map(|after| (after, new)));
+            }
             state.snapshot.replace(arrivals.snapshot)
         });
     }
@@ -81,7 +89,20 @@ struct Replay<'m> {
     news: Windows,
     /// Those, and the ones around them.
     needed: Windows,
+    /// The groups that meet it there.
+    tripped: HashSet<u64>,
     state: RuleState,
+}
+
+/// What one past window has that a rule's state does not account for.
+#[derive(Default)]
+struct News {
+    /// The groups that meet the condition.
+    tripped: HashSet<u64>,
+    /// Some group is to be watched for silence.
+    has_unwatched: bool,
+    /// If lost rows may be what trips them, the snapshot after which the late ones were stored.
+    doubted_after: Option<u64>,
 }
 
 /// It ends at the first window that fails. So that one which always does keeps no other waiting, windows that
@@ -113,30 +134,13 @@ async fn find_news<'m>(
         for member in &members {
             member.with(|state, _| state.arrived.remove(end..end + every));
         }
+        let mut found = Vec::new();
         let look = |member: &'m Member, reading: &Reading| {
-            let rule = &member.rule;
             member.with(|state, memory| {
-                if state.finds_news(rule, reading, end) {
-                    let (news, needed, empty) = Default::default();
-                    let replay = replays.entry(&*rule.name).or_insert(Replay {
-                        member,
-                        news,
-                        needed,
-                        state: empty,
-                    });
-                    replay.news.insert(end..end + every);
-                    // The window before tells whether this only prolongs a known firing.
-                    let first =
-                        (end - rule.hold() - every).max(rule.last_end(state.settled) + every);
-                    replay
-                        .needed
-                        .insert(first.min(end)..end + rule.hold() + every);
-                } else {
-                    state.finish_window(rule, end);
-                }
+                found.push((member, state.news(&member.rule, reading, end)));
                 // The rows may also show that what fires now should not.
                 if end == state.evaluated {
-                    state.judge(rule, reading, end, memory);
+                    state.judge(&member.rule, reading, end, memory);
                 }
             });
         };
@@ -144,8 +148,67 @@ async fn find_news<'m>(
             *last_failed = end;
             break;
         }
+        for (member, mut news) in found {
+            let rule = &member.rule;
+            if let Some(after) = news.doubted_after
+                && let Some(moved) = tripped_by_late_rows(searcher, rule, end, after).await
+            {
+                news.tripped.retain(|it| moved.contains(it));
+            }
+            member.with(|state, _| {
+                if news.tripped.is_empty() && !news.has_unwatched {
+                    return state.finish_window(rule, end);
+                }
+                let replay = replays.entry(&*rule.name).or_insert_with(|| Replay {
+                    member,
+                    news: Windows::default(),
+                    needed: Windows::default(),
+                    tripped: HashSet::new(),
+                    state: RuleState::default(),
+                });
+                replay.news.insert(end..end + every);
+                replay.tripped.extend(news.tripped);
+                // The window before tells whether this only prolongs a known firing.
+                let first = (end - rule.hold() - every).max(rule.last_end(state.settled) + every);
+                (replay.needed).insert(first.min(end)..end + rule.hold() + every);
+            });
+        }
     }
     replays
+}
+
+/// The groups that the rows stored `after` a snapshot can have tripped, in a window that was healthy without them.
+/// `None` if that cannot be told.
+async fn tripped_by_late_rows(
+    searcher: &Searcher,
+    rule: &Rule,
+    end: Nanos,
+    after: u64,
+) -> Option<HashSet<u64>> {
+    let question = Question {
+        stored_after: Some(after),
+        // The steps must drop no group by what these few rows measure.
+        minds_silence: true,
+        ..question(&[rule], end)
+    };
+    let _place = searcher.quota.searches.acquire().await;
+    let table = searcher.context.node.search(question).await.ok()?;
+    let readings = Readings::new(&table, rule);
+    let reading = readings.of(rule);
+    let (above, below) = (rule.definition.above, rule.definition.below);
+    let is_harmless = |row: &Row| {
+        let Some(value) = row.value else { return false };
+        breach(rule, &reading, row.value, true).is_none()
+            && match table.trend {
+                Trend::Between => true,
+                Trend::Adds => {
+                    (above.is_none() || value <= 0.0) && (below.is_none() || value >= 0.0)
+                }
+                Trend::Rises | Trend::Any => false,
+            }
+    };
+    let rows = reading.rows.iter().filter(|it| !is_harmless(it));
+    Some(rows.map(|it| reading.group(it)).collect())
 }
 
 async fn replay(searcher: &Searcher, mut replays: BTreeMap<&str, Replay<'_>>) {
@@ -175,6 +238,12 @@ impl Replay<'_> {
     fn judge(&mut self, reading: &Reading, end: Nanos, memory: &mut Reservation) {
         let (member, rule) = (self.member, &self.member.rule);
         self.state.judge(rule, reading, end, memory);
+        if reading.may_be_skewed() {
+            let others = self.state.series.iter_mut();
+            for series in others.filter(|it| !self.tripped.contains(&group_of(&it.labels))) {
+                (series.breached, series.firing) = (None, None);
+            }
+        }
         // Knowing no groups, a replay would take a window without rows for the silence of the whole rule.
         if reading.is_grouped() && self.state.has_no_data {
             self.state.series.retain(|it| !it.labels.is_empty());
@@ -242,27 +311,36 @@ impl RuleState {
         }
     }
 
-    /// Whether a past window has a group that the state does not account for.
-    fn finds_news(&self, rule: &Rule, reading: &Reading, end: Nanos) -> bool {
+    fn news(&self, rule: &Rule, reading: &Reading, end: Nanos) -> News {
         let known = self
             .series
             .iter()
             .map(|it| (borrowed(&it.labels), it.breached));
         let known = HashMap::<_, _>::from_iter(known);
-        reading.rows.iter().any(|row| {
+        let mut news = News::default();
+        for row in reading.rows {
             let labels = reading.labels(row);
             let breached = known.get(&labels);
             let has_fired = || {
-                let mut past = self.past_of(group_of(&owned(&labels)));
+                let mut past = self.past_of(reading.group(row));
                 past.any(|it| (it.began - rule.hold()..it.ended).contains(&end))
             };
-            (breached.is_none() && !labels.is_empty() && is_watched(rule, reading, row))
-                || (breach_of_row(rule, reading, row).is_some()
-                    && !(reading.loss == Some(Loss::SinceJudging)
-                        && is_inconclusive(rule, reading, row.value, false))
-                    && breached.copied().flatten().is_none_or(|since| end < since)
-                    && !has_fired())
-        })
+            news.has_unwatched |=
+                breached.is_none() && !labels.is_empty() && is_watched(rule, reading, row);
+            if breach_of_row(rule, reading, row).is_some()
+                && !(reading.loss == Some(Loss::SinceJudging)
+                    && is_inconclusive(rule, reading, row.value, false))
+                && breached.copied().flatten().is_none_or(|since| end < since)
+                && !has_fired()
+            {
+                news.tripped.insert(reading.group(row));
+            }
+        }
+        if reading.may_be_skewed() && !news.tripped.is_empty() {
+            let noted = self.gained_after.iter().find(|it| it.1.contains(end));
+            news.doubted_after = noted.map(|it| it.0);
+        }
+        news
     }
 
     /// Whether each group that fires in a replay is known to have fired in the window that ended at `end`.
@@ -284,8 +362,13 @@ impl RuleState {
         let (mut alerts, is_current) = (replayed.ended, end == self.evaluated);
         for mut series in replayed.series {
             let place: Option<&usize> = places.get(&group_of(&series.labels));
-            // What still holds in the newest window fires as that is judged again.
-            let current = series.firing.take_if(|_| is_current);
+            // What still holds in the newest window fires as that is judged again. If a rival's alert is in the way,
+            // it does not, and the window is left to a later pass.
+            let is_blocked = place.is_some_and(|&it| self.rival_has_raised(&self.series[it], end));
+            let current = series
+                .firing
+                .take_if(|_| is_current)
+                .filter(|_| !is_blocked);
             self.past
                 .extend(current.and_then(|it| it.notice(Some(end)).as_past()));
             let over = series.firing.take();
@@ -293,7 +376,7 @@ impl RuleState {
                 ended: Some(end + rule.every()),
                 ..it
             }));
-            let breached = series.breached.filter(|_| is_current);
+            let breached = series.breached.filter(|_| is_current && !is_blocked);
             match place.map(|&it| &mut self.series[it]) {
                 Some(own) => own.breached = own.breached.into_iter().chain(breached).min(),
                 None if breached.is_some() || rule.minds_silence() => {

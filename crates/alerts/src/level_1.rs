@@ -166,16 +166,55 @@ pub async fn migrate(
                 rule.resume_at(source.unlisted_evaluated);
             }
         }
-        for (name, rule) in source.rules {
-            let shard = shards.entry(Layout::ByName.home(tenant, &id_of(&name), ""));
-            let part = State {
-                rules: [(name, rule)].into(),
-                receivers: source.receivers.clone(),
-                ..State::default()
-            };
-            shard.or_default().merge(part, now);
-        }
+        divide(source, tenant, &mut shards, now);
     }
+    merge_into(objects, shards, receivers, now).await?;
+    let delete = |(path, merged)| async move {
+        // Its last owner may have written it since, and then it is to be merged again.
+        match stored::read(objects, &path).await? {
+            Some((version, _)) if version == merged => stored::delete(objects, &path).await,
+            _ => Ok(()),
+        }
+    };
+    stream::iter(paths)
+        .map(Ok)
+        .try_for_each_concurrent(REQUESTS_MAX, delete)
+        .await?;
+    outcome
+}
+
+/// Merges one state of level 1 into the shards. Its last owner does that too, since no delete is conditional: a
+/// migration may be about to delete what that has just written.
+pub async fn forward(
+    objects: &dyn ObjectStore,
+    tenant: &Tenant,
+    source: State,
+    receivers: &[String],
+    now: Nanos,
+) -> Result<(), Unavailable> {
+    let mut shards = BTreeMap::new();
+    divide(source, tenant, &mut shards, now);
+    merge_into(objects, shards, receivers, now).await
+}
+
+fn divide(source: State, tenant: &Tenant, shards: &mut BTreeMap<Path, State>, now: Nanos) {
+    for (name, rule) in source.rules {
+        let shard = shards.entry(Layout::ByName.home(tenant, &id_of(&name), ""));
+        let part = State {
+            rules: [(name, rule)].into(),
+            receivers: source.receivers.clone(),
+            ..State::default()
+        };
+        shard.or_default().merge(part, now);
+    }
+}
+
+async fn merge_into(
+    objects: &dyn ObjectStore,
+    shards: BTreeMap<Path, State>,
+    receivers: &[String],
+    now: Nanos,
+) -> Result<(), Unavailable> {
     let merge = |(path, mut state): (Path, State)| async move {
         let (version, json) = stored::read(objects, &path).await?.unzip();
         if let Some(json) = json {
@@ -189,17 +228,5 @@ pub async fn migrate(
     stream::iter(shards)
         .map(Ok)
         .try_for_each_concurrent(REQUESTS_MAX, merge)
-        .await?;
-    let delete = |(path, merged)| async move {
-        // Its last owner may have written it since, and then it is to be merged again.
-        match stored::read(objects, &path).await? {
-            Some((version, _)) if version == merged => stored::delete(objects, &path).await,
-            _ => Ok(()),
-        }
-    };
-    stream::iter(paths)
-        .map(Ok)
-        .try_for_each_concurrent(REQUESTS_MAX, delete)
-        .await?;
-    outcome
+        .await
 }

@@ -3,7 +3,8 @@
 //! 1. A rule's `state` belongs to its name, which hashes to a `shard`: one object in the bucket, with one owner.
 //!    `scheduler` follows the saved rules and the other nodes, and holds the shards that are this node's.
 //! 2. A `runner` asks the search that some rules share, at each multiple of their period. `judging` takes the
-//!    answer into each rule's state. `late` goes back to the windows that gained rows or were put off.
+//!    answer into each rule's state. `late` goes back to the windows that gained rows or were put off. If those
+//!    rules have several owners, `sharing` has one of them search for all.
 //! 3. The shard is written, on condition that nobody else has. If somebody has, the two copies `merge`.
 //! 4. `delivery` sends each receiver the difference between the alerts and what it has confirmed.
 //!
@@ -34,12 +35,14 @@ mod message;
 mod node;
 mod notifier;
 mod preview;
+mod provisional;
 mod quota;
 mod reading;
 mod rule;
 mod runner;
 mod scheduler;
 mod shard;
+mod sharing;
 mod state;
 mod status;
 mod stored;
@@ -55,5 +58,6 @@ pub use self::{
     preview::{Preview, preview},
     reading::label_value,
     scheduler::{Control, run},
+    sharing::SharedAnswer,
     status::{RuleStatus, statuses},
 };

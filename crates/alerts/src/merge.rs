@@ -4,8 +4,13 @@
 //! Of each rule, the copy that is further on says what fires. The other's owner may have told the receivers
 //! something else, so that is put right: what it alone raised is ended, and what it alone ended is sent again.
 //! An alert that is over is not announced again to a receiver that has it from either owner.
+//!
+//! Whatever it has judged, a provisional copy is behind any that was begun before it. See `provisional`.
 
-use std::collections::{HashMap, HashSet, btree_map::Entry};
+use std::{
+    cmp::Reverse,
+    collections::{HashMap, HashSet, btree_map::Entry},
+};
 
 use itertools::Itertools;
 use stratum_model::Nanos;
@@ -67,8 +72,13 @@ impl RuleState {
             self.is_failure_confirmed = false;
         }
         self.author = now as u64;
+        if other.provisional_after > self.provisional_after && self.evaluated != 0 {
+            self.take_over_from(&other, &receivers[usize::from(!was_behind)], now);
+        }
         self.start_again(&other, was_behind);
         self.take_unjudged_firings(&other);
+        self.take_earlier_starts(&other);
+        self.note_later_starts(&other, now);
         self.end_others(&other, was_behind, &by_ahead, now);
         self.past.extend(other.past);
         self.erase(other.erased);
@@ -80,7 +90,7 @@ impl RuleState {
         let are_both_judged = self.evaluated != 0 && other.evaluated != 0;
         let progress = |it: &Self| {
             (
-                are_both_judged && !it.is_provisional,
+                are_both_judged.then_some(Reverse(it.provisional_after)),
                 has_revisions.then_some(it.revision),
                 it.evaluated,
                 it.changes,
@@ -146,9 +156,12 @@ impl RuleState {
             };
             let is_unwatched =
                 own.is_none() && series.silent.is_some() && !series.labels.is_empty();
+            // It may have begun to wait for `for` later, for want of late rows.
+            let is_pending = (own.and_then(|it| it.breached))
+                .is_some_and(|since| since <= behind.last_seen(alert) + behind.schedule.0);
             own.is_none_or(|it| it.firing.is_none())
                 && self.past_of(alert.group).all(|it| it.began != alert.began)
-                && (is_unwatched || behind.last_seen(alert) >= self.evaluated)
+                && (is_unwatched || is_pending || behind.last_seen(alert) >= self.evaluated)
         };
         let taken = behind.series.iter().filter(is_unjudged).collect_vec();
         let groups = HashSet::<_>::from_iter(taken.iter().map(|it| &it.labels));
@@ -164,8 +177,49 @@ impl RuleState {
         }
     }
 
+    /// Has an alert begin when its twin in a copy that is `behind` did, if that saw it fire until this one began.
+    fn take_earlier_starts(&mut self, behind: &Self) {
+        let twins = HashMap::<_, _>::from_iter(behind.firing().map(|it| (it.identity(), it)));
+        let earlier = |own: &Alert| {
+            let twin = *twins.get(&own.identity())?;
+            let mut past = self.past_of(own.group);
+            (twin.began < own.began
+                && own.began <= behind.last_seen(twin) + behind.schedule.0
+                && past.all(|it| it.ended_by == 0 || it.ended < twin.began))
+            .then_some(twin)
+        };
+        let found = Vec::from_iter(self.series.iter().map(|it| earlier(it.firing.as_ref()?)));
+        for (series, twin) in self.series.iter_mut().zip(found) {
+            if let Some((own, twin)) = series.firing.as_mut().zip(twin) {
+                own.begin_as(twin);
+                self.changes += 1;
+            }
+        }
+    }
+
+    /// The owner of a copy that is `behind` may have sent the start of an alert that both have after this one did.
+    fn note_later_starts(&mut self, behind: &Self, now: Nanos) {
+        let twins = HashMap::<_, _>::from_iter(behind.firing().map(|it| (it.identity(), it)));
+        let mut is_later = false;
+        for alert in self.alerts_mut().filter(|it| it.ended.is_none()) {
+            let twin = twins.get(&alert.identity()).copied();
+            let Some(twin) = twin.filter(|it| !it.is_unsent) else {
+                continue;
+            };
+            for receipt in &mut alert.receipts {
+                // Without a receipt, the reply may have been lost.
+                let theirs = twin.receipt(&receipt.receiver).and_then(|it| it.last_start);
+                if let Some(own) = &mut receipt.last_start {
+                    is_later |= theirs > Some(*own);
+                    *own = theirs.unwrap_or(now).max(*own);
+                }
+            }
+        }
+        self.changes += u64::from(is_later);
+    }
+
     /// The last window in which one of its alerts is known to fire. It may have that from a rival.
-    fn last_seen(&self, alert: &Alert) -> Nanos {
+    pub fn last_seen(&self, alert: &Alert) -> Nanos {
         let measured = alert.measured.map_or(0, |[_, end]| end);
         self.evaluated.max(measured.min(self.evaluated_by_rival))
     }
@@ -178,7 +232,9 @@ impl RuleState {
             .evaluated
             .clamp(last_seen, last_seen + behind.schedule.0);
         let fired = self.past_of(alert.group).map(|it| it.began..it.ended);
+        let lapsed = self.lapsed.iter().filter(|it| it.0 == alert.group);
         for doubtful in fired
+            .chain(lapsed.map(|it| it.1.clone()))
             .chain(self.put_off.ranges())
             .sorted_by_key(|it| it.start)
         {

@@ -6,8 +6,9 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use stratum_model::{Nanos, ServiceRange, Signal, Tenant, TimeRange};
+use stratum_search::Trend;
 
-use crate::state::Stamp;
+use crate::{sharing::SharedAnswer, state::Stamp};
 
 #[async_trait]
 pub trait Node: Send + Sync {
@@ -23,6 +24,9 @@ pub trait Node: Send + Sync {
 
     /// An answer that may lack records is an error.
     async fn search(&self, question: Question) -> Result<Table, SearchError>;
+
+    /// The [`crate::Control::share`] of another node. `None` if that does not reply soon.
+    async fn ask_peer(&self, address: &str, question: &Question) -> Option<SharedAnswer>;
 
     /// What has been stored `after` a snapshot, or nothing without one. A search that begins later sees all of it.
     /// `None` while this node has not got that far.
@@ -74,7 +78,7 @@ pub struct StateCopy {
 }
 
 /// A search with `stats`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Question {
     pub tenant: Tenant,
     pub signal: Signal,
@@ -86,14 +90,18 @@ pub struct Question {
     pub limit: Option<Vec<String>>,
     /// Asks for the groups that the steps drop too, so that one which is not listed has no rows.
     pub minds_silence: bool,
+    /// Asks only for the rows that were stored after this snapshot.
+    pub stored_after: Option<u64>,
     pub from: Nanos,
     /// Not included.
     pub to: Nanos,
 }
 
 /// The groups that have rows, with their first measure.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Table {
+    /// The one that was read.
+    pub snapshot: u64,
     /// The name of each field by which the search groups.
     pub keys: Vec<String>,
     /// The name of the measure.
@@ -103,22 +111,18 @@ pub struct Table {
     /// It met values, and gave no number in any group.
     pub finds_no_number: bool,
     /// What it is for a group without rows, as a count is 0.
+    #[serde(with = "as_bits")]
     pub value_without_rows: Option<f64>,
+    pub trend: Trend,
     pub rows: Vec<Row>,
 }
 
-impl Table {
-    /// Whether the measure is a count or a rate, which no further row can lower.
-    pub(crate) fn is_count(&self) -> bool {
-        self.value_without_rows == Some(0.0)
-    }
-}
-
 /// One group of a [`Table`].
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Row {
     /// As [`crate::label_value`] spells them.
     pub keys: Box<[Option<Box<str>>]>,
+    #[serde(with = "as_bits")]
     pub value: Option<f64>,
     /// By the steps after `stats`.
     pub is_kept: bool,
@@ -143,5 +147,18 @@ impl SearchError {
     pub fn message(&self) -> &str {
         let (Self::Unavailable(message) | Self::TimedOut(message) | Self::Refused(message)) = self;
         message
+    }
+}
+
+/// JSON has no infinity, and may not give the last digit back.
+mod as_bits {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &Option<f64>, to: S) -> Result<S::Ok, S::Error> {
+        value.map(f64::to_bits).serialize(to)
+    }
+
+    pub fn deserialize<'d, D: Deserializer<'d>>(from: D) -> Result<Option<f64>, D::Error> {
+        Ok(Option::deserialize(from)?.map(f64::from_bits))
     }
 }

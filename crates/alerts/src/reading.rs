@@ -1,12 +1,13 @@
 //! One rule's view of the answer to a search, which it may share with others. Nothing of that is copied.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
 use stratum_saved::label_name;
-use stratum_search::GroupValue;
+use stratum_search::{GroupValue, Trend};
 
 use crate::{
+    alert::group_of,
     node::{Row, Table},
     rule::Rule,
 };
@@ -76,6 +77,22 @@ impl Reading<'_> {
         let label =
             |(name, &place): (&'a String, &usize)| Some((&**name, row.keys[place].as_deref()?));
         self.names.iter().filter_map(label).collect()
+    }
+
+    pub fn group(&self, row: &Row) -> u64 {
+        group_of(&owned(&self.labels(row)))
+    }
+
+    /// Whether lost rows alone could have tripped either limit, though the window was healthy with them.
+    pub fn may_be_skewed(&self) -> bool {
+        self.loss == Some(Loss::SinceJudging) && self.table.trend != Trend::Rises
+    }
+
+    /// Those that its groups have for one label.
+    pub fn values_of(&self, label: &str) -> HashSet<&str> {
+        let place = self.names.get(label);
+        let rows = self.rows.iter();
+        rows.filter_map(|it| it.keys[*place?].as_deref()).collect()
     }
 
     pub fn has_label(&self, name: &str) -> bool {

@@ -25,6 +25,8 @@ pub struct Rule {
     pub selection: u64,
     /// Stands for all that decides when it fires.
     pub condition: u64,
+    /// With its filters.
+    search: Option<Search>,
     pub of_service: Option<OfService>,
     /// Each after the name of its label.
     pub group_fields: Vec<(String, GroupField)>,
@@ -80,6 +82,7 @@ impl Rule {
             shared_search: blake3::hash(shared.to_string().as_bytes()).to_hex()[..32].to_owned(),
             selection,
             condition: fingerprint(&condition),
+            search: search.and_then(|it| it.filtered(filters).ok()),
             of_service,
             group_fields,
             definition,
@@ -123,14 +126,14 @@ impl Rule {
         self.definition.no_data || self.definition.below.is_some()
     }
 
-    /// Whether its `services`, and the one that its query is for, may be among these.
+    /// Whether its `services`, its query and its filters let it read any of these.
     pub fn may_read(&self, range: &ServiceRange) -> bool {
         let may_match = |pattern: &String| match pattern.split_once('*') {
             Some((prefix, _)) => range.may_contain(prefix),
             None => range.contains(pattern),
         };
         (self.definition.services.as_ref()).is_none_or(|it| it.iter().any(may_match))
-            && (self.of_service.as_ref()).is_none_or(|it| range.contains(&it.service))
+            && (self.search.as_ref()).is_none_or(|it| it.may_read(range))
     }
 
     /// Whether its query names another service, or excludes this one by name.
@@ -165,6 +168,7 @@ pub fn question(rules: &[&Rule], end: Nanos) -> Question {
         services: services.unique().collect(),
         limit: definition.services.clone(),
         minds_silence: rules.iter().any(|it| it.minds_silence()),
+        stored_after: None,
         from: end - definition.window.0,
         to: end,
     }

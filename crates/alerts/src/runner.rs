@@ -1,6 +1,10 @@
 //! Judges the rules that share one search, window by window, for as long as any of them is this node's.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::TryFutureExt;
 use itertools::Itertools;
@@ -14,11 +18,12 @@ use crate::{
     alert::Alert,
     late,
     many_groups::Answer,
-    node::{Purged, Question, SearchError},
+    node::{Purged, Question, SearchError, Table},
     quota::Quota,
     reading::{Loss, Reading, Readings},
     rule::{Rule, question},
     shard::{Context, Member},
+    sharing::Sharing,
 };
 
 /// A change of leader takes a few seconds, and is no reason to wake anybody.
@@ -34,6 +39,8 @@ const ATTEMPTS_MAX: u32 = 3;
 const LAG_GROWTH_MAX: Nanos = 2 * MINUTE;
 /// After an edit, a remembered group is sought at least this far before its last rows.
 const RECALL: Nanos = HOUR;
+/// After a search's home has given no answer, a node searches by itself for so long.
+const UNSHARED_TIME: Duration = Duration::from_mins(5);
 
 /// Asks searches for the rules of one tenant.
 pub struct Searcher {
@@ -46,6 +53,9 @@ struct Runner<'s> {
     /// By name, the rules whose last search failed.
     retry_at: HashMap<String, Instant>,
     lag: Lag,
+    sharing: watch::Receiver<Option<Arc<Sharing>>>,
+    /// When the search's home last gave no answer.
+    unshared_at: Option<Instant>,
 }
 
 /// By how much evaluations are late.
@@ -68,12 +78,18 @@ impl Lag {
 }
 
 /// Runs until it is dropped. There is always at least one member.
-pub async fn run(searcher: Searcher, mut members: watch::Receiver<Arc<[Member]>>) {
+pub async fn run(
+    searcher: Searcher,
+    mut members: watch::Receiver<Arc<[Member]>>,
+    sharing: watch::Receiver<Option<Arc<Sharing>>>,
+) {
     let past = late::keep_judging(&searcher, members.clone());
     let mut runner = Runner {
         searcher: &searcher,
         retry_at: HashMap::new(),
         lag: Lag::default(),
+        sharing,
+        unshared_at: None,
     };
     let present = async {
         loop {
@@ -159,7 +175,7 @@ impl Runner<'_> {
 
     /// Returns the rules for which it failed.
     async fn judge<'m>(
-        &self,
+        &mut self,
         due: &[&'m Member],
         end: Nanos,
         now: Nanos,
@@ -170,13 +186,14 @@ impl Runner<'_> {
                 Ok(()) => ready.push(member),
                 Err(error) => errors.push((member, error)),
             }
-            // This search will see every row that has been noted so far.
+            // This search will see every row that has been noted so far, or else they are noted again.
             member.with(|state, _| {
                 (end > state.evaluated).then(|| state.mark_judged(end..Nanos::MAX))
             });
         }
         let judge = |member: &Member, reading: &Reading| {
             member.with(|state, memory| {
+                state.snapshot = state.snapshot.min(Some(reading.table.snapshot));
                 // A merge may have moved it on meanwhile.
                 if (end - member.rule.every()..=end).contains(&state.evaluated) {
                     if state.failure.as_ref().is_some_and(|it| it.is_of_outage) {
@@ -187,8 +204,39 @@ impl Runner<'_> {
                 }
             });
         };
-        errors.extend(self.searcher.read(&ready, end, judge).await);
+        if self.read_shared(&ready, end, now, judge).await.is_none() {
+            errors.extend(self.searcher.read(&ready, end, judge).await);
+        }
         errors
+    }
+
+    /// As [`Searcher::read`], from the search's home. `None` if this node is to search by itself.
+    async fn read_shared<'m>(
+        &mut self,
+        members: &[&'m Member],
+        end: Nanos,
+        now: Nanos,
+        mut take: impl FnMut(&'m Member, &Reading),
+    ) -> Option<()> {
+        let (sharing, Searcher { context, quota }) =
+            (self.sharing.borrow().clone()?, self.searcher);
+        let asked = HashSet::<_>::from_iter(sharing.rules.iter().map(|it| (&it.name, it.revision)));
+        if end != members.first()?.rule.last_due(now)
+            || self
+                .unshared_at
+                .is_some_and(|it| it.elapsed() < UNSHARED_TIME)
+            || !members
+                .iter()
+                .all(|it| asked.contains(&(&it.rule.name, it.rule.revision)))
+        {
+            return None;
+        }
+        let json = sharing.ask(&context.shared, quota, end).await;
+        let _place = quota.searches.acquire().await;
+        let table = json.and_then(|it| serde_json::from_str(it.get()).ok());
+        self.unshared_at = table.is_none().then(Instant::now);
+        self.searcher.give(&table?, members, end, &mut take).await;
+        Some(())
     }
 }
 
@@ -231,21 +279,7 @@ impl Searcher {
             let answer =
                 Answer::to(node, question).and_then(|it| it.with_groups(node, &first.rule, known));
             match answer.await {
-                Ok(table) => {
-                    let readings = Readings::new(&table, &first.rule);
-                    let (tenant, signal) =
-                        (&first.rule.tenant, first.rule.definition.signal.into());
-                    let purged = node.purged(tenant, signal);
-                    let cuts = node.expired_before(tenant, signal);
-                    for member in part {
-                        let was_judged = member.with(|state, _| state.has_judged(end));
-                        let mut reading = readings.of(&member.rule);
-                        reading.loss =
-                            self.loss(&member.rule, end, was_judged == Some(true), &purged, &cuts);
-                        take(member, &reading);
-                        tokio::task::consume_budget().await;
-                    }
-                }
+                Ok(table) => self.give(&table, part, end, &mut take).await,
                 // One service may have too many groups, which is no fault of the others.
                 Err(SearchError::Refused(_)) if is_shared => {
                     parts.extend(<[_; 2]>::from(part.split_at(part.len() / 2)))
@@ -254,6 +288,28 @@ impl Searcher {
             }
         }
         errors
+    }
+
+    /// Gives `take` each member's reading of the `table`, which is of the window that ends at `end`.
+    async fn give<'m>(
+        &self,
+        table: &Table,
+        members: &[&'m Member],
+        end: Nanos,
+        take: &mut impl FnMut(&'m Member, &Reading),
+    ) {
+        let (node, first) = (&self.context.node, members[0]);
+        let readings = Readings::new(table, &first.rule);
+        let (tenant, signal) = (&first.rule.tenant, first.rule.definition.signal.into());
+        let purged = node.purged(tenant, signal);
+        let cuts = node.expired_before(tenant, signal);
+        for member in members {
+            let was_judged = member.with(|state, _| state.has_judged(end));
+            let mut reading = readings.of(&member.rule);
+            reading.loss = self.loss(&member.rule, end, was_judged == Some(true), &purged, &cuts);
+            take(member, &reading);
+            tokio::task::consume_budget().await;
+        }
     }
 
     /// Whether rows of the window are gone that it had, or would have had, when it was due.

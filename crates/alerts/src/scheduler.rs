@@ -6,7 +6,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
-    sync::Arc,
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -27,11 +27,12 @@ use crate::{
     late::note_arrivals,
     level_1::migrate,
     listing::Listing,
-    node::{Node, Stamps, StateCopy},
+    node::{Node, Question, Stamps, StateCopy},
     notifier::Notifier,
     quota::Quota,
     runner::{self, Searcher},
     shard::{Assignment, Context, Member, Shard},
+    sharing::{SharedAnswer, SharedSearches, Sharing},
     stored::{Layout, home_of_node, tenant_of},
     writer::keep_written,
 };
@@ -49,12 +50,23 @@ const HANDOVER_PAUSE: Duration = Duration::from_millis(20);
 pub struct Control {
     look_again: Arc<Notify>,
     shards: Mutex<BTreeMap<Path, Arc<Shard>>>,
+    context: OnceLock<Weak<Context>>,
 }
 
 impl Control {
     /// A rule has been saved or deleted.
     pub fn rules_changed(&self) {
         self.look_again.notify_one();
+    }
+
+    /// Answers for all the nodes whose rules share this search.
+    pub async fn share(&self, question: Question) -> SharedAnswer {
+        let is_own = |it: &&Arc<Shard>| it.tenant == question.tenant;
+        let shard = self.shards.lock().values().find(is_own).cloned();
+        match self.context.get().and_then(Weak::upgrade).zip(shard) {
+            Some((context, shard)) => context.shared.answer(question, shard.quota()).await,
+            None => SharedAnswer::Unavailable,
+        }
     }
 
     /// Those of the `wanted` states that this node holds with other stamps.
@@ -70,6 +82,7 @@ impl Control {
 
 struct Running {
     members: watch::Sender<Arc<[Member]>>,
+    sharing: watch::Sender<Option<Arc<Sharing>>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -93,7 +106,7 @@ struct Scheduler<'r> {
 }
 
 /// Runs until `stop`, and then until the states are written. The tenants share `bytes_max` equally, for the
-/// states of their rules.
+/// states of their rules. The answers that are kept for other nodes take up to a quarter as much again.
 pub async fn run(
     node: Arc<dyn Node>,
     library: Arc<Library>,
@@ -103,16 +116,18 @@ pub async fn run(
     stop: CancellationToken,
 ) {
     let look_again = control.look_again.clone();
-    let context = Context {
+    let context = Arc::new(Context {
         node: node.clone(),
         library,
         notifier,
+        shared: SharedSearches::new(node.clone(), bytes_max / 4),
         look_again,
-    };
+    });
+    control.context.get_or_init(|| Arc::downgrade(&context));
     let runners = &Mutex::default();
     let (listing, tasks, standby, stamps, migrations, quotas) = Default::default();
     let mut scheduler = Scheduler {
-        context: context.into(),
+        context: context.clone(),
         control: &control,
         layout: Layout::BySearch,
         listing,
@@ -142,6 +157,7 @@ pub async fn run(
                     .map(|it| it.members.borrow().clone()),
             );
             note_arrivals(&*node, members.iter().flat_map(|it| it.iter()));
+            context.shared.forget_old();
         }
     };
     stop.run_until_cancelled(async { tokio::join!(looking, noting) })
@@ -155,17 +171,39 @@ pub async fn run(
     }
 }
 
-/// The place of the node at `address` among the `evaluators`, for this `key`. A node is first for its own home.
-fn rank(evaluators: &[String], address: &str, key: &str) -> Option<usize> {
+/// The `nodes` in their order for this `key`. A node is first for its own home.
+fn ranked<'n>(nodes: impl IntoIterator<Item = &'n String>, key: &str) -> Vec<&'n String> {
     let weight = |it: &&String| {
         let hash = blake3::hash(format!("{it} {key}").as_bytes());
         Reverse((home_of_node(it).as_ref() == key, *hash.as_bytes()))
     };
-    evaluators
-        .iter()
+    nodes
+        .into_iter()
         .sorted_by_cached_key(weight)
         .dedup()
-        .position(|it| it == address)
+        .collect()
+}
+
+/// By tenant and shared search, those whose rules have several owners.
+fn sharings(
+    assignments: &BTreeMap<Path, Assignment>,
+    evaluators: &[String],
+) -> HashMap<(Tenant, String), Sharing> {
+    let mut all = HashMap::<_, (HashSet<_>, Vec<_>)>::new();
+    for (path, assignment) in assignments {
+        let owner = ranked(evaluators, path.as_ref()).first().copied();
+        for rule in &assignment.rules {
+            let (owners, rules) = all.entry((&rule.tenant, &rule.shared_search)).or_default();
+            owners.extend(owner);
+            rules.push(rule.clone());
+        }
+    }
+    all.retain(|_, (owners, _)| owners.len() > 1);
+    let sharings = all.into_iter().map(|((tenant, search), (owners, rules))| {
+        let home = ranked(owners, search)[0].clone();
+        ((tenant.clone(), search.clone()), Sharing { home, rules })
+    });
+    sharings.collect()
 }
 
 impl Scheduler<'_> {
@@ -186,7 +224,9 @@ impl Scheduler<'_> {
             return;
         }
         let evaluators = node.evaluators().await;
-        let rank = |key: &str| rank(&evaluators, node.address(), key);
+        let rank =
+            |key: &str| (ranked(&evaluators, key).iter()).position(|it| *it == node.address());
+        let sharings = sharings(&assignments, &evaluators);
         assignments.retain(|path, _| matches!(rank(path.as_ref()), Some(0 | 1)));
         self.standby
             .retain(|path, _| assignments.contains_key(path));
@@ -204,7 +244,7 @@ impl Scheduler<'_> {
                 self.context.look_again.notify_one();
             }
         }
-        self.assign(assignments, now);
+        self.assign(assignments, sharings, now);
         self.start_migrations(|tenant| rank(tenant.as_str()) == Some(0), now);
         for copy in node.copies(&self.stamps).await {
             let path = Path::from(copy.path.as_str());
@@ -256,7 +296,12 @@ impl Scheduler<'_> {
     }
 
     /// Runs these shards and their rules, and gives up the others.
-    fn assign(&mut self, own: BTreeMap<Path, Assignment>, now: Nanos) {
+    fn assign(
+        &mut self,
+        own: BTreeMap<Path, Assignment>,
+        mut sharings: HashMap<(Tenant, String), Sharing>,
+        now: Nanos,
+    ) {
         self.control.shards.lock().retain(|path, shard| {
             let is_done = !own.contains_key(path) && shard.is_handed_over();
             if is_done {
@@ -299,7 +344,9 @@ impl Scheduler<'_> {
         }
         runners.retain(|search, _| members.contains_key(search));
         for (search, members) in members {
+            let sharing = sharings.remove(&search).map(Arc::new);
             if let Some(running) = runners.get(&search) {
+                running.sharing.send_replace(sharing);
                 running.members.send_replace(members.into());
                 continue;
             }
@@ -308,8 +355,17 @@ impl Scheduler<'_> {
                 quota: self.quotas[&search.0].clone(),
             };
             let (members, receiver) = watch::channel(members.into());
-            let _task = AbortOnDropHandle::new(tokio::spawn(runner::run(searcher, receiver)));
-            runners.insert(search, Running { members, _task });
+            let (sharing, shared) = watch::channel(sharing);
+            let _task =
+                AbortOnDropHandle::new(tokio::spawn(runner::run(searcher, receiver, shared)));
+            runners.insert(
+                search,
+                Running {
+                    members,
+                    sharing,
+                    _task,
+                },
+            );
         }
     }
 

@@ -21,6 +21,7 @@ use crate::{
     reading::Labels,
     rule::{Rule, fingerprint},
     runner::FAILURE_GRACE,
+    sharing::SharedSearches,
     state::{RuleState, Stamp, State},
 };
 
@@ -41,6 +42,7 @@ pub struct Context {
     pub node: Arc<dyn Node>,
     pub library: Arc<Library>,
     pub notifier: Notifier,
+    pub shared: SharedSearches,
     /// Asks the scheduler to list the rules soon.
     pub look_again: Arc<Notify>,
 }
@@ -142,6 +144,10 @@ impl Shard {
         held.must_read |= held.assignment.is_none() && assignment.is_some();
         held.assignment = assignment.map(Arc::new);
         self.changed.notify_one();
+    }
+
+    pub fn quota(&self) -> Arc<Quota> {
+        self.held.lock().memory.quota.clone()
     }
 
     /// It is another node's, and the bucket has all of it.
@@ -294,9 +300,9 @@ impl Held {
         for rule in changed {
             self.change(&rule.name, |state, _| {
                 if state.evaluated == 0 && !is_whole {
-                    state.is_provisional = true;
                     state.evaluated =
                         rule.last_due(rule.saved_at.clamp(now - waited, now)) - rule.every();
+                    state.provisional_after = Some(state.evaluated);
                 }
                 if state.evaluated == 0 && is_damaged {
                     state.fail(
@@ -337,7 +343,7 @@ impl Held {
         if knows_receivers {
             let is_delivered = |alert: &Alert| !receivers.keys().any(|it| alert.is_owed_to(it));
             rules.retain(|_, rule| {
-                rule.is_provisional &= !is_whole;
+                rule.provisional_after.take_if(|_| is_whole);
                 rule.ended.retain(|it| !is_delivered(it));
                 rule.ended.shrink_to(2 * rule.ended.len());
                 !(rule.is_deleted && rule.alerts().next().is_none())

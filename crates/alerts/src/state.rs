@@ -1,6 +1,9 @@
 //! What is known of each rule, and how edits, failures and time change that. No I/O, no clocks.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -65,10 +68,13 @@ pub struct RuleState {
     pub seen_by: Option<(u64, Nanos)>,
     /// The `every` and the `delay` by which `evaluated` has moved.
     pub schedule: (Nanos, Nanos),
+    /// Its [`Rule::hold`].
+    pub hold: Nanos,
     /// The rule's own.
     pub labels: Labels,
-    /// It was begun afresh while the rule's stored state could not be read, and yields to that.
-    pub is_provisional: bool,
+    /// It was begun afresh after this window, while the rule's stored state could not be read. It yields to that,
+    /// and to one that was begun earlier.
+    pub provisional_after: Option<Nanos>,
     /// It stays only until its alerts have been delivered.
     pub is_deleted: bool,
     /// Counts the changes that must be written at once.
@@ -99,6 +105,8 @@ pub struct RuleState {
     /// Those whose end a receiver has yet to confirm.
     pub ended: Vec<Alert>,
     pub past: BTreeSet<PastFiring>,
+    /// The latest times in which a group was pending, and then healthy again. A rival may have had it fire.
+    pub lapsed: VecDeque<(u64, Range<Nanos>)>,
     /// For people to read, oldest first.
     pub history: VecDeque<Alert>,
     /// The groups whose alerts quoted a purged value, and when.
@@ -112,6 +120,9 @@ pub struct RuleState {
     /// Those of `unjudged` for which no search has begun since they gained rows.
     #[serde(skip)]
     pub arrived: Windows,
+    /// For those that are there only for late rows, a snapshot after which all of those were stored.
+    #[serde(skip)]
+    pub gained_after: Vec<(u64, Windows)>,
     /// When the searches began to fail, and how many failed other than in an outage.
     #[serde(skip)]
     pub failing: Option<(Nanos, u32)>,
@@ -248,6 +259,7 @@ impl RuleState {
                     .insert(first..rule.last_end(it.end - 1).max(first) + rule.every());
             }
             (self.arrived, self.edited) = (self.unjudged.clone(), self.evaluated);
+            self.gained_after.clear();
             if self.condition == 0 {
                 self.settled = self.evaluated;
             }
@@ -255,16 +267,20 @@ impl RuleState {
         }
         (self.seen_by).get_or_insert((rule.selection, rule.definition.window.0));
         (self.revision, self.condition) = (rule.revision, rule.condition);
-        self.labels.clone_from(&rule.definition.labels);
-        self.is_deleted = false;
+        (self.hold, self.is_deleted) = (rule.hold(), false);
         self.changes += 1;
+        for alert in self.series.iter_mut().flat_map(|it| &mut it.firing) {
+            alert.description.clone_from(&rule.definition.description);
+        }
+        self.relabel(&rule.definition.labels, now);
+    }
 
-        // To a receiver, other labels make another alert.
+    /// Gives it the rule's own labels. To a receiver, other labels make another alert.
+    pub fn relabel(&mut self, own: &Labels, now: Nanos) {
+        self.labels.clone_from(own);
         let conditions = (self.series.iter_mut())
-            .filter_map(|it| Some((it.firing.as_mut()?, labels_of(rule, &it.labels))));
-        let conditions =
-            conditions.update(|it| it.0.description.clone_from(&rule.definition.description));
-        let failure = (self.failure.as_mut()).map(|it| (it, rule.definition.labels.clone()));
+            .filter_map(|it| Some((it.firing.as_mut()?, labels_of(own, &it.labels))));
+        let failure = (self.failure.as_mut()).map(|it| (it, own.clone()));
         let relabelled = conditions.chain(failure).filter(|it| it.0.labels != it.1);
         let withdrawn = Vec::from_iter(relabelled.map(|(alert, labels)| {
             let new = Alert {
@@ -347,8 +363,9 @@ impl RuleState {
         }
     }
 
+    /// That of a provisional state lasts as long as it does.
     pub fn end_failure(&mut self, at: Nanos) {
-        if let Some(failure) = self.failure.take() {
+        if let Some(failure) = self.failure.take_if(|_| self.provisional_after.is_none()) {
             self.end(failure, at);
         }
     }
@@ -421,9 +438,13 @@ impl RuleState {
         }
     }
 
-    pub fn mark_judged(&mut self, ends: std::ops::Range<Nanos>) {
+    pub fn mark_judged(&mut self, ends: Range<Nanos>) {
         self.unjudged.remove(ends.clone());
         self.put_off.remove(ends.clone());
+        self.gained_after.retain_mut(|(_, windows)| {
+            windows.remove(ends.clone());
+            windows.ranges().next().is_some()
+        });
         self.arrived.remove(ends);
     }
 

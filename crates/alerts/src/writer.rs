@@ -8,9 +8,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     alert::Durability::{self, BeingWritten, Unwritten, Written},
-    level_1::{decode, encode},
+    level_1::{decode, encode, forward},
     shard::{Context, Held, Shard},
-    stored::{self, Unavailable},
+    stored::{self, Layout, Unavailable},
 };
 
 /// Google Cloud Storage takes one write a second to a name.
@@ -105,10 +105,12 @@ impl Writer<'_> {
             };
             let json = {
                 let mut held = held.lock();
-                let is_waiting =
-                    read.is_err() || assignment.as_ref().is_none_or(|it| it.awaits_migration);
-                // In an outage of the whole bucket, the wait begins anew.
                 let is_listed = assignment.as_ref().is_some_and(|it| it.listed_at.is_some());
+                // Without a listing, it is not known whether an object of level 1 is left.
+                let is_waiting = read.is_err()
+                    || !is_listed
+                    || assignment.as_ref().is_some_and(|it| it.awaits_migration);
+                // In an outage of the whole bucket, the wait begins anew.
                 let since = held.waiting_since.filter(|_| is_listed);
                 held.waiting_since = is_waiting.then(|| since.unwrap_or_else(Instant::now));
                 if let Some(assignment) = &assignment
@@ -137,6 +139,12 @@ impl Writer<'_> {
             if let Some(version) = stored::write(objects, path, json, self.version.as_ref()).await?
             {
                 self.version = Some(version);
+                if Layout::of(path) == Some(Layout::BySearch)
+                    && self.context.node.keeps_states_by_name()
+                {
+                    let state = held.lock().state.clone();
+                    forward(objects, tenant, state, &self.receivers, now).await?;
+                }
                 return Ok(true);
             }
         }

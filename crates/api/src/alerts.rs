@@ -167,7 +167,7 @@ pub fn evaluate_alerts(
     address: String,
     notifier: Notifier,
     states_bytes_max: usize,
-    folder: Option<PathBuf>,
+    folder: PathBuf,
     stop: CancellationToken,
 ) -> (Router, impl Future<Output = ()>) {
     let control = Arc::<Control>::default();
@@ -190,7 +190,7 @@ pub fn evaluate_alerts(
             ..Principal::default()
         };
         let mut evaluator = Evaluator::new(node, principal);
-        (evaluator.address, evaluator.folder) = (address, folder);
+        (evaluator.address, evaluator.folder) = (address, Some(folder));
         evaluator.has_receivers = notifier.has_receivers();
         stratum_alerts::run(
             Arc::new(evaluator),

@@ -53,6 +53,10 @@ impl Search {
 }
 
 impl GroupField {
+    pub fn is_service(&self) -> bool {
+        self.name == "service"
+    }
+
     /// One of a request's `filters`, for the rows that have this `value`.
     pub fn filter(&self, value: GroupValue) -> String {
         as_filter(self.term(value), self.follows_parse)

@@ -20,6 +20,7 @@ mod quantity;
 mod relation;
 mod removal;
 mod search;
+mod services;
 mod spell;
 mod stats;
 mod syntax;
@@ -42,7 +43,7 @@ pub use relation::{Link, Relation, RelationKind, SpanKey, Under, in_traces, in_t
 pub use removal::{Sought, format_retention, is_ambiguous_retention, parse_retention};
 pub use search::Search;
 pub use spell::{spell_pattern, spell_pattern_start, spell_value};
-pub use stats::{Cell, GROUPS_MAX, Role, Stats, TIME_STEPS_MAX};
+pub use stats::{Cell, GROUPS_MAX, Role, Stats, TIME_STEPS_MAX, Trend};
 pub use tally::{ByService, Difference, FieldSummary, Tally, ValueCount};
 pub use time::{Steps, ending_early, format_time, is_round, parse_time, round_outward};
 pub use values::{count_members, leaves_of};

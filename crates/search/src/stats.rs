@@ -11,6 +11,7 @@ mod filter;
 mod integers;
 mod silence;
 mod sql;
+mod trend;
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
@@ -18,7 +19,7 @@ use itertools::Itertools;
 use stratum_model::{Nanos, SECOND, Signal};
 use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 
-pub use self::columns::Role;
+pub use self::{columns::Role, trend::Trend};
 use self::{
     computed::Computed,
     durations::Measured,

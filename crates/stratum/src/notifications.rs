@@ -26,15 +26,10 @@ pub fn notifier(flags: &Flags, advertised: &str) -> reqwest::Result<Notifier> {
 }
 
 /// For the states of alerts that the bucket does not take. Other stores' nodes may have the same `--cache-dir`.
-/// There is none in the temporary folder, where any user could make it first.
-pub fn folder(flags: &Flags, advertised: &str) -> Option<PathBuf> {
+pub fn folder(flags: &Flags, advertised: &str) -> PathBuf {
     let id = stratum_saved::id_of(&format!("{} {advertised}", flags.store));
-    Some(
-        flags
-            .cache_dir
-            .as_ref()?
-            .join(format!("stratum-alerts-{id}")),
-    )
+    let parent = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
+    parent.join(format!("stratum-alerts-{id}"))
 }
 
 fn own_url(http: SocketAddr, advertised: &str, has_tls: bool) -> String {

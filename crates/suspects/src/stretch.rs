@@ -7,7 +7,7 @@
 //!
 //! Those other times may have *bouts* of the same trouble. A few that stand out are other incidents,
 //! and are left out of the baseline. Many are a habit, such as a job that runs every five minutes, and
-//! then one more of them is no incident.
+//! then one more of them is no incident. So are two or three that keep a schedule with it.
 
 use itertools::Itertools;
 use stratum_model::{MINUTE, Nanos, SECOND, TimeRange};
@@ -24,6 +24,10 @@ const HITS_MIN: usize = 5;
 pub(crate) const BOUTS_MAX: usize = 3;
 /// Of the baseline. Bouts that fill more of it are a habit too.
 const BOUTS_SHARE_MAX: f64 = 0.25;
+/// The runs of a job begin within this share of its period of their due times.
+const SCHEDULE_SLACK: f64 = 0.02;
+/// The longest of them takes at most so many times as long as the shortest.
+const RUN_LENGTHS_RATIO_MAX: f64 = 1.5;
 
 /// Whether a selection is likely to hold more than the incident. A shorter one may be just that.
 pub fn is_long(selection: TimeRange) -> bool {
@@ -129,9 +133,32 @@ impl Sides {
         let stands_out = |it: &&Run| it.excess > (2.0 * background).max(own / 4.0);
         let bouts = runs.iter().filter(stands_out).map(|it| it.times).collect();
         let sides = Self { bouts, ..self };
+        let selected = runs_above(points.iter().filter(|it| sides.selects(it)), level);
+        if keeps_a_schedule(
+            selected
+                .take(1)
+                .map(|it| it.times)
+                .chain(sides.bouts.clone()),
+        ) {
+            return None;
+        }
         let left = points.iter().filter(|it| sides.is_usual(it)).count() as f64;
         (background < own / 2.0 && left >= (1.0 - BOUTS_SHARE_MAX) * usual.count).then_some(sides)
     }
+}
+
+/// Whether three or more bouts are alike in length, and evenly spaced. Any two are so spaced.
+fn keeps_a_schedule(bouts: impl Iterator<Item = TimeRange>) -> bool {
+    let bouts = bouts.sorted_by_key(|it| it.min).collect_vec();
+    let ratio_of = |lengths: Vec<Nanos>| {
+        let (least, most) = lengths.into_iter().minmax().into_option()?;
+        Some(most as f64 / least as f64)
+    };
+    let periods = bouts.windows(2).map(|it| it[1].min - it[0].min);
+    let lengths = bouts.iter().map(|it| it.max - it.min);
+    bouts.len() >= 3
+        && ratio_of(periods.collect()) <= Some(1.0 + 2.0 * SCHEDULE_SLACK)
+        && ratio_of(lengths.collect()) <= Some(RUN_LENGTHS_RATIO_MAX)
 }
 
 /// The runs whose values exceed `level` in sum, the highest first (Kadane's algorithm).

@@ -324,6 +324,22 @@ fn noise_is_no_suspect() {
 }
 
 #[test]
+fn a_job_that_has_kept_its_schedule_twice_is_no_suspect() {
+    let names_pay = |bursts: &[std::ops::Range<i64>]| {
+        let order = |second, _| Order {
+            pay_fails: bursts.iter().any(|it| it.contains(&second)),
+            ..Order::default()
+        };
+        suspects(order).iter().any(|it| it.starts_with("pay: "))
+    };
+    assert!(!names_pay(&[100..160, 400..460, 700..760]));
+    assert!(!names_pay(&[300..350, 702..762, 1100..1155]));
+    assert!(!names_pay(&[50..100, 350..400, 650..700, 950..1000]));
+    assert!(names_pay(&[100..160, 330..390, 700..760]));
+    assert!(names_pay(&[100..140, 400..460, 700..800]));
+}
+
+#[test]
 #[should_panic(expected = "the job is blamed")]
 fn known_issue_a_job_that_ran_only_once_before_is_a_suspect() {
     let order = |second, _| Order {

@@ -358,21 +358,49 @@ async fn rules_are_judged_while_the_bucket_does_not_give_their_state() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a finished alert is announced again")]
-async fn known_issue_a_state_that_is_readable_again_repeats_a_finished_alert() {
-    let world = World::new(&[("cart", 20..250)]);
-    world.save("busy", json!({ "above": 0 })).await;
-    let node = world.start("a");
-    world.until(100).await;
-    node.stop().await;
-    let states = crate::stored::list(&world.bucket).await.unwrap();
-    (world.bucket).fail_only(states.keys().exactly_one().unwrap().as_ref());
-    let _node = world.start("a");
-    world.until(400).await;
-    let heard = || Vec::from_iter(world.heard().into_iter().filter(|it| it.contains("busy")));
-    let before = heard();
-    assert_eq!(before.last().unwrap(), "resolved busy cart");
-    world.bucket.fail_only("nothing");
-    world.until(700).await;
-    assert_eq!(heard(), before, "a finished alert is announced again");
+async fn a_state_that_is_readable_again_repeats_nothing_and_ends_nothing_that_holds() {
+    let edits: [&[u64]; 5] = [&[], &[110], &[200], &[390], &[200, 300]];
+    for (edits, hold) in edits.into_iter().cartesian_product(["0s", "20s"]) {
+        let world = World::new(&[
+            ("ends", 20..250),
+            ("holds", 20..900),
+            ("returns", 20..200),
+            ("returns", 300..900),
+            ("begins", 300..900),
+            ("brief", 200..230),
+        ]);
+        let rule = |team: usize| json!({ "above": 0, "for": hold, "labels": { "team": team.to_string() } });
+        world.save("busy", rule(0)).await;
+        let node = world.start("a");
+        world.until(100).await;
+        node.stop().await;
+        let states = crate::stored::list(&world.bucket).await.unwrap();
+        (world.bucket).fail_only(states.keys().exactly_one().unwrap().as_ref());
+        let _node = world.start("a");
+        for (number, second) in edits.iter().enumerate() {
+            world.until(*second).await;
+            world.save("busy", rule((number + 1) % 2)).await;
+        }
+        world.until(420).await;
+        let (before, context) = (world.notices().len(), format!("{edits:?}, for {hold}"));
+        world.bucket.fail_only("nothing");
+        world.until(800).await;
+
+        // Only labels that were changed before the rule was judged again are still to be ended.
+        let notices = world.notices();
+        for notice in (notices[before..].iter()).filter(|it| it["labels"]["alertname"] == "busy") {
+            assert!(
+                edits == [110] && notice["status"] == "resolved" && notice["labels"]["team"] == "0",
+                "{context}: {notice}"
+            );
+        }
+        let last_words = notices.iter().rev().unique_by(|it| &it["labels"]);
+        let firing = last_words.filter(|it| it["status"] == "firing");
+        let firing = firing.map(|it| it["labels"]["service"].as_str().unwrap_or("-"));
+        let lasting = ["begins", "holds", "returns"];
+        assert_eq!(firing.sorted().collect_vec(), lasting, "{context}");
+        assert_eq!(world.managed(), lasting, "{context}");
+        let failures = world.heard().into_iter().filter(|it| it.contains("Failed"));
+        assert!(failures.count() <= 2 + 2 * edits.len(), "{context}");
+    }
 }

@@ -55,7 +55,7 @@ async fn a_service_that_falls_silent_fires_until_it_is_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rules_that_differ_in_their_service_share_one_search_on_each_node() {
+async fn rules_that_differ_in_their_service_share_one_search() {
     let world = World::new(&[("s7", 50..200), ("s8", -9000..200)]);
     for number in 0..100 {
         let (query, limit) = (
@@ -78,13 +78,12 @@ async fn rules_that_differ_in_their_service_share_one_search_on_each_node() {
     let _nodes = ["a", "b"].map(|it| world.start(it));
     world.until(150).await;
     assert_eq!(world.heard(), ["firing gone", "firing r7"]);
-    // In each window each node asks once, for its own rules' services.
     let questions = world.questions.lock();
     let services = questions
         .iter()
         .map(|it| (it.to, it.services.as_ref().unwrap().len()));
     for asked in services.into_group_map().values() {
-        assert_eq!((asked.len(), asked.iter().sum()), (2, 101));
+        assert_eq!(asked, &[101]);
     }
 }
 
@@ -323,6 +322,14 @@ async fn a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services(
             json!({ "above": 0, "query": by_host, "services": ["w*"] }),
             false,
         ),
+        (
+            json!({ "above": 0, "query": by_host, "filters": ["service:db*"] }),
+            true,
+        ),
+        (
+            json!({ "above": 0, "query": "service:(db-prod-3 OR shop) | stats count() by host" }),
+            true,
+        ),
         (json!({ "above": 0, "query": by_host }), false),
     ];
     for ((rule, is_kept), is_edited) in cases.into_iter().cartesian_product([false, true]) {
@@ -358,8 +365,7 @@ async fn a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a window is searched twice")]
-async fn known_issue_rules_that_share_a_search_run_it_on_each_node() {
+async fn rules_that_share_a_search_run_it_once_among_all_nodes() {
     let world = World::new(&[("cart", -99..900)]);
     for number in 0..20 {
         world
@@ -392,4 +398,68 @@ async fn known_issue_a_long_preview_misses_a_brief_firing() {
         json!([]),
         "the firing is missed"
     );
+}
+
+#[test]
+fn the_groups_of_a_service_that_stays_dead_are_never_forgotten() {
+    use crate::{Row, Table, quota::*, reading::Readings, rule::Rule, state::RuleState};
+
+    for label in ["service", "app"] {
+        let query = format!("| stats count() by service as {label}, pod");
+        let rule = with_defaults(json!({ "query": query, "below": 1 }));
+        let rule = Rule::unsaved(Tenant::default(), serde_json::from_value(rule).unwrap());
+        let (mut state, mut memory) = (RuleState::default(), Reservation::new(Quota::new(1 << 20)));
+        for day in 0..5 {
+            let groups: &[_] = match day {
+                0 => &[["dead", "dead-1"], ["cart", "cart-1"]],
+                _ => &[["cart", "cart-2"]],
+            };
+            let row = |keys: &[&str; 2]| Row {
+                keys: keys.map(|it| Some(it.into())).into(),
+                value: Some(5.0),
+                is_kept: true,
+                is_kept_without_rows: true,
+            };
+            let table = Table {
+                keys: vec![label.into(), "pod".into()],
+                value_without_rows: Some(0.0),
+                rows: groups.iter().map(row).collect(),
+                ..Table::default()
+            };
+            let (readings, at) = (
+                Readings::new(&table, &rule),
+                ORIGIN + day * stratum_model::DAY,
+            );
+            state.judge(&rule, &readings.of(&rule), at, &mut memory);
+        }
+        let firing = state.firing().map(|it| &it.labels["pod"]);
+        assert_eq!(firing.collect_vec(), ["dead-1"], "{label}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_a_shared_answer_lacks_are_judged_as_late_ones() {
+    for (resumed, paused) in (121..126).cartesian_product(["a", "b"]) {
+        let world = World::new(&[]);
+        world.lines.lock().push(Lines {
+            service: "cart",
+            seconds: 105..106,
+            stored: 121,
+        });
+        for number in 0..12 {
+            let rule = json!({ "window": "10s", "above": 0 });
+            world.save(&format!("r{number}"), rule).await;
+        }
+        let _nodes = ["a", "b"].map(|it| world.start(it));
+        world.until(119).await;
+        world.paused.lock().insert(paused.into());
+        world.until(resumed).await;
+        world.paused.lock().clear();
+        world.until(200).await;
+        let starts = world
+            .heard()
+            .into_iter()
+            .filter(|it| it.starts_with("firing r"));
+        assert_eq!(starts.unique().count(), 12, "{paused} until {resumed}");
+    }
 }

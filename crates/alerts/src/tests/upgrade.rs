@@ -85,6 +85,8 @@ fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
         is_kept_without_rows: true,
     };
     let table = Table {
+        snapshot: 0,
+        trend: stratum_search::Trend::Rises,
         keys: vec!["service".into(), "zone".into()],
         measure: "count".into(),
         is_duration: false,

@@ -188,10 +188,11 @@ async fn windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge has tripped it")]
-async fn known_issue_a_late_row_has_a_ratio_judged_by_what_a_purge_left() {
+async fn a_ratio_that_has_lost_rows_fires_only_in_the_groups_that_gained_some() {
     let heard = heard_after_a_removal(true, true, 205..206).await;
-    assert!(heard.is_empty(), "the purge has tripped it");
+    assert_eq!(heard, [""; 0]);
+    let heard = heard_after_a_removal(true, true, 205..260).await;
+    assert_eq!(heard, ["firing odd pay", "resolved odd pay"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -221,4 +222,22 @@ async fn a_purge_fails_only_the_rules_that_read_its_rows_in_a_window_that_was_du
             .any(|it| it.contains("StratumRuleFailed"));
         assert_eq!(has_failed, fails, "{services} {asked_at}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge has tripped it")]
+async fn known_issue_a_late_row_has_its_own_groups_ratio_judged_by_what_a_purge_left() {
+    let world = World::new(&[("cart", -99..900), ("cart", 300..900), ("cart", -99..300)]);
+    world.conditions.lock().is_ratio = true;
+    world.save("odd", json!({ "below": 40 })).await;
+    let _node = world.start("a");
+    world.until(400).await;
+    world.conditions.lock().purged = Some((world.lines.lock().remove(2).seconds, 400));
+    world.lines.lock().push(Lines {
+        service: "cart",
+        seconds: 205..206,
+        stored: 410,
+    });
+    world.until(600).await;
+    assert!(world.heard().is_empty(), "the purge has tripped it");
 }

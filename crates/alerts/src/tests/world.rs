@@ -14,7 +14,7 @@ use reqwest::StatusCode;
 use serde_json::{Value, json, value::to_raw_value};
 use stratum_model::{DAY, Nanos, SECOND, ServiceRange, Signal, Tenant, TimeRange, nanos};
 use stratum_saved::{Expected, Kind, Library};
-use stratum_search::parse_time;
+use stratum_search::{Trend, parse_time};
 use stratum_store::faulty::FaultyStore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -147,6 +147,12 @@ impl Node for TestNode {
             .retention_seconds
             .map_or(from, |it| from.max(second - it));
         let mut counts = self.0.counts(from..to, second);
+        if let Some(after) = question.stored_after {
+            for (service, earlier) in self.0.counts(from..to, after as i64) {
+                counts.entry(service).and_modify(|it| *it -= earlier);
+            }
+            counts.retain(|_, it| *it > 0);
+        }
         counts.retain(|service, _| {
             !question.query.contains(&format!("-service:{service} "))
                 && (question.services.as_ref()).is_none_or(|it| it.iter().any(|it| it == service))
@@ -173,13 +179,27 @@ impl Node for TestNode {
             is_kept_without_rows: true,
         };
         Ok(Table {
+            snapshot: second as u64,
             keys: vec![key],
             measure: "count".into(),
             is_duration: false,
             finds_no_number: conditions.has_texts,
             value_without_rows: (!conditions.is_ratio).then_some(0.0),
+            trend: match conditions.is_ratio {
+                true => Trend::Any,
+                false => Trend::Rises,
+            },
             rows: counts.into_iter().map(row).collect(),
         })
+    }
+
+    async fn ask_peer(&self, address: &str, question: &Question) -> Option<SharedAnswer> {
+        self.0.resumed(&self.1).await;
+        let Some((peer, _)) = self.reachable().remove(address) else {
+            sleep(Duration::from_secs(3)).await;
+            return None;
+        };
+        Some(peer.share(question.clone()).await)
     }
 
     /// There is a snapshot for each second, which can be read for ten minutes.

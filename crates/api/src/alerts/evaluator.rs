@@ -6,7 +6,9 @@ use async_trait::async_trait;
 use http::StatusCode;
 use itertools::Itertools;
 use serde_json::json;
-use stratum_alerts::{Arrivals, Node, Purged, Question, SearchError, Stamps, StateCopy, Table};
+use stratum_alerts::{
+    Arrivals, Node, Purged, Question, SearchError, SharedAnswer, Stamps, StateCopy, Table,
+};
 use stratum_catalog::{Level, Now, Snapshot};
 use stratum_model::{Kind, Nanos, SECOND, ServiceRange, Signal, SnapshotNumber, Tenant, TimeRange};
 use stratum_search::format_time;
@@ -85,6 +87,7 @@ impl Node for Evaluator {
             services,
             limit,
             minds_silence,
+            stored_after,
             from,
             to,
         } = question;
@@ -100,7 +103,8 @@ impl Node for Evaluator {
                 .unwrap_or_else(|| self.principal.services.clone()),
             ..self.principal.clone()
         };
-        let answer = move |_, context| search::table_for_rules(context, minds_silence);
+        let answer =
+            move |_, context| search::table_for_rules(context, minds_silence, stored_after);
         // In a task of its own it gets a meter of its own. It would otherwise stop a preview's as it ends.
         let node = self.node.clone();
         let search = async move { search::run_with(&node, &principal, request, answer).await };
@@ -111,6 +115,10 @@ impl Node for Evaluator {
             _ if failure.retryable => SearchError::Unavailable(failure.message),
             _ => SearchError::Refused(failure.message),
         })
+    }
+
+    async fn ask_peer(&self, address: &str, question: &Question) -> Option<SharedAnswer> {
+        peers::share(&self.node, address, question).await
     }
 
     fn arrivals(&self, after: Option<u64>) -> Option<Arrivals> {

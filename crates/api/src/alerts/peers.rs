@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use axum::{Json, Router, routing::post};
 use futures::future::join_all;
 use serde::{Serialize, de::DeserializeOwned};
-use stratum_alerts::{Control, Stamps, StateCopy};
-use stratum_catalog::NodeInfo;
+use stratum_alerts::{Control, Question, SharedAnswer, Stamps, StateCopy};
+use stratum_catalog::{Catalog, NodeInfo};
 use tokio::{task::spawn_blocking, time::timeout};
 
 use crate::AppState;
@@ -15,10 +15,12 @@ use crate::AppState;
 const EVALUATOR_PATH: &str = "/peer/alerts/v1/evaluator";
 const CHANGED_PATH: &str = "/peer/alerts/v1/changed";
 const COPIES_PATH: &str = "/peer/alerts/v1/copies";
+const SHARE_PATH: &str = "/peer/alerts/v1/share";
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn routes(control: Arc<Control>, has_receivers: bool) -> Router {
-    let to_wake = control.clone();
+    let (to_wake, home) = (control.clone(), control.clone());
+    let share = async move |Json(question)| Json(home.share(question).await);
     let copies = async move |Json(wanted): Json<Stamps>| {
         Json(
             spawn_blocking(move || control.copies(&wanted))
@@ -30,6 +32,7 @@ pub fn routes(control: Arc<Control>, has_receivers: bool) -> Router {
         .route(EVALUATOR_PATH, post(async move || Json(has_receivers)))
         .route(CHANGED_PATH, post(async move || to_wake.rules_changed()))
         .route(COPIES_PATH, post(copies))
+        .route(SHARE_PATH, post(share))
 }
 
 /// Spares a changed rule the wait for the query nodes' next look at the bucket.
@@ -54,6 +57,11 @@ pub async fn copies(node: &AppState, asker: &str, wanted: &Stamps) -> Vec<StateC
     replies.into_iter().flat_map(|it| it.1).collect()
 }
 
+/// What the node at `address` has of a search that it runs for all.
+pub async fn share(node: &AppState, address: &str, question: &Question) -> Option<SharedAnswer> {
+    call_one(node.catalog().ok()?, address, SHARE_PATH, question).await
+}
+
 /// The replies of those that answer, with their addresses. Without a leader, it calls the nodes that one last named.
 async fn call<T: DeserializeOwned>(
     node: &AppState,
@@ -69,17 +77,20 @@ async fn call<T: DeserializeOwned>(
     }
     let mut members = node.alerts().members.lock().clone();
     members.retain(|it| is_called(it) && it.roles.iter().any(|role| role == "query"));
-    let replies = members.into_iter().map(|member| {
-        let sending = catalog
-            .peers()
-            .post(&member.address, path)
-            .json(body)
-            .timeout(TIMEOUT)
-            .send();
-        async move {
-            let reply = sending.await.ok()?.error_for_status().ok()?;
-            Some((member.address, reply.json().await.ok()?))
-        }
+    let replies = members.into_iter().map(|member| async move {
+        let reply = call_one(catalog, &member.address, path, body).await?;
+        Some((member.address, reply))
     });
     join_all(replies).await.into_iter().flatten().collect()
+}
+
+async fn call_one<T: DeserializeOwned>(
+    catalog: &Catalog,
+    address: &str,
+    path: &str,
+    body: &impl Serialize,
+) -> Option<T> {
+    let request = catalog.peers().post(address, path).json(body);
+    let reply = request.timeout(TIMEOUT).send().await.ok()?;
+    reply.error_for_status().ok()?.json().await.ok()
 }

@@ -1,6 +1,7 @@
 //! The groups of a search as an alert rule judges them. They are made under the query's meter and deadline.
 
 use stratum_alerts::{Row, Table, label_value};
+use stratum_model::SnapshotNumber;
 use stratum_query::{Interrupt, passing};
 use stratum_search::Cell;
 
@@ -11,10 +12,18 @@ use super::{
 use crate::failure::Failure;
 
 /// If a rule `minds_silence`, even the groups that the steps drop are listed, so that none seems silent.
+/// It reads only the rows that were `stored_after` a snapshot, if one is given.
 pub async fn table_for_rules(
     mut context: SearchContext,
     minds_silence: bool,
+    stored_after: Option<u64>,
 ) -> Result<Table, Failure> {
+    if stored_after.is_some() && context.search.has_relations() {
+        return Err(Failure::invalid(
+            "a late span can make earlier rows of its trace match",
+        ));
+    }
+    context.arrived_after = stored_after.map(SnapshotNumber);
     let stats = context.search.stats().cloned();
     let (place, mut stats) = stats
         .and_then(|it| Some((it.first_measure()?, it)))
@@ -30,6 +39,7 @@ pub async fn table_for_rules(
             "the answer may lack records, since the leader or the bucket cannot be reached",
         ));
     }
+    let snapshot = context.snapshot.map_or(0, |it| it.0);
     let until = Interrupt::at(context.deadline);
     let convert = move || {
         let tests = stats.text_tests().iter();
@@ -63,6 +73,7 @@ pub async fn table_for_rules(
         });
         let is_ever_kept = !keys.is_empty() || kept_without_rows == [true];
         Ok(Table {
+            snapshot,
             keys: keys.to_vec(),
             measure: measure_name,
             is_duration: stats.durations().nth(place) == Some(true),
@@ -71,6 +82,7 @@ pub async fn table_for_rules(
                 false => is_time,
             },
             value_without_rows: number(&stats.without_rows()[measure]).filter(|_| is_ever_kept),
+            trend: stats.trend(place),
             rows: rows.collect(),
         })
     };

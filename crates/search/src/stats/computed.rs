@@ -203,7 +203,7 @@ impl Stats {
 }
 
 impl Formula {
-    fn evaluate(&self, column: &impl Fn(usize) -> Option<f64>) -> Option<f64> {
+    pub(super) fn evaluate(&self, column: &impl Fn(usize) -> Option<f64>) -> Option<f64> {
         let (left, operator, right) = match self {
             Self::Column(place) => return column(*place),
             Self::Number(number) => return Some(*number),

@@ -1,5 +1,6 @@
 //! Saved things and alert rules, with a real Alertmanager.
 
+use std::collections::BTreeSet;
 use std::process::{Output, Stdio};
 
 use serde_json::{Value, json};
@@ -317,4 +318,52 @@ async fn a_rule_for_silence_with_a_limit_is_judged_among_any_number_of_groups() 
         .flatten()
         .map(|it| &it["labels"]["user"]);
     assert_eq!(Vec::from_iter(users), ["ann"], "{preview}");
+}
+
+#[tokio::test]
+async fn a_purge_trips_no_share_or_difference_unless_late_records_push_it() {
+    let bed = Bed::single().await;
+    let client = bed.client(0);
+    for (name, measure, above) in [
+        ("difference", "count_if(bad) - count_if(good)", 0.0),
+        ("share", "count_if(bad) / count()", 0.5),
+    ] {
+        let query = format!("| stats {measure} by service");
+        let rule = json!({ "query": query, "window": "1s", "every": "1s", "above": above });
+        let applied = apply(client.url(), &format!("{name}.json"), &rule.to_string()).await;
+        assert!(applied.status.success(), "{applied:?}");
+    }
+    let time = now() / 1_000_000_000 * 1_000_000_000 + 1_000_000_000;
+    let store = async |service, body, count| {
+        let lines = (0..count).map(|it| log(time + it, body));
+        bed.store(&logs_of(service, lines)).await;
+    };
+    // Of each rule, the services whose alerts are over.
+    let fired = async || {
+        let rules = get(client, "/api/v1/alerts").await["rules"].take();
+        [0, 1].map(|rule| {
+            let history = rules[rule]["history"].as_array().unwrap().iter();
+            let services = history.filter_map(|it| it["labels"]["service"].as_str());
+            BTreeSet::from_iter(services.map(str::to_owned))
+        })
+    };
+    let until_fired = async |service: &str| {
+        let has_it = |all: &[BTreeSet<String>; 2]| all.iter().all(|it| it.contains(service));
+        eventually(service, &fired, has_it).await
+    };
+    for service in ["healed", "stormy", "untouched"] {
+        store(service, "good secret", 10).await;
+        store(service, "bad", 2).await;
+    }
+    store("marker", "bad", 1).await;
+    until_fired("marker").await;
+
+    let purge = json!({ "query": "secret", "from": "now-1h", "signal": "logs" });
+    let purged = client.post("/api/v1/purges").json(&purge).send().await;
+    purged.unwrap().error_for_status().unwrap();
+    store("healed", "good and late", 1).await;
+    store("stormy", "bad and late", 100).await;
+    for services in until_fired("stormy").await {
+        assert_eq!(Vec::from_iter(services), ["marker", "stormy"]);
+    }
 }

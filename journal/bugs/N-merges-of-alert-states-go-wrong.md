@@ -1,0 +1,27 @@
+# N: Some merges of two copies of a rule's state miss an alert, end one falsely or leave one open
+
+- **State:** partly fixed
+- **Test:** `tests::simulation::receivers_hear_what_a_plain_model_has`, with its `SEEDS_OF_BUGS`
+- **Caused by a fix:** 3aeed32a, the new state of alerts, and eb217962, its provisional states
+
+## How it showed
+Seed 67 of the simulation failed, outside those that CI runs. About one in a hundred of the further seeds did too. Each needs several faults at once.
+
+| seeds | it showed | cause | fix |
+|---|---|---|---|
+| 67, 463 | Alertmanager got a later start than the webhook | Of two owners' alerts for one firing, the merge kept that of the copy which was further on, though it had lacked late rows | The earlier start is kept, and is owed to Alertmanager |
+| 425 | A webhook's last word stayed `firing` | A node that resumed sent a start after another's end. A merge replaced its receipt by an older one, so the end was not sent again | A receipt keeps the later time of the two |
+| 438 | A failure stayed open after the upgrade | An owner wrote its old object between the migration's last read and its delete | At level 2 that owner also merges it into the shards |
+| 989 | An end was dated too early | A window in which the other copy only waited for `for` counted as healthy | A state keeps its last 16 such times. A group that still waits takes the rival's alert over |
+| 1578 | **A firing was missed** | A replay left its alert to the newest window, which a rival's later alert kept from being judged | That window is left to a later pass |
+| 1649, 1907 | **A firing was missed** | A node that had never listed the bucket took a provisional state for whole, and that then overruled the stored one | Without a listing, a state stays provisional |
+| 2224, 2872 | **An alert that held was ended** | A provisional state that had just been begun counted as further on than an older one | The one that was begun first goes on |
+
+## What is left
+Some seeds still fail, with the last word right. Alertmanager was told an earlier start of a firing than the webhook (1924), or a node that was cut off sent it an old end just after a new start (2474).
+
+## Cost
+At the upgrade, an owner of an old object may write the shards once more.
+
+## Checks
+Each seed was seen to fail. A change of timing deals a seed other faults, so a seed that passes now need not reach its fix.
