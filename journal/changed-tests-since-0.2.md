@@ -9,7 +9,7 @@ The list was made from every changed or removed line of test code, and from a co
 
 | test | verdict | reason |
 |---|---|---|
-| `decoding_and_encoding_rank_below_the_catalog…` | **Weaker** | It showed that a node's writes outrank all queries, and now shows that only of large ones. The others step aside through the crate `cpu`, whose tests use a `Cores` of their own. Those would pass without `stratum_cpu::share` in `serve.rs`, `for_write` in `cpu_pool.rs` or `for_query` in `run_queue.rs`. Mend: call `share` in `Runtimes::start`, fill the cores through a `CpuPool`, and demand that a scan's polls are rationed |
+| `decoding_and_encoding_rank_below_the_catalog…` | Was weaker; mended as proposed, by `…rank_above_queries_of_every_size` | It showed that a node's writes outrank all queries, and now shows that only of large ones. The others step aside through the crate `cpu`, whose tests use a `Cores` of their own. Those would pass without `stratum_cpu::share` in `serve.rs`, `for_write` in `cpu_pool.rs` or `for_query` in `run_queue.rs`. Mend: call `share` in `Runtimes::start`, fill the cores through a `CpuPool`, and demand that a scan's polls are rationed |
 | `put_back::check_is_whole` | Stricter, but **it repeats until it passes** | It used to pass even if no node mended its catalog. Now one attempt must, and each must end whole. A node that refuses most restores without cause still passes. Mend: after a refusal, demand that the catalog lacks two versions or more |
 | The exact count in `the_calls_of_a_burst…`, and `so_are_they_if_the_logs_have_no_traces` | Stricter, but **looser than at first** | The first passes on any 504, and the second takes a start anywhere in 240 s ([WT18](bugs/WT18-two-tests-got-easier-inputs.md)). Mend: count those calls in `stratum-query`, without a deadline, and give the logs fixed times and demand the first that is sampled |
 

@@ -1,7 +1,7 @@
 # KN56: In the storm, about half of the queries time out
 
 - **State:** open
-- **Test:** `runtimes::tests::known_issue_large_queries_yield_to_every_program` shows the priority behind the starvation below. The rest is a matter of rates, which no test without timings can show. The same goes for KN57, KN59 and KN73
+- **Test:** [KN60](KN60-busy-programs-starve-queries.md) has those of the starvation below. The rest is a matter of rates, which no test without timings can show. The same goes for KN57, KN59 and KN73
 
 ## What was tried
 A query that has used 400 ms moves to threads that run only on idle cores. The scheduler ages queries so that small ones cannot starve a large one, but the kernel knows nothing of that. So while panels fill the cores, large queries get nothing, and keep their places.

@@ -1,7 +1,7 @@
 # KN60: On a node that also ingests, any busy program starves the queries
 
-- **State:** partly fixed
-- **Test:** `runtimes::tests::other_programs_do_not_outrank_queries`, which failed before as a `known_issue_`; in `cpu`, `cores::tests`, which were written with their code; open: `runtimes::tests::known_issue_large_queries_yield_to_every_program`
+- **State:** fixed
+- **Test:** `runtimes::tests::other_programs_do_not_outrank_queries`, which failed before as two `known_issue_` tests. Written with their code: `runtimes::tests::decoding_and_encoding_rank_above_queries_of_every_size`, `cores::tests` in `cpu`, and `pacing::tests` in `worker`
 
 ## How it showed
 [The fault checker failed on busy machines](../testing-promises.md). In independent testing, beside four busy loops on two cores and with no writes, a node with every role gave 26 answers where a query node gave 171.
@@ -34,5 +34,22 @@ On an idle one, [five runs](N-acks-fall-under-overload.md#after-queries-lost-the
 ## Cost
 The table's first three rows, which were not timed again. Each poll on such a node takes a lock twice.
 
-## Still open
-Large queries run only on idle cores, and large statements at a niceness of 9, on any node. So other programs still starve those. [A cure was tried](KN56-queries-time-out-in-the-storm.md). Merges yield to other programs too, though less than before.
+## Large queries
+At first they kept their threads of the idle policy, and large statements their niceness of 9. So other programs still starved those, and so did a stream of small queries. [A cure that ran them in front for a while](KN56-queries-time-out-in-the-storm.md) was not kept.
+
+Now no query's thread has a lower priority than its node. Large queries take turns too, on every query node, and get the cores that writes and small queries leave. While there is none they have a ration of their own:
+a tenth of the process's time beside small queries, and a tenth of the queries' ration beside writes. A poll that has run for 200 ms gives up its turn, and goes on as a large one.
+A dedicated SQL worker knows nothing of turns. The node takes them in its place, 20 ms at a time, and stops the process with `SIGSTOP` while it waits for one.
+
+On two cores, once each, on a busy machine with lightly optimised builds:
+
+| seconds | 46e06746: alone | beside four busy loops | with this: alone | beside them |
+|---|--:|--:|--:|--:|
+| a scan of 500,000 logs for two regular expressions | 2.6 | **a 504 at 30** | 2.2 | 7.2 |
+| a statement that hashes five million numbers | 1.4 | **25.7** | 1.6 | 3.5 |
+
+Side by side at a load of 70, `--scenario overload` acked 71,000 records a second of a peak of 49,000 with this, and 78,000 of 110,000 with 46e06746, which **failed**. Those peaks say more of the machine than of the builds.
+
+**Cost.** A small query shares its core with a large one until that one's poll ends, where the kernel used to interrupt it. Every poll on a query node takes the lock twice.
+Large queries now outrank their node's merges, as small ones did, but for the live merges that acks depend on. And they no longer yield to the writes of another node on the same cores.
+Decoding, encoding and merges still rank below other programs.

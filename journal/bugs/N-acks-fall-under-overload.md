@@ -4,7 +4,7 @@
 - **Test:** in `dedup`, `index::tests::archiving::commits_are_not_refused_while_segments_are_merged`, `what_is_archived_during_a_merge_outlasts_sweeps_failed_writes_and_takeovers` and `a_full_memtable_is_archived_in_a_few_turns`, and
   `selection::tests::a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it`; `catalog::tests::intake::a_commit_that_waits_for_the_archiver_is_not_sent_over_and_over`;
   `ingest::tests::a_node_that_refuses_most_writes_makes_fewer_files` and `pressure::tests::a_swamped_node_stays_so_while_it_waits_for_a_busy_leader`;
-  `runtimes::tests::decoding_and_encoding_rank_below_the_catalog_and_above_large_queries`. The rate itself is held by `stratum-lab check --scenario overload --duration 60s`
+  `runtimes::tests::decoding_and_encoding_rank_below_the_catalog`. The rate itself is held by `stratum-lab check --scenario overload --duration 60s`
 
 ## How it showed
 The fixes since e3ae1b8 caused it. The promise is 80%. Each build ran the five seeds side by side on an otherwise idle machine, once. The servers of a run share one core. Thousands of records a second:

@@ -202,7 +202,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN57](../true-rate.md) | At the full design load, everyday queries take seconds, and with exact bounds many time out | open |
 | [KN58](KN58-the-budgets-pass-the-first-alarm.md) | A query node's budgets add up to more than its first alarm, so full caches can stop and rerun large queries | fixed |
 | [KN59](../true-rate.md) | Deferring recurring searches may slow dashboards more than it helps | open |
-| [KN60](KN60-busy-programs-starve-queries.md) | On a node that also ingests, any busy program starves the queries | partly fixed |
+| [KN60](KN60-busy-programs-starve-queries.md) | On a node that also ingests, any busy program starves the queries | fixed |
 | [KN61](../admission.md) | Thousands of large retries take much of an overloaded node's CPU | open |
 | [KN62](../registrars.md) | A store with one shard of ids keeps it, which limits it to about a million records a second | open |
 | [KN63](KN63-queries-fail-while-data-files-are-refused.md) | Queries fail if the leader dies while the bucket refuses only data files | fixed |

@@ -262,8 +262,8 @@ impl AppState {
     /// stops it. If the node runs short of memory, a copy of it runs later, unless it cannot
     /// `start_again`.
     ///
-    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads of lower
-    /// priority than writes, where its timer can be seconds late.
+    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads that
+    /// queries keep busy, where its timer can be seconds late.
     pub(crate) async fn query_within<T: Send + 'static, F>(
         &self,
         principal: &Principal,

@@ -7,24 +7,31 @@
 //! 2. Each step of a query waits for a core that writes have left ([`turn_for_query`]).
 //! 3. While there is none, queries get a *ration*: a tenth of the CPU time that the process uses.
 //!    That also pays for their requests to the bucket, which take no turns ([`charge_thread`]).
+//! 4. Large queries yield to small ones in the same way, with a ration of their own.
 //!
 //! The cores belong to the whole process, as the allocator does. Nothing waits until [`share`] is called.
 
 mod cores;
 
-use std::{cell::Cell, sync::OnceLock, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    sync::OnceLock,
+    time::Duration,
+};
 
 use nix::time::{ClockId, clock_gettime};
 
-pub use crate::cores::Turn;
 use crate::cores::{Cores, Write};
+pub use crate::cores::{Size, Turn};
 
 static CORES: OnceLock<Cores> = OnceLock::new();
 
 thread_local! {
     static WRITE: Cell<Option<Write<'static>>> = const { Cell::new(None) };
-/// How much of this thread's CPU time has been accounted for.
-static COUNTED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The turn that this thread is spending, and the thread's CPU time when that began.
+    static STEP: RefCell<Option<(Turn<'static>, Duration)>> = const { RefCell::new(None) };
+    /// How much of this thread's CPU time has been accounted for.
+    static COUNTED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// From now on, writes and queries share so many cores.
@@ -54,24 +61,46 @@ pub fn while_blocked<T>(wait: impl FnOnce() -> T) -> T {
 }
 
 /// Waits until a query may compute for some milliseconds.
-pub async fn turn_for_query() -> Turn<'static> {
+pub async fn turn_for_query(size: Size) -> Turn<'static> {
     match CORES.get() {
-        Some(cores) => cores.turn().await,
+        Some(cores) => cores.turn(size).await,
         None => Turn::default(),
     }
 }
 
 /// Waits for a turn, and spends it on this thread.
-pub async fn for_query(step: impl FnOnce()) {
-    let Some(cores) = CORES.get() else {
-        return step();
-    };
-    let counted = async {
-        let before = thread_time();
-        step();
-        COUNTED.set(COUNTED.get() + thread_time().saturating_sub(before));
-    };
-    cores.turn().await.spend(|| COUNTED.get(), counted).await;
+pub async fn for_query(size: Size, step: impl FnOnce()) {
+    struct End;
+    impl Drop for End {
+        fn drop(&mut self) {
+            end_turn();
+        }
+    }
+    begin_turn(size).await;
+    let _end = End;
+    step();
+}
+
+/// For a step of [`for_query`] that has taken long, and gives up its core.
+pub fn end_turn() {
+    if let Some((turn, began)) = STEP.take() {
+        let used = thread_time().saturating_sub(began);
+        COUNTED.set(COUNTED.get() + used);
+        turn.end(used);
+    }
+}
+
+/// For such a step to go on. Its thread must block on this.
+pub async fn begin_turn(size: Size) {
+    if let Some(cores) = CORES.get() {
+        let turn = cores.turn(size).await;
+        STEP.set(Some((turn, thread_time())));
+    }
+}
+
+/// Whether this thread is in a step of [`for_query`] that found no free core.
+pub fn is_rationed() -> bool {
+    STEP.with_borrow(|step| step.as_ref().is_some_and(|it| it.0.is_rationed()))
 }
 
 /// For a thread that serves queries, now and then. It charges them with its time outside their turns.

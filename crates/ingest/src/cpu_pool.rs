@@ -28,7 +28,8 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 /// Has one permit.
 struct Lane(Arc<Semaphore>);
 
-pub(crate) struct CpuPool {
+/// Threads for the work that acks wait for.
+pub struct CpuPool {
     runtime: Handle,
     threads: usize,
     /// All the threads but one.

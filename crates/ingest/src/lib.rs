@@ -39,6 +39,7 @@ mod urgency;
 
 pub use ack::Ack;
 pub use adoption::{adopt_uploads, adoptable};
+pub use cpu_pool::CpuPool;
 pub use error::WriteError;
 pub use ingester::{Config, Envelope, Ingester, SMALL_BODY_BYTES_MAX};
 pub use intake::{Intake, Sent, Verdict};

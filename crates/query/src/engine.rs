@@ -84,7 +84,7 @@ pub struct Config {
     pub governor: Arc<Governor>,
     /// The threads that run queries. A scan keeps two decoded row groups ready for each.
     pub cores: usize,
-    /// As many threads again, of a lower priority, for large queries. Without them all queries
+    /// As many threads again, for large queries. Without them all queries
     /// share the same threads.
     pub large_queries: Option<Handle>,
     /// A query that needs this much CPU time is large. [`LARGE_QUERY_CPU`] suits a node.

@@ -7,11 +7,11 @@
 //!    age doubles (highest response ratio next), so a stream of small ones cannot starve it.
 //!    One that has been *deferred*, as a much repeated search is, starts to age only later.
 //! 3. Long work takes one of its query's CPU permits, and yields its thread between row groups.
-//! 4. Not all work yields, and the node's cores may be shared with other processes. So the tasks of a
-//!    query that turns out large move to *the back*: threads of their own, which the kernel interrupts
-//!    for those in front.
+//! 4. Not all work yields. So the tasks of a query that turns out large move to *the back*: threads of
+//!    their own, so that those in front are free for small queries.
 //! 5. Work that goes on for long without yielding gives up its thread (`long_poll`).
-//! 6. In front, each poll waits for a core that the node's writes have left (`stratum_cpu`).
+//! 6. Each poll waits for a core that the node's writes have left, and in the back for one that the front
+//!    has left too (`stratum_cpu`).
 //!
 //! The same rank decides how much of the memory for reading ahead a query may have (`read_ahead`).
 
@@ -25,6 +25,7 @@ use std::{
     time::Duration,
 };
 
+use stratum_cpu::Size;
 use stratum_memory::{Governor, Meter};
 use stratum_store::{Reads, Standing, Wait, Waits};
 use tokio::{
@@ -112,8 +113,8 @@ impl CpuScheduler {
         Arc::new(Self {
             cores,
             large,
-            front: RunQueue::new(Handle::current(), cores, false),
-            back: back.map(|runtime| RunQueue::new(runtime, cores, true)),
+            front: RunQueue::new(Handle::current(), cores, Size::Small),
+            back: back.map(|runtime| RunQueue::new(runtime, cores, Size::Large)),
             arrivals: AtomicU64::new(0),
             governor,
             threads_aside: Arc::new(Semaphore::new(long_poll::THREADS_ASIDE_MAX)),

@@ -6,13 +6,14 @@
 //! time slice:
 //!
 //! 1. The runtime starts another thread in place of this one, and the scheduler adds a worker.
-//! 2. This thread takes turns with the others that have stepped aside, on half the cores.
+//! 2. This thread takes turns with the others that have stepped aside, on half the cores. At each it
+//!    yields to writes and to small queries, as a large query does.
 //!
 //! The runtime can start only so many threads. Work that finds too many aside already is refused.
 
 use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 
-use stratum_cpu::thread_time;
+use stratum_cpu::{Size, begin_turn, end_turn, thread_time};
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
     sync::OwnedSemaphorePermit,
@@ -94,9 +95,14 @@ pub(crate) fn step_aside(now: Instant, check: impl Fn() -> Result<()>) -> Result
             poll.aside = Some((thread, scheduler.extra_worker()));
         }
         poll.turn = None;
+        end_turn();
         let wait = async {
             sleep(HANDOVER_TIME).await;
-            let mut turn = pin!(scheduler.turns_aside.clone().acquire_owned());
+            let mut turn = pin!(async {
+                let turn = scheduler.turns_aside.clone().acquire_owned().await;
+                begin_turn(Size::Large).await;
+                turn
+            });
             loop {
                 match timeout(LOOK_PERIOD, &mut turn).await {
                     Ok(turn) => return Ok::<_, QueryError>(turn.ok()),

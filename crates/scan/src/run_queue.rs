@@ -13,7 +13,7 @@ use std::{
 
 use async_task::Runnable;
 use parking_lot::Mutex;
-use stratum_cpu::for_query;
+use stratum_cpu::{Size, for_query};
 use stratum_store::{Wait, Waiting};
 use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -36,8 +36,7 @@ struct Ready {
     queries: Mutex<Queries>,
     /// A permit for each task.
     tasks: Semaphore,
-    /// Whether the kernel already makes its threads yield to writes.
-    has_low_priority: bool,
+    size: Size,
 }
 
 struct Queries {
@@ -54,7 +53,7 @@ struct Query {
 }
 
 impl RunQueue {
-    pub fn new(runtime: Handle, threads: usize, has_low_priority: bool) -> Self {
+    pub fn new(runtime: Handle, threads: usize, size: Size) -> Self {
         let ready = Ready {
             queries: Mutex::new(Queries {
                 by_arrival: BTreeMap::new(),
@@ -62,7 +61,7 @@ impl RunQueue {
                 ranked: Instant::now(),
             }),
             tasks: Semaphore::new(0),
-            has_low_priority,
+            size,
         };
         let mut queue = Self {
             runtime,
@@ -105,10 +104,7 @@ impl Ready {
                 let task = self.queries.lock().pop();
                 task.expect("each permit is for a task").run();
             };
-            match self.has_low_priority {
-                true => poll(),
-                false => for_query(poll).await,
-            }
+            for_query(self.size, poll).await;
             if since.elapsed() >= TIME_SLICE {
                 tokio::task::yield_now().await;
                 since = Instant::now();

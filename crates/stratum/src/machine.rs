@@ -114,27 +114,6 @@ pub fn lower_priority(niceness: i32) {
     }
 }
 
-/// From now on this thread runs only on cores that no other wants, or nearly. Unlike the highest
-/// niceness, this lets a waking thread take its core at once, and choose that core as if it were idle.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "nix has no wrapper for sched_setscheduler")]
-pub fn run_only_when_idle() {
-    use nix::libc::{SCHED_IDLE, sched_param, sched_setscheduler};
-    // SAFETY: zeros are a valid `sched_param`, and the call only reads it.
-    unsafe { sched_setscheduler(0, SCHED_IDLE, &std::mem::zeroed::<sched_param>()) };
-}
-
-/// Only Linux has such a policy.
-#[cfg(not(target_os = "linux"))]
-pub fn run_only_when_idle() {}
-
-/// As [`lower_priority`], but adds to the niceness.
-#[expect(unsafe_code, reason = "nix has no wrapper for nice")]
-pub fn lower_priority_by(niceness: i32) {
-    // SAFETY: it takes an integer and touches no memory.
-    unsafe { nix::libc::nice(niceness) };
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -80,9 +80,7 @@ fn main() -> ExitCode {
                 .init();
             serve::run(*flags, own_traces)
         }
-        Command::SqlWorker => {
-            stratum_worker::serve(runtimes::lower_for_large_sql).map_err(Into::into)
-        }
+        Command::SqlWorker => stratum_worker::serve().map_err(Into::into),
         Command::Doctor(args) => doctor::run(args),
         Command::Key(command) => key::run(command),
         Command::Retention(args) => {

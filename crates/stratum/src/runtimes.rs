@@ -13,8 +13,6 @@ use crate::{
 
 /// Planning recurses once for each level of a query's nesting.
 const QUERY_STACK_BYTES: usize = 16 << 20;
-/// Large queries get an eighth of a core that a small one wants too.
-const NICENESS_OF_LARGE_QUERIES: i32 = 9;
 
 /// How long a thread that has read a file waits for another. It keeps some 2 MiB of the allocator's
 /// pages, so with the usual 10 s a small node would stay full for as long as queries kept coming.
@@ -26,12 +24,6 @@ const READER_IDLE_TIME: Duration = Duration::from_millis(500);
 /// get less of a busy processor than their output costs it. Finished files would then wait for their
 /// commits until the clients gave up, and sent the records again.
 const NICENESS_OF_INGEST: i32 = 5;
-
-/// For the threads of a worker process that has one large statement to itself. It has
-/// inherited the niceness of the query thread that started it.
-pub fn lower_for_large_sql() {
-    machine::lower_priority_by(NICENESS_OF_LARGE_QUERIES);
-}
 
 pub struct Runtimes {
     /// Clients' connections, and writes.
@@ -57,12 +49,15 @@ pub struct Background {
     /// The requests of queries and merges to the bucket. Thousands may be queued at once, and among
     /// the queries' own long work they would time out.
     pub transfers: Handle,
-    /// Those of large queries, at a lower priority. It is there if `large_queries` is.
+    /// Those of large queries. It is there if `large_queries` is.
     pub large_transfers: Option<Handle>,
 }
 
 impl Runtimes {
     pub fn start(flags: &Flags, cores: usize, memory_bytes: u64) -> io::Result<Self> {
+        if flags.has(NodeRole::Query) {
+            stratum_cpu::share(machine::cores());
+        }
         // A thread starts with the niceness of whichever started it, so each is set from the node's.
         let own = machine::niceness();
         let builder = |name, threads, niceness| {
@@ -78,23 +73,17 @@ impl Runtimes {
         let [mut queries, mut large_queries] = ["query", "large-query"].map(|name| {
             let mut builder = builder(name, query_threads, 0);
             builder.thread_stack_size(QUERY_STACK_BYTES);
+            builder.on_thread_park(stratum_cpu::charge_thread);
             builder
         });
-        queries.on_thread_park(stratum_cpu::charge_thread);
-        large_queries.on_thread_start(move || {
-            machine::lower_priority(own + NICENESS_OF_LARGE_QUERIES);
-            machine::run_only_when_idle();
-        });
-        let transfers = |name, niceness| {
-            let mut builder = builder(name, (cores / 2).max(2), niceness);
+        let transfers = |name| {
+            let mut builder = builder(name, (cores / 2).max(2), 0);
             builder.on_thread_park(stratum_cpu::charge_thread);
             builder.thread_keep_alive(READER_IDLE_TIME).build()
         };
         let has_room = affordable_cores(2 * cores, memory_bytes) == 2 * cores;
         let large_queries = has_room.then(|| large_queries.build());
-        // Not only when idle: they share locks with other transfers, and could hold one for a second.
-        let large_transfers =
-            has_room.then(|| transfers("large-transfer", NICENESS_OF_LARGE_QUERIES));
+        let large_transfers = has_room.then(|| transfers("large-transfer"));
         Ok(Self {
             // Two at least, so that one long poll cannot hold up an ack or a lease.
             io: builder("io", cores.max(2), 0).build()?,
@@ -102,7 +91,7 @@ impl Runtimes {
             ingest: builder("ingest", 1, NICENESS_OF_INGEST).build()?,
             queries: queries.build()?,
             large_queries: large_queries.transpose()?,
-            transfers: transfers("transfer", 0)?,
+            transfers: transfers("transfer")?,
             large_transfers: large_transfers.transpose()?,
         })
     }
@@ -129,30 +118,72 @@ impl Runtimes {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
+    use std::sync::{Arc, Barrier};
+
+    use futures::future::join_all;
+    use stratum_ingest::CpuPool;
+    use stratum_memory::Governor;
+    use stratum_model::Tenant;
+    use stratum_scan::CpuScheduler;
+    use tokio::{task::spawn_blocking, time::sleep};
 
     use super::*;
+
+    fn start() -> Runtimes {
+        let flags: Flags = clap::Parser::parse_from(["serve"]);
+        Runtimes::start(&flags, 2, 1 << 30).unwrap()
+    }
 
     /// The niceness of a runtime's threads, less that of the node.
     #[cfg(target_os = "linux")]
     fn niceness_of(runtime: fn(&Runtimes) -> &Runtime) -> i32 {
-        let flags: Flags = clap::Parser::parse_from(["serve"]);
-        let runtimes = Runtimes::start(&flags, 2, 1 << 30).unwrap();
+        let runtimes = start();
         let asked = runtime(&runtimes).spawn_blocking(machine::niceness);
         runtimes.io.block_on(asked).unwrap() - machine::niceness()
     }
 
     #[cfg(target_os = "linux")]
     #[test]
-    fn decoding_and_encoding_rank_below_the_catalog_and_above_large_queries() {
-        let order = [
-            niceness_of(|it| &it.catalog),
-            niceness_of(|it| &it.ingest),
-            niceness_of(|it| it.large_queries.as_ref().unwrap()),
-        ];
-        // Tests that are run at a low priority themselves leave no room between.
-        let has_room = machine::niceness() + NICENESS_OF_INGEST < 19;
-        assert!(!has_room || order.is_sorted_by(|a, b| a < b), "{order:?}");
+    fn decoding_and_encoding_rank_below_the_catalog() {
+        // Tests that are run at the lowest priority themselves leave no room between.
+        let has_room = machine::niceness() < 19;
+        assert!(!has_room || niceness_of(|it| &it.catalog) < niceness_of(|it| &it.ingest));
+    }
+
+    #[test]
+    fn decoding_and_encoding_rank_above_queries_of_every_size() {
+        let (runtimes, large) = (start(), Duration::from_hours(1));
+        let back = runtimes.background().large_queries;
+        let new = async { CpuScheduler::new(2, large, back, Governor::unlimited()) };
+        let scheduler = runtimes.queries.block_on(new);
+        let are_rationed = || async {
+            let [small_one, large_one] = [Duration::ZERO, large].map(async |size| {
+                let account = scheduler.open_account();
+                account.expect_more(size);
+                account.run(async { Ok(stratum_cpu::is_rationed()) }).await
+            });
+            [small_one.await.unwrap(), large_one.await.unwrap()]
+        };
+        runtimes.ingest.block_on(async {
+            assert!(!are_rationed().await[0]);
+            let (cores, tenant) = (machine::cores(), Tenant::default());
+            let (pool, together) = (CpuPool::new(cores), Arc::new(Barrier::new(cores + 1)));
+            let writes = (0..cores).map(|_| {
+                let together = together.clone();
+                pool.run(&tenant, move || [(); 2].map(|()| together.wait()))
+            });
+            let meet = || {
+                let together = together.clone();
+                spawn_blocking(move || together.wait())
+            };
+            let beside_writes = async {
+                meet().await.unwrap();
+                let are_rationed = are_rationed().await;
+                meet().await.unwrap();
+                are_rationed
+            };
+            assert_eq!(tokio::join!(join_all(writes), beside_writes).1, [true; 2]);
+        });
     }
 
     #[cfg(target_os = "linux")]
@@ -160,17 +191,8 @@ mod tests {
     fn other_programs_do_not_outrank_queries() {
         assert_eq!(niceness_of(|it| &it.queries), 0);
         assert_eq!(niceness_of(|it| &it.transfers), 0);
-    }
-
-    #[cfg(target_os = "linux")]
-    #[test]
-    #[should_panic(expected = "other programs outrank them")]
-    fn known_issue_large_queries_yield_to_every_program() {
-        let niceness = niceness_of(|it| it.large_queries.as_ref().unwrap());
-        assert!(
-            niceness + machine::niceness().max(0) == 0,
-            "other programs outrank them"
-        );
+        assert_eq!(niceness_of(|it| it.large_queries.as_ref().unwrap()), 0);
+        assert_eq!(niceness_of(|it| it.large_transfers.as_ref().unwrap()), 0);
     }
 
     #[test]

@@ -71,9 +71,6 @@ pub fn run(flags: Flags, own_traces: OwnTraces) -> anyhow::Result<()> {
     let governor = allocator::keep_under(memory_bytes).context("cannot start threads")?;
 
     let cores = affordable_cores(machine::cores(), memory_bytes);
-    if flags.has(NodeRole::Ingest) && flags.has(NodeRole::Query) {
-        stratum_cpu::share(machine::cores());
-    }
     let runtimes = Runtimes::start(&flags, cores, memory_bytes).context("cannot start threads")?;
 
     runtimes

@@ -57,7 +57,7 @@ pub struct Config {
     pub buffer_bytes: u32,
     /// Where it runs, and whose blocking threads read and write the disk.
     pub transfers: Handle,
-    /// Threads of a low priority, for objects that are not new.
+    /// For objects that are not new, so that those of queries need not wait.
     pub warming: Handle,
 }
 

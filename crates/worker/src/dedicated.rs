@@ -20,9 +20,11 @@ use stratum_scan::{Execution, QueryError, Result};
 use stratum_sql::Host;
 use tempfile::TempDir;
 use tokio::{sync::Semaphore, task::JoinSet};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Pool,
+    pacing::pace,
     pieces::pieces,
     process::{Orders, Stopped, Worker},
     protocol::{BATCHES_IN_FLIGHT, Ipc, Order, Report, Settings},
@@ -39,6 +41,7 @@ const POOL_BYTES_PER_THREAD: usize = 64 << 20;
 /// Dropping it kills the worker, stops its scans, and deletes what it has spilled.
 pub(crate) struct Dedicated {
     worker: Worker,
+    _pacing: AbortOnDropHandle<()>,
     feeders: JoinSet<Result<()>>,
     /// For each open scan, how many more batches may be sent.
     room: HashMap<u64, Arc<Semaphore>>,
@@ -81,8 +84,10 @@ impl Dedicated {
             .as_ref()
             .and_then(|it| it.path().to_str())
             .map(str::to_owned);
+        let worker = Worker::start(&pool.command, limit, path.clone(), &pool.monitor).await?;
         let dedicated = Self {
-            worker: Worker::start(&pool.command, limit, path.clone(), &pool.monitor).await?,
+            _pacing: AbortOnDropHandle::new(tokio::spawn(pace(worker.process.clone()))),
+            worker,
             feeders: JoinSet::new(),
             room: HashMap::new(),
             counts_distinct: false,

@@ -15,8 +15,8 @@
 //!
 //! So a few workers serve thousands of statements that wait. One that needs more than a few
 //! megabytes, or a quarter of a second of processor, moves to a *dedicated* worker (`dedicated`): a
-//! new process of low priority, with several threads and a folder to spill to, which gets batches
-//! as they are scanned and ends with the statement. If it joins or groups many rows, the other query
+//! new process with several threads and a folder to spill to, which gets batches as they are scanned,
+//! yields to writes (`pacing`) and ends with the statement. If it joins or groups many rows, the other query
 //! nodes each start one too (`shuffle`). `large` says what is tried when one fails.
 //!
 //! Invariants:
@@ -29,6 +29,7 @@
 mod dedicated;
 mod large;
 mod monitor;
+mod pacing;
 mod pieces;
 mod plain;
 mod pool;

@@ -3,7 +3,7 @@
 //! The kernel limits each worker, but those limits add up to far more than there is, since few
 //! workers come near theirs. So a thread reads every process's size a hundred times a second, and
 //! when the workers have more than the node leaves, kills the largest. It also reaps the dead, and kills
-//! a worker that a signal has paused, so that its statement starts again.
+//! a worker that someone else has paused, so that its statement starts again.
 //!
 //! Sizes come from `/proc`. Where there is none, nothing is killed.
 
@@ -18,7 +18,10 @@ use std::{
     time::Duration,
 };
 
-use nix::unistd::{SysconfVar, sysconf};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::{Pid, SysconfVar, sysconf},
+};
 use parking_lot::Mutex;
 
 const PERIOD: Duration = Duration::from_millis(10);
@@ -51,6 +54,8 @@ pub(crate) struct Process {
     bytes: AtomicUsize,
     verdict: OnceLock<Verdict>,
     is_killed: AtomicBool,
+    /// Whether the node itself has paused it.
+    is_held: AtomicBool,
     /// How many checks in a row have found it paused.
     pauses: AtomicUsize,
 }
@@ -99,6 +104,7 @@ impl Monitor {
             bytes: 0.into(),
             verdict: OnceLock::new(),
             is_killed: false.into(),
+            is_held: false.into(),
             pauses: 0.into(),
         });
         self.0.processes.lock().push(process.clone());
@@ -133,7 +139,7 @@ impl Shared {
     fn kill_the_paused(&self) {
         let processes = self.processes.lock().clone();
         for process in processes {
-            if !process.is_paused() {
+            if process.is_held.load(Relaxed) || !process.is_paused() {
                 process.pauses.store(0, Relaxed);
             } else if process.pauses.fetch_add(1, Relaxed) + 1 == PAUSE_CHECKS_MAX {
                 tracing::warn!(process.pid, "killing an SQL worker that has been paused");
@@ -236,6 +242,20 @@ impl Process {
         let _ = self.child.lock().kill();
     }
 
+    /// Pauses it, or lets it go on.
+    pub fn hold(&self, is_held: bool) {
+        let signal = match is_held {
+            true => Signal::SIGSTOP,
+            false => Signal::SIGCONT,
+        };
+        self.is_held.store(is_held, Relaxed);
+        // Under the lock nobody reaps it, so its id cannot become another's.
+        let mut child = self.child.lock();
+        if matches!(child.try_wait(), Ok(None)) {
+            let _ = kill(Pid::from_raw(self.pid as i32), signal);
+        }
+    }
+
     pub fn is_alive(&self) -> bool {
         matches!(self.child.lock().try_wait(), Ok(None))
     }
@@ -260,7 +280,7 @@ impl Process {
     }
 
     /// By a signal, and not by a debugger.
-    fn is_paused(&self) -> bool {
+    pub fn is_paused(&self) -> bool {
         self.stat().is_some_and(|stat| stat.starts_with('T'))
     }
 

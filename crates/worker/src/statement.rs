@@ -18,7 +18,7 @@ use futures::{
     future::{ready, try_join_all},
     stream::{self, BoxStream},
 };
-use stratum_cpu::turn_for_query;
+use stratum_cpu::{Size, turn_for_query};
 use stratum_memory::Meter;
 use stratum_plan::{Measure, Output, ScanRequest};
 use stratum_scan::{
@@ -163,10 +163,10 @@ impl Driver {
         let (memory, mut last_worker) = (self.statement.query.reserve("scans for SQL"), None);
         for _ in 0..STEPS_MAX {
             // Most of a wait for the processor is spent here, where a deadline kills no worker.
-            drop(turn_for_query().await);
+            drop(turn_for_query(Size::Small).await);
             let mut lease = self.pool.lease(&self.statement, last_worker).await?;
             let process = lease.worker.process.clone();
-            let (turn, cpu_time) = (turn_for_query().await, || {
+            let (turn, cpu_time) = (turn_for_query(Size::Small).await, || {
                 process.cpu_time().unwrap_or_default()
             });
             let report = tokio::select! {

@@ -42,7 +42,7 @@ fn workers() -> stratum_worker::Config {
 #[test]
 #[ignore = "it is the main function of another test's workers"]
 fn sql_worker() {
-    stratum_worker::serve(|| ()).unwrap();
+    stratum_worker::serve().unwrap();
 }
 
 /// The status of a query that slowly comes to hold so much.

@@ -74,7 +74,7 @@ pub fn workers() -> stratum_worker::Config {
 #[test]
 #[ignore = "it is the main function of the other tests' workers"]
 fn sql_worker() {
-    stratum_worker::serve(|| ()).unwrap();
+    stratum_worker::serve().unwrap();
 }
 
 pub fn config() -> Config {

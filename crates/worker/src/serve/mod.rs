@@ -28,9 +28,8 @@ use crate::protocol::{Failure, Order, Report, Text, frame, is_of_a_huge_array};
 /// Planning recurses once for each level of a statement's nesting.
 const STACK_BYTES: usize = 16 << 20;
 
-/// Serves the node at the other end of standard input. `lower_priority` is called for the threads
-/// of a dedicated worker.
-pub fn serve(lower_priority: fn()) -> io::Result<()> {
+/// Serves the node at the other end of standard input.
+pub fn serve() -> io::Result<()> {
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     // Before there is a second thread, which would stay unconfined.
     let Ok(Order::Limit { memory_bytes, dir }) = read(&mut socket) else {
@@ -59,14 +58,10 @@ pub fn serve(lower_priority: fn()) -> io::Result<()> {
                     how,
                     shuffle_above_rows,
                 } => {
-                    lower_priority();
                     let _span = node.span("run", &statement).entered();
                     run::run(&node, statement, &how, shuffle_above_rows)
                 }
-                Order::TakePart(how) => {
-                    lower_priority();
-                    run::take_part(&node, &how)
-                }
+                Order::TakePart(how) => run::take_part(&node, &how),
                 _ => unreachable!("the reader keeps the others"),
             }));
             node.report(&match outcome {
