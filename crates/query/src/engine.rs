@@ -613,7 +613,7 @@ impl Engine {
         let work = move |session: Arc<Session>| async move {
             traces::fetch(&session, ids, Oversized::Refused).await
         };
-        self.answer(tenant, Terms::of("trace", ids.iter().join(" ")), work)
+        self.find(tenant, "trace", ids.iter().join(" "), work)
     }
 
     /// Newest first. If they do not fit, the largest have only their earliest spans.
@@ -622,12 +622,12 @@ impl Engine {
         tenant: &'a Tenant,
         search: TraceSearch,
     ) -> Answering<'a, Vec<Trace>> {
-        let terms = Terms::of("trace_search", format!("{search:?}"));
+        let text = format!("{search:?}");
         let work = move |session: Arc<Session>| async move {
             let ids = traces::search(&session, &search).await?;
             traces::fetch(&session, &ids, Oversized::Shortened).await
         };
-        self.answer(tenant, terms, work)
+        self.find(tenant, "trace_search", text, work)
     }
 
     /// Of the traces that [`Self::search_traces`] finds.
@@ -636,11 +636,11 @@ impl Engine {
         tenant: &'a Tenant,
         search: TraceSearch,
     ) -> Answering<'a, Vec<TraceSummary>> {
-        let terms = Terms::of("trace_search", format!("{search:?}"));
+        let text = format!("{search:?}");
         let work = move |session: Arc<Session>| async move {
             traces::summaries(&session, &traces::search(&session, &search).await?).await
         };
-        self.answer(tenant, terms, work)
+        self.find(tenant, "trace_search", text, work)
     }
 
     /// Joins spans to their parents.

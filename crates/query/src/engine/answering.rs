@@ -59,6 +59,36 @@ impl Engine {
         Box::pin(self.admit_and_run(tenant, terms, Some(work.clone()), work))
     }
 
+    /// As [`Self::answer`], for readers who take an empty answer to mean that there is no such thing. That
+    /// cannot be said from a stale snapshot, so it waits for the leader, until that is an outage.
+    pub(super) fn find<'a, T: Send + 'a, F: Future<Output = Result<Vec<T>>> + Send + 'a>(
+        &'a self,
+        tenant: &'a Tenant,
+        kind: &'static str,
+        text: String,
+        work: impl FnOnce(Arc<Session>) -> F + Clone + Send + 'a,
+    ) -> Answering<'a, Vec<T>> {
+        Box::pin(async move {
+            let (started, mut terms) = (Instant::now(), Terms::of(kind, text.clone()));
+            let first = self
+                .answer(tenant, Terms::of(kind, text), work.clone())
+                .await?;
+            if !first.stale || !first.value.is_empty() {
+                return Ok(first);
+            }
+            let timeout = terms
+                .options
+                .timeout
+                .min(self.0.catalog.settings().query_timeout_max);
+            terms.options.timeout = timeout.saturating_sub(started.elapsed());
+            terms.never_stale = true;
+            match self.answer_once(tenant, terms, work).await {
+                Err(QueryError::Unavailable(_)) => Ok(first),
+                answer => answer,
+            }
+        })
+    }
+
     /// The `work` begins only once its snapshot is confirmed.
     pub(super) fn answer_once<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
         &'a self,
@@ -314,7 +344,7 @@ impl Admitted<'_> {
             snapshot: query.snapshot.number(),
             partial: query.is_partial(),
             progress: self.terms.options.watch.is_some().then_some(1.0),
-            stale: engine.is_stale(&query)
+            stale: !self.terms.never_stale && engine.is_stale(&query)
                 || engine.may_miss_by_now(&query)
                 || present::may_miss_by_expiry(&engine.0.catalog, &query),
             stats: engine.1.stats(&query, self.started.elapsed()),

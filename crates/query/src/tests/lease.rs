@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stratum_catalog::Catalog;
-use stratum_model::Signal;
+use stratum_model::{Signal, Tenant, TraceId};
 use stratum_store::{
     Store,
     faulty::{Fault, FaultyStore},
@@ -31,6 +31,21 @@ async fn the_lease_adds_no_round_trip_to_a_footer_and_a_column() {
     let answer = fixture.sql(SQL).await.unwrap();
     assert_eq!((answer.stats.requests, answer.stale), (2, false));
     assert!(answer.stats.elapsed < 3 * ROUND_TRIP, "in simulated time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_look_up_that_finds_nothing_waits_for_the_leader() {
+    let (bucket, fixture) = with_one_file().await;
+    let (tenant, ids) = (Tenant::default(), [TraceId([7; 16])]);
+    let engine = fixture.engine.for_request("someone".into(), None);
+    bucket.fail_under(Some(("cluster", Fault::Hang)));
+    assert!(fixture.sql(SQL).await.unwrap().stale);
+    let mend = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        bucket.fail_under(None);
+    };
+    let answer = tokio::join!(engine.traces(&tenant, &ids), mend).0.unwrap();
+    assert!(answer.value.is_empty() && !answer.stale);
 }
 
 #[tokio::test(start_paused = true)]
