@@ -1,7 +1,7 @@
 # N: A query that connects as a flood begins is answered up to 3 s after its timeout
 
 - **State:** partly fixed
-- **Test:** `access::floods::a_key_in_the_first_bytes_needs_no_place_among_the_anonymous`; open: `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout`
+- **Test:** `access::floods::a_key_in_the_first_bytes_needs_no_place_among_the_anonymous`, `lobby::tests::a_flood_holds_up_nobody_at_another_address`; open: `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout`
 
 ## How it showed
 In a check from outside. A client with a valid key connected in the first half second of a flood of connections without one. Its query, with a `timeout_ms` of 900, got the right answer after 3.0 to 3.4 s, in three floods of three.
@@ -12,7 +12,10 @@ The fix of [M03](M03-keyless-clients.md) bounds the connections that have yet to
 ## Fix
 When the places are full, a newcomer's first bytes are looked at while they are still in the kernel. If they have a valid key, it needs no place. That works for plain HTTP/1, which is also what most proxies speak to a node. Its test was not run on the old code.
 
+Later, an eighth as many places again were kept for addresses that have at most six anonymous connections. So a flood from a few addresses holds up no other client, over TLS or HTTP/2 either, and nobody is cut off sooner. That costs an eighth more buffers.
+
 ## Still open
+What follows is now true only of a client at the flood's own address, as behind one proxy, and of a flood from very many.
 Over TLS a key can be seen only after a handshake, which needs the buffers that the places bound. Over HTTP/2 it comes later than the first bytes, and compressed. Those clients still wait.
 A shorter wait was tried and undone, as the review tells. Until those inside have had time to show a key, a flood looks like many honest clients that reconnect at once. Without the wait, a third to two thirds of 2,000 such clients were cut off.
 Counting the wait against the deadline would only turn a late answer into a late 504. Connections that are open already, and those that come once the flood has been noticed, do not wait. Keep connections open.

@@ -215,7 +215,8 @@ impl Port {
             if self.buffering.is_full() && self.shows_credential(&stream).await {
                 standing.authenticate();
             }
-            let entering = standing.while_anonymous(self.buffering.enter());
+            let address = stream.peer_addr().ok().map(|it| it.ip());
+            let entering = standing.while_anonymous(self.buffering.enter(address));
             let Some(place) = self.stop.run_until_cancelled(entering).await else {
                 return;
             };

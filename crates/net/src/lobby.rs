@@ -3,8 +3,11 @@
 //! Honest clients can come all at once, as after a restart, but each needs its place only for a few
 //! round trips. So a newcomer waits for one, while its bytes stay in the kernel. If none comes free,
 //! the others are not honest: it evicts the oldest, and for a while no newcomer waits.
+//!
+//! A flood cannot be told from honest clients sooner than that. But an eighth as many places again are
+//! kept for addresses that have hardly any, so that one from a few addresses holds up no other.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::HashMap, net::IpAddr, pin::pin, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
@@ -18,22 +21,30 @@ use crate::eviction::{EVICTION_PAUSE, Evictable};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A flood is over once no connection has had to go before its time for so long.
 const FLOOD_MEMORY: Duration = Duration::from_secs(10);
+/// As many as a browser opens at once.
+const FEW_CONNECTIONS: usize = 6;
 
 pub struct Lobby {
     places: Semaphore,
+    reserve: Semaphore,
+    /// Those that have a place or wait for one.
+    by_address: Mutex<HashMap<Option<IpAddr>, usize>>,
     inside: Evictable,
     flooded_at: Mutex<Option<Instant>>,
 }
 
 pub struct Place<'l> {
     lobby: &'l Lobby,
-    _permit: Option<SemaphorePermit<'l>>,
+    address: Option<IpAddr>,
+    permit: Option<SemaphorePermit<'l>>,
 }
 
 impl Lobby {
     pub fn new(places: usize) -> Self {
         Self {
             places: Semaphore::new(places),
+            reserve: Semaphore::new(places.div_ceil(8)),
+            by_address: Mutex::default(),
             inside: Evictable::default(),
             flooded_at: Mutex::default(),
         }
@@ -43,20 +54,28 @@ impl Lobby {
         self.places.available_permits() == 0
     }
 
-    pub async fn enter(&self) -> Place<'_> {
+    pub async fn enter(&self, address: Option<IpAddr>) -> Place<'_> {
         let (arrived, mut in_line) = (Instant::now(), pin!(self.places.acquire()));
-        let mut permit = self.places.try_acquire().ok();
-        while permit.is_none() {
+        let has_few = {
+            let mut by_address = self.by_address.lock();
+            let own = by_address.entry(address).or_default();
+            *own += 1;
+            *own <= FEW_CONNECTIONS
+        };
+        let of_reserve = || self.reserve.try_acquire().ok().filter(|_| has_few);
+        let mut place = Place {
+            lobby: self,
+            address,
+            permit: self.places.try_acquire().ok().or_else(of_reserve),
+        };
+        while place.permit.is_none() {
             if self.inside.age_max() >= PATIENCE || self.is_flooded(arrived) {
                 self.inside.evict_oldest();
             }
             let got = timeout(EVICTION_PAUSE, &mut in_line).await;
-            permit = got.ok().and_then(Result::ok);
+            place.permit = got.ok().and_then(Result::ok);
         }
-        Place {
-            lobby: self,
-            _permit: permit,
-        }
+        place
     }
 
     fn is_flooded(&self, waiting_since: Instant) -> bool {
@@ -65,6 +84,16 @@ impl Lobby {
             || flooded_at.is_some_and(|it| it.elapsed() < FLOOD_MEMORY);
         *flooded_at = is_flooded.then(Instant::now);
         is_flooded
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut by_address = self.lobby.by_address.lock();
+        match by_address.get_mut(&self.address) {
+            Some(own) if *own > 1 => *own -= 1,
+            _ => drop(by_address.remove(&self.address)),
+        }
     }
 }
 
@@ -84,8 +113,12 @@ mod tests {
 
     /// How long it waited, or `None` if it was evicted within `stay`.
     async fn visit(lobby: &Lobby, stay: Duration) -> Option<Duration> {
+        visit_from(1, lobby, stay).await
+    }
+
+    async fn visit_from(host: u8, lobby: &Lobby, stay: Duration) -> Option<Duration> {
         let arrived = Instant::now();
-        let place = lobby.enter().await;
+        let place = lobby.enter(Some([127, 0, 0, host].into())).await;
         let waited = arrived.elapsed();
         timeout(stay, place.eviction()).await.err().map(|_| waited)
     }
@@ -120,7 +153,22 @@ mod tests {
         assert!(waited.is_some_and(|it| it <= EVICTION_PAUSE), "{waited:?}");
     }
 
-    /// A query's deadline starts only once its request is read, so its answer is late by this wait.
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_holds_up_nobody_at_another_address() {
+        let lobby = Lobby::new(10);
+        let squatters = (0..20).map(|_| visit(&lobby, Duration::from_secs(20)));
+        let honest = async {
+            for host in 2..8 {
+                sleep(Duration::from_millis(100)).await;
+                let waited = visit_from(host, &lobby, Duration::from_millis(300)).await;
+                assert_eq!(waited, Some(Duration::ZERO));
+            }
+        };
+        tokio::join!(join_all(squatters), honest);
+        assert!(lobby.by_address.lock().is_empty());
+    }
+
+    /// It has the flood's address, as behind one proxy. A query's deadline starts only once its request is read, so its answer is late by this wait.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "waited for a flood")]
     async fn known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout() {
