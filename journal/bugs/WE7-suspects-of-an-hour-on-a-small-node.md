@@ -12,6 +12,8 @@ A comparison was taken to need five times the bytes of its rows, and was refused
 ## Fix
 The estimate goes by rows, and may pass what is assured, as any query may. A comparison can now be stopped while it assembles its traces, and a node without the memory for several makes one at a time.
 
+Later the comparison was made leaner. It groups references and not copies, its lists have no spare room, and each trace is freed as its measures are taken.
+
 ## What was tried first
 Only raising the bound. Eight requests at once then took the node to 1,672 MiB, since three comparisons ran together and none could be stopped until it had all its memory.
 

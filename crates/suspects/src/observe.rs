@@ -187,11 +187,13 @@ pub(crate) fn observe<'a>(
     (seen.selected, seen.baseline, seen.callees) =
         (selected, traces.len() - selected, callees(&traces));
     let (mut ranks, counts) = ([0, 0], [seen.baseline, seen.selected]);
-    for (index, trace) in traces.iter().enumerate() {
+    (seen.spans).reserve_exact(traces.iter().map(|it| it.spans.len()).sum());
+    // Each is freed as its measures are added, which takes about as much.
+    for (index, trace) in traces.into_iter().enumerate() {
         stratum_memory::checkpoint();
-        let side = usize::from(is_selected(trace));
+        let side = usize::from(is_selected(&trace));
         observer.add(
-            trace,
+            &trace,
             index,
             Period::of(side == 1, ranks[side], counts[side]),
         );
@@ -238,7 +240,7 @@ fn add_broader_errors(seen: &mut Observations) {
 
 /// A line whose span is not there gets a stand-in with no name, one for each service of its trace.
 fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
-    let mut by_id = HashMap::<&str, (Vec<Span>, Vec<Line>)>::default();
+    let mut by_id = HashMap::<&str, (Vec<&Span>, Vec<&Line>)>::default();
     let mut traces = Vec::new();
     for span in spans {
         stratum_memory::checkpoint();
@@ -246,27 +248,28 @@ fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
             .entry(span.origin.trace_id.unwrap_or_default())
             .or_default()
             .0
-            .push(*span);
+            .push(span);
     }
     for line in lines {
         stratum_memory::checkpoint();
         match line.origin.trace_id {
-            Some(id) => by_id.entry(id).or_default().1.push(*line),
-            None => traces.push(Trace::new(Vec::new(), vec![*line])),
+            Some(id) => by_id.entry(id).or_default().1.push(line),
+            None => traces.push(Trace::new(&[], &[line])),
         }
     }
     traces.extend(
         by_id
             .into_values()
-            .map(|(spans, lines)| Trace::new(spans, lines)),
+            .map(|(spans, lines)| Trace::new(&spans, &lines)),
     );
     traces
 }
 
 impl<'a> Trace<'a> {
     /// A server span that has its client's id is that one's child, and the parent of those that name the id.
-    fn new(mut spans: Vec<Span<'a>>, lines: Vec<Line<'a>>) -> Self {
+    fn new(spans: &[&Span<'a>], lines: &[&Line<'a>]) -> Self {
         stratum_memory::checkpoint();
+        let mut spans = Vec::from_iter(spans.iter().map(|&&span| span));
         spans.sort_by_key(|it| (it.origin.time, it.origin.span_id, it.is_server));
         spans.dedup_by_key(|it| (it.origin.span_id, it.is_server));
         let ids = |is_server: bool| {
@@ -292,7 +295,7 @@ impl<'a> Trace<'a> {
                 spans.len() - 1
             }),
         };
-        let lines = lines.iter().map(|&line| (place_of(line.origin), line));
+        let lines = lines.iter().map(|&&line| (place_of(line.origin), line));
         let lines = lines.collect();
         let mut children = vec![Vec::new(); spans.len()];
         for (place, span) in spans.iter().enumerate() {
@@ -489,6 +492,7 @@ impl<'a> Observer<'a, '_> {
             run.events.sort();
             run.events.dedup_by_key(|it| it.0);
             run.events.shrink_to_fit();
+            run.errors.shrink_to_fit();
             self.seen.runs.entry(operation).or_default().push(run);
         }
     }

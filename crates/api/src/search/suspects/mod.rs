@@ -249,8 +249,8 @@ impl Question {
             selected: matching.as_deref(),
             trusts_baseline: self.given.is_some(),
         };
-        let spans: Vec<_> = tables.spans.iter().flat_map(rows::spans).collect();
-        let lines = sample.lines(&tables.logs);
+        let spans: Box<[_]> = tables.spans.iter().flat_map(rows::spans).collect();
+        let lines = sample.lines(&tables.logs).into_boxed_slice();
         let mut verdict = stratum_suspects::find(&spans, &lines, &sample.windows, selected, focus);
         if self.settled(&[self.asked]) != [selected] {
             for finding in verdict.suspects.iter_mut().flat_map(|it| &mut it.findings) {
