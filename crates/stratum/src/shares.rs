@@ -87,19 +87,18 @@ impl Shares {
             NodeRole::Query,
             budgeted - ingest - compact - query_pool - replies,
         );
-        let [window, cache, footers, read_ahead, decoded_ahead] =
-            [13, 5, 2, 3, 2].map(|parts| spare / 25 * parts);
+        let of_spare = |parts| spare / 25 * parts;
         let rest = usable - of_roles;
         Self {
             ingest,
             ingest_peak: of_roles,
             query_pool,
             replies,
-            read_ahead,
-            decoded_ahead,
-            footers,
-            cache,
-            window,
+            read_ahead: of_spare(3),
+            decoded_ahead: of_spare(2),
+            footers: of_spare(2),
+            cache: of_spare(5),
+            window: of_spare(13),
             compact,
             compact_peak: (compact + rest).min(of_roles + rest / 3),
             ids,

@@ -35,7 +35,13 @@ const MERGES_TO_CUT_MAX: u8 = 12;
 /// A large file of one service gains nothing from being rewritten.
 pub(super) fn is_final(file: &Entry, limits: Limits) -> bool {
     let [first, last] = file.services.bounds();
-    first == last && file.bytes >= limits.file_bytes / 8 * 3
+    first == last && file.bytes >= limits.final_file_bytes()
+}
+
+impl Limits {
+    pub(super) fn final_file_bytes(self) -> u64 {
+        self.file_bytes / 8 * 3
+    }
 }
 
 /// For a pool that is still growing.

@@ -85,6 +85,36 @@ async fn a_flood_of_retries_is_read_and_drains_while_new_writes_go_on() {
     assert_eq!(cluster.stored().await.1, 300 + written);
 }
 
+/// Release 0.2 read 128 MB and then 16 MB a second, and beyond that only saw that the files were there.
+#[tokio::test(start_paused = true)]
+async fn the_last_retries_of_a_large_flood_are_read_as_the_first_are() {
+    let cluster = Cluster::new().await;
+    let (ingester, store) = (cluster.ingester(Duration::ZERO), cluster.flusher().store);
+    let letters = StdRng::seed_from_u64(1).sample_iter(Alphanumeric);
+    let body = String::from_iter(letters.take(800_000).map(char::from));
+    let send = async |it: Nanos| write(&ingester, &body, &[cluster.now - it * SECOND]).await;
+    let (damaged, sound) = (1..6, 6..306);
+    for number in damaged.clone() {
+        send(number).await.unwrap();
+    }
+    for file in data_files(&store).await {
+        damage(&store, &file).await;
+    }
+    for number in sound.clone() {
+        send(number).await.unwrap();
+    }
+    let began = Instant::now();
+    for number in sound {
+        assert_eq!(send(number).await.unwrap().known_rows(), 1);
+    }
+    // Each letter takes nearly six bits, so that was some 180 MB.
+    assert!(began.elapsed() < Duration::from_secs(3), "it was no flood");
+    for number in damaged {
+        let refusal = send(number).await.unwrap_err().to_string();
+        assert!(refusal.contains("may be lost"), "{refusal}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_retry_that_has_another_service_is_checked_against_the_file_of_its_first_try() {
     for (signal, is_deleted) in itertools::iproduct!([Signal::Spans, Signal::Logs], [false, true]) {

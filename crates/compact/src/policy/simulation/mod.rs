@@ -45,6 +45,8 @@ struct Report {
     /// The same in 99 cases of 100, for a service and a time that are drawn by their rows. Large files of that service
     /// alone are left out: 15 minutes of the busiest of Kestrel's are 4 GB, and so 25 of those.
     settled_shared_files_per_query: usize,
+    /// The same with those files, less as many as the service's own bytes of those 15 minutes would fill.
+    settled_surplus_files_per_query: usize,
     /// Those of `newest_files` of the last hour that are merged, and span over half an hour.
     late_files: usize,
     /// The same, for all the time that a quiet service has data.
@@ -126,11 +128,23 @@ impl Workload {
                 .filter(|it| !is_final(it, Limits::within(self.memory_bytes)))
                 .count()
         };
-        let by_rows = random.clone().sample_iter(by_rows).take(1_000);
-        let by_rows = by_rows
-            .map(|it| shared_files(all[it]))
-            .sorted_unstable()
-            .collect_vec();
+        let surplus_files = |grain: &Grain| {
+            let times = grain.time - 15 * MINUTE..=grain.time;
+            let is_asked = |it: &&Grain| it.service == grain.service && times.contains(&it.time);
+            let (mut files, mut bytes) = (0usize, 0);
+            for file in world.files_of(grain.service, grain.time, 15 * MINUTE) {
+                let grains = world.contents[&file.object.unique].1.iter();
+                let rows: u64 = grains.filter(is_asked).map(|it| it.rows).sum();
+                (files, bytes) = (files + 1, bytes + file.bytes * rows / file.rows);
+            }
+            let final_bytes = Limits::within(self.memory_bytes).final_file_bytes();
+            files.saturating_sub((bytes / final_bytes) as usize)
+        };
+        let by_rows = Vec::from_iter(random.clone().sample_iter(by_rows).take(1_000));
+        let last_percentile = |files: &dyn Fn(&Grain) -> usize| {
+            let counts = by_rows.iter().map(|&it| files(all[it]));
+            counts.sorted_unstable().collect_vec()[990]
+        };
         // Here each minute of each service counts alike.
         let grains_of = |file: &Arc<Entry>| {
             let grains = world.contents[&file.object.unique].1.iter();
@@ -156,7 +170,8 @@ impl Workload {
                     .map(|grain| world.files_to_read(grain.service, grain.time, 15 * MINUTE))
                     .collect(),
             ),
-            settled_shared_files_per_query: by_rows[990],
+            settled_shared_files_per_query: last_percentile(&shared_files),
+            settled_surplus_files_per_query: last_percentile(&surplus_files),
             late_files: ninth_decile(late),
             settled_files_per_quiet_service: ninth_decile((1_000..1_200).map(of_quiet).collect()),
             settled_files_per_trace: ninth_decile(grains.chunks(4).map(of_trace).collect()),
@@ -193,6 +208,7 @@ fn check(
     assert!(outcome.settle_seconds <= seconds);
     assert!(outcome.settled_files <= files && outcome.settled_files_per_query <= per_query);
     assert!(outcome.settled_shared_files_per_query <= 2 * per_query);
+    assert!(outcome.settled_surplus_files_per_query <= 2 * per_query);
     outcome
 }
 
