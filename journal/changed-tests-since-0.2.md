@@ -37,7 +37,7 @@ The list was made from every changed or removed line of test code, and from a co
 | `every_command_and_route_says_that_it_is_stale` | Stricter | Version 3 must have the warning, and a raw trace must not |
 | `no_input_escapes_its_literal` | As strict | `union` is a function that the compiler now writes. None of the generator's fixed pieces has that word |
 | `steps_fold_into_one_scan` | Rightly changed | It is still exact, with a pattern that leaves out a CR |
-| `in_a_flood_of_retries_live_files_are_only_sought…`, and its hook `overspend` in `retry_check.rs` | Rightly removed | It demanded the fault. `a_flood_of_retries_is_read_and_drains…` replaces it, and demands that each retry of a damaged live file is refused. Deleted files are still tested. But its 24 MB would not have spent the old allowance of 128 MB, so **it would not notice that allowance's return**. Mend: add a flood of over 128 MB whose damaged files come last |
+| `in_a_flood_of_retries_live_files_are_only_sought…`, and its hook `overspend` in `retry_check.rs` | Rightly removed | It demanded the fault. `a_flood_of_retries_is_read_and_drains…` replaces it, and demands that each retry of a damaged live file is refused. Deleted files are still tested. But its 24 MB would not have spent the old allowance of 128 MB, so it would not notice that allowance's return. Mended: `the_last_retries_of_a_large_flood…` has 180 MB, and its damaged files come last |
 | `a_mirror_follows…`, `a_long_reply_is_never_held_whole`, `a_lone_m_may_be_meant_as_months` | Replaced | By `a_backup_follows_what_was_saved…`, `a_long_bulk_reply_is_never_held_whole` and `a_lone_m_is_refused…` |
 | `revisions_go_on_after_a_deletion…` | Rightly changed | It no longer demands that an unchanged save makes no revision. `the_last_ten_versions_stay…` demands that such saves push out no version |
 | The Collector's `requests_are_cut…`, the shippers' settings, the window's words, the bucket's error codes | Stricter | Each has more cases, or takes its settings from the manual |
@@ -126,7 +126,7 @@ Each has a row in the README's known issues, and a line in the changelog.
 | V76: a store with no purge under way pays nothing | **Newly weakened** | After any purge of logs, a small block that is older than it costs a call to the leader, and the tombstones of its services and times. `retention.md` still makes the promise. Mend: state the cost there |
 | J124: a link has the same rows, in Live too | **Newly weakened** | A link that reaches back to a late row also has rows that Live never listed. In 0.2 it lacked the late ones. The table in `web-ui.md` still says "the same rows". Mend: let the link hold the start of the range and the snapshot at which Live began |
 | J150: a notification is sent until it is confirmed | **Newly weakened** | Finished alerts are given up once a receiver's backlog is full, and the rule fails. 0.2 dropped those beyond 20,000 in silence. They are also kept only for an hour or a day by a node that lacks their receiver |
-| K45, K60, J110: a node without a leader answers stale, and a 503 has one of three causes | **Weakened** | A stale node that finds no trace gives a 503 at once, where it gave a 404 with a header. That is more honest, but `guarantees.md` does not list it. Mend: add that cause |
+| K45, K60, J110: a node without a leader answers stale, and a 503 has one of three causes | Was weakened; [restored](bugs/N-a-stale-look-up-is-a-503-at-once.md) but for disagreeing clocks | A stale node that found no trace gave a 503 at once, where 0.2 gave a 404 with a header. It now waits for the leader |
 | V70, V73, V45, J14, J23 | **New exceptions** | A purged record can return if it has no time and its id is lost, or among new neighbours. Audit events are lost if the last ingester or leader stops first, and so is syslog that a node has read when it stops with the last leader. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
 
 ### Restored, or not weakened

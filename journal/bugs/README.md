@@ -212,20 +212,21 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN67](KN67-the-catalogs-entries-are-not-budgeted.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | partly fixed |
 | [KN68](KN68-two-leaders-without-conditions.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | open |
 | [KN69](KN69-a-tiny-disks-reserve.md) | On a tiny full disk, the catalog can use up its reserve | fixed |
-| [KN70](../admission.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | open |
+| [KN70](KN70-quiet-services-outrun-the-compactors.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | partly fixed |
 | [KN71](CL7-the-collector-on-a-narrow-link.md) | A Collector's backlog may never drain over a link of under 140 kbit/s for each queue | open |
 | [KN72](U09-unexplained-runs.md) | A few slow requests and panics in old runs were never explained | not reproduced |
 | [KN73](../real-machines.md) | At the full design load, a trace by its id can take over 2 s | open |
 | [KN74](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 64 to 74% of their peak, against a promise of 80% | open |
-| [KN75](../admission.md) | In a storm, quiet services' large requests are refused too | open |
+| [KN75](KN75-a-flood-keeps-out-quiet-services.md) | In a storm, quiet services' large requests are refused too | partly fixed |
 | [KN76](../leads.md) | The known issues omit losses, doubles and wrong answers | same as WP7 |
 | [KN77](KN77-late-retries-count-as-rejected.md) | True retries are counted as rejected after the id window | fixed |
 | [KN78](N-rare-statements-fail-unnamed.md) | A little valid SQL gets a 400 | open |
 | [KN79](../testing-upgrade.md) | Its cursors do not cross a rolling upgrade | of release 0.1 |
-| [KN80](N-a-query-waits-for-a-flood.md) | A client that connects as a flood of connections begins waits up to 3 s | open |
+| [KN80](N-a-query-waits-for-a-flood.md) | A client that connects as a flood of connections begins waits up to 3 s | partly fixed |
 | [KN81](KN81-the-first-query-of-an-outage-waits.md) | In an outage of the bucket, a restarted node's first query takes up to 12 s to fail | partly fixed |
 | [KN82](KN82-6m-is-six-minutes.md) | A retention of `6m` is six minutes to the API and to `serve` | fixed |
 | [KN83](KN83-a-clean-stop-logs-an-error.md) | A leader that stops cleanly may log an error, though nothing is lost | fixed |
+| [N](N-a-stale-look-up-is-a-503-at-once.md) | A node that is stale for a moment gives a 503 for a trace that it lacks | fixed |
 | [KN84](../other-stores.md) | No cloud's own storage has been used | open |
 | [KN85](../real-machines.md) | No test has lasted over an hour | open |
 | [KN86](../id-window-attack.md) | The id window has never passed in real time | open |
@@ -480,7 +481,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT11](WT11-the-loaders-sweep-excuses-doubles.md) | The loader's sweep excuses more doubles | fixed |
 | [WT12](WT12-an-easier-partial-restore.md) | A test of a partial restore was replaced by an easier one | fixed |
 | [WT13](../id-window.md) | Two tests of lost ids were loosened | partly fixed; the rest is KN31 |
-| [WT14](../admission.md) | The simulation of compaction changed its sampling | open |
+| [WT14](WT14-the-simulation-leaves-out-large-files.md) | The simulation of compaction changed its sampling | fixed |
 | [WT15](../ledger.md) | The simulation exempts needless reads of rows | fixed |
 | [WT16](../id-window.md) | The simulated ingester asks the oracle | fixed |
 | [WT17](WT17-the-slow-buckets-deadline.md) | The test of a slow bucket lost its deadline | fixed |

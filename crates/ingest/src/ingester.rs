@@ -1,6 +1,9 @@
 //! The way of one write, from admission to its answer.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::{Either, ready};
@@ -27,7 +30,7 @@ use crate::{
     purged_ids::PurgedIds,
     retry_check::RetryChecker,
     row_finder::RowFinder,
-    shedding::{Sender, Shedder, Strain},
+    shedding::{IsQuiet, Sender, Shedder, Strain},
     time_check::RejectionCheck,
 };
 
@@ -113,14 +116,21 @@ impl Ingester {
     /// Comes before the first byte of a body is read. The caller charges the body to the
     /// reservation as it arrives.
     pub fn admit(&self, tenant: &Tenant) -> Result<Reservation, WriteError> {
-        self.admit_body(tenant, usize::MAX)
+        self.admit_body(tenant, usize::MAX, IsQuiet::default())
     }
 
     /// As [`Self::admit`], for a body of at least so many bytes. One that may be small is let in though
     /// there is no room for others, so the caller must tell the reservation its length as it arrives.
-    pub fn admit_body(&self, tenant: &Tenant, bytes_min: usize) -> Result<Reservation, WriteError> {
+    pub fn admit_body(
+        &self,
+        tenant: &Tenant,
+        bytes_min: usize,
+        connection: IsQuiet,
+    ) -> Result<Reservation, WriteError> {
         let flusher = &self.batcher.flusher;
-        let admission = self.check_open().and_then(|()| self.find_room(tenant));
+        let admission = self
+            .check_open()
+            .and_then(|()| self.find_room(tenant, &connection));
         // Degraded flushing would not help a node that waits for the bucket or for compaction.
         let is_computing = self.is_computing();
         flusher
@@ -130,7 +140,7 @@ impl Ingester {
             flusher.catalog.note_overload();
             stratum_cpu::expect_writes(self.cores, crate::pressure::PERIOD);
         }
-        match admission {
+        let mut memory = match admission {
             Err(refusal @ WriteError::Overloaded(_))
                 if bytes_min <= SMALL_BODY_BYTES_MAX && !flusher.catalog.is_backlogged() =>
             {
@@ -138,7 +148,9 @@ impl Ingester {
                 self.batcher.budget.admit_if_small(tenant, refusal)
             }
             admission => admission,
-        }
+        }?;
+        memory.connection = Some(connection);
+        Ok(memory)
     }
 
     fn check_open(&self) -> Result<(), WriteError> {
@@ -147,13 +159,17 @@ impl Ingester {
         catalog.check_writable().map_err(WriteError::unavailable)
     }
 
-    fn find_room(&self, tenant: &Tenant) -> Result<Reservation, WriteError> {
+    fn find_room(&self, tenant: &Tenant, connection: &IsQuiet) -> Result<Reservation, WriteError> {
         self.check_room(tenant, false)?;
         self.batcher.flusher.check_room(tenant)?;
-        if self.shedder.is_flooded_by(tenant, self.queue_of(tenant)) {
+        let is_flooded = self.shedder.is_flooded_by(tenant, self.queue_of(tenant));
+        if is_flooded && !connection.load(Relaxed) {
             return Err(FLOODED);
         }
-        self.batcher.budget.admit(tenant)
+        let memory = self.batcher.budget.admit(tenant)?;
+        // Until this one has been judged, or one quiet request would let a whole flood be read.
+        connection.fetch_and(!is_flooded, Relaxed);
+        Ok(memory)
     }
 
     /// Whether writes have work for every core.
@@ -257,10 +273,12 @@ impl Ingester {
         let decoding = &self.decoding[usize::from(memory.is_small)];
         let (ingester, tenant) = (self.clone(), envelope.tenant.clone());
         let expired = catalog.expired_on_arrival(&tenant, signal, &clock);
+        let connection = memory.connection.clone().unwrap_or_default();
         let job = move || {
             let mut intake = Intake::new(signal, clock, identity, memory);
             intake.expired = expired;
-            intake.sender = Some(ingester.shedder.begin(&tenant, ingester.strain_on(&tenant)));
+            let strain = ingester.strain_on(&tenant);
+            intake.sender = Some(ingester.shedder.begin(&tenant, strain, connection));
             let decoded = decode(&mut intake);
             let sender = intake.sender.take().expect("it was just set");
             let request = decoded.and_then(|()| intake.finish(random));

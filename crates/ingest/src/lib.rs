@@ -44,6 +44,7 @@ pub use error::WriteError;
 pub use ingester::{Config, Envelope, Ingester, SMALL_BODY_BYTES_MAX};
 pub use intake::{Intake, Sent, Verdict};
 pub use memory::Reservation;
+pub use shedding::IsQuiet;
 pub use stratum_format::{Additions, bytes_as_text};
 pub use tombstones::{add_row_ids, add_tombstones, identify};
 

@@ -151,6 +151,7 @@ impl Budget {
             bytes: 0,
             expected_bytes: 0,
             is_small: false,
+            connection: None,
             refusal_if_large: None,
         };
         if used <= self.bytes_max / 4 * 3 && !self.has_waiter() && reservation.try_resize(0) {
@@ -186,6 +187,7 @@ pub struct Reservation {
     expected_bytes: usize,
     /// Whether its body is known to be small so far.
     pub(crate) is_small: bool,
+    pub(crate) connection: Option<crate::IsQuiet>,
     /// If it was admitted only for being small.
     refusal_if_large: Option<WriteError>,
 }
@@ -256,6 +258,7 @@ impl Reservation {
             bytes,
             expected_bytes: 0,
             is_small: false,
+            connection: None,
             refusal_if_large: None,
         }
     }

@@ -1,5 +1,5 @@
 //! Whom to refuse when the cluster cannot take all that it is offered: late records first, then the
-//! heaviest services, and never a quiet one.
+//! heaviest services, and a quiet one only if such ones are too much by themselves.
 //!
 //! A connection says little of a sender, since gateways and load balancers carry many. So a request is
 //! judged at its first record, by that one's service and time:
@@ -9,14 +9,25 @@
 //! 2. The strain sets a *fair rate*, from more than this node could take down to [`QUIET_RATE`].
 //! 3. A request is refused if it would take its service over that rate. All late records together
 //!    count as one service. A tenant that has had under half of an equal share is never refused.
+//! 4. If the debt goes on growing all the same, the fair rate falls further: first for all but the small
+//!    requests of quiet services, and then for those.
 //!
 //! The debt grows while more is admitted than compactors can take, which lowers the fair rate until it
 //! no longer does. That is max-min fairness, with no estimate of the capacity.
 //!
 //! To be judged, a request must have been read and decompressed. In a flood that would take the time
-//! of the admitted ones, so beyond a budget requests are refused unread. journal/admission.md has the runs.
+//! of the admitted ones, so beyond a budget requests are refused unread, unless the last one on their
+//! connection was of a quiet service. journal/admission.md has the runs.
 
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use stratum_catalog::{CompactionDebt, LIVE_AGE_MAX};
@@ -25,7 +36,7 @@ use tokio::time::Instant;
 
 use crate::{SMALL_BODY_BYTES_MAX, WriteError};
 
-/// Records a second, of one service on one node, that are never refused here.
+/// Records a second, of one service on one node, that count as quiet.
 const QUIET_RATE: f64 = 1_000.0;
 const RATE_PER_CORE_MAX: f64 = 200_000.0;
 /// To tell a request's records from its length.
@@ -34,6 +45,10 @@ const BYTES_PER_RECORD: usize = 256;
 const DEBT_BANDS: [Range<f64>; 2] = [3.0..9.0, 0.5..3.0];
 /// The same, of seconds in this node's queues. From one second on, it reads only small requests.
 const QUEUE_BANDS: [Range<f64>; 2] = [0.5..1.0, 0.2..0.5];
+/// Summaries fall due 20 s after their rows, so the debt may grow for that long from what was let in before.
+const DEBT_DELAY: Duration = Duration::from_secs(30);
+/// Seconds of further debt over which the strain rises from 1 to 2: on others, and on quiet senders.
+const OVERRUN_BANDS: [Range<f64>; 2] = [0.0..3.0, 3.0..9.0];
 /// Rates are of the last one or two of these.
 const PERIOD: Duration = Duration::from_secs(1);
 /// For how long after a live request late ones give way.
@@ -53,6 +68,9 @@ const LATE: WriteError = WriteError::Overloaded("old records must wait for live 
 type Key = (u32, u32);
 const ALL_LATE: Key = (0, 0);
 
+/// Whether the last request on a connection was admitted, and of a quiet service.
+pub type IsQuiet = Arc<AtomicBool>;
+
 pub(crate) struct Shedder {
     cores: usize,
     recent: Mutex<Recent>,
@@ -63,11 +81,16 @@ struct Recent {
     periods: [Period; 2],
     began: Instant,
     last_live_request: Option<Instant>,
+    /// Since when the live debt has been past its band, and the least that it has been since [`DEBT_DELAY`]
+    /// after that.
+    overrun: Option<(Instant, Duration)>,
 }
 
 #[derive(Default)]
 struct Period {
     admitted_records: HashMap<Key, u32>,
+    /// By the lengths of their requests.
+    refused_records: HashMap<Key, u32>,
     /// These two are by the hash of the tenant.
     admitted_by_tenant: HashMap<u32, u64>,
     wasted: HashMap<u32, Duration>,
@@ -75,19 +98,25 @@ struct Period {
 
 /// How hard the cluster and this node are pressed, from 0 to 1, for live records and for late ones.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Strain([f64; 2]);
+pub(crate) struct Strain {
+    by_age: [f64; 2],
+    live_debt: Duration,
+}
 
 impl Strain {
     pub fn of(debt: CompactionDebt, queue: Duration) -> Self {
-        let within = |time: Duration, band: &Range<f64>| {
-            ((time.as_secs_f64() - band.start) / (band.end - band.start)).clamp(0.0, 1.0)
-        };
         let debts = [debt.live, debt.total].map(|it| it * u32::from(debt.is_being_paid));
-        Self(
-            [0, 1]
-                .map(|it| within(debts[it], &DEBT_BANDS[it]).max(within(queue, &QUEUE_BANDS[it]))),
-        )
+        let of_age = |it| within(debts[it], &DEBT_BANDS[it]).max(within(queue, &QUEUE_BANDS[it]));
+        Self {
+            by_age: [0, 1].map(of_age),
+            live_debt: debts[0],
+        }
     }
+}
+
+/// How far `time` is through a `band` of seconds, from 0 to 1.
+fn within(time: Duration, band: &Range<f64>) -> f64 {
+    ((time.as_secs_f64() - band.start) / (band.end - band.start)).clamp(0.0, 1.0)
 }
 
 /// Follows one request as it is decoded.
@@ -99,6 +128,7 @@ pub(crate) struct Sender {
     /// Each run of records of one service.
     runs: Vec<(Key, u32)>,
     is_late: bool,
+    connection: IsQuiet,
     /// That of its first record.
     pub service: Option<String>,
     pub was_refused: bool,
@@ -110,11 +140,12 @@ impl Shedder {
             periods: Default::default(),
             began: Instant::now(),
             last_live_request: None,
+            overrun: None,
         });
         Arc::new(Self { cores, recent })
     }
 
-    pub fn begin(self: &Arc<Self>, tenant: &Tenant, strain: Strain) -> Sender {
+    pub fn begin(self: &Arc<Self>, tenant: &Tenant, strain: Strain, connection: IsQuiet) -> Sender {
         Sender {
             shedder: self.clone(),
             strain,
@@ -122,6 +153,7 @@ impl Shedder {
             began: Instant::now(),
             runs: Vec::new(),
             is_late: false,
+            connection,
             service: None,
             was_refused: false,
         }
@@ -154,6 +186,13 @@ impl Shedder {
     }
 }
 
+fn count(by_service: &mut HashMap<Key, u32>, key: Key, records: u32) {
+    if by_service.len() < SERVICES_MAX || by_service.contains_key(&key) {
+        let sum = by_service.entry(key).or_default();
+        *sum = sum.saturating_add(records);
+    }
+}
+
 fn hash_of(tenant: &Tenant) -> u32 {
     checksum(tenant.as_str().as_bytes())
 }
@@ -166,6 +205,19 @@ impl Recent {
         2 * own * (tenants as u64) < admitted.flat_map(HashMap::values).sum()
     }
 
+    /// By how much the live `debt` has grown although only quiet rates were let in.
+    fn overrun_at(&mut self, debt: Duration) -> Duration {
+        if debt.as_secs_f64() < DEBT_BANDS[0].end {
+            self.overrun = None;
+            return Duration::ZERO;
+        }
+        let (since, least) = self.overrun.get_or_insert((Instant::now(), debt));
+        if since.elapsed() < DEBT_DELAY || debt < *least {
+            *least = debt;
+        }
+        debt - *least
+    }
+
     /// Returns how many seconds the periods then cover.
     fn advance(&mut self) -> f64 {
         let age = self.began.elapsed();
@@ -173,6 +225,9 @@ impl Recent {
             let [_, last] = std::mem::take(&mut self.periods);
             if age < 2 * PERIOD {
                 self.periods[0] = last;
+            } else {
+                // What was not sent here has caused no debt.
+                self.overrun = None;
             }
             self.began = Instant::now();
         }
@@ -221,11 +276,8 @@ impl Sender {
         let period = &mut recent.periods[1];
         let records: u64 = self.runs.iter().map(|it| u64::from(it.1)).sum();
         *period.admitted_by_tenant.entry(self.tenant).or_default() += records;
-        let admitted = &mut period.admitted_records;
         for (key, records) in &self.runs {
-            if admitted.len() < SERVICES_MAX || admitted.contains_key(key) {
-                *admitted.entry(*key).or_default() += records;
-            }
+            count(&mut period.admitted_records, *key, *records);
         }
     }
 
@@ -237,12 +289,22 @@ impl Sender {
             return false;
         }
         let seconds = recent.advance();
-        let admitted = (recent.periods.iter()).filter_map(|it| it.admitted_records.get(&key));
-        let records = admitted.sum::<u32>() as usize + request_bytes / BYTES_PER_RECORD;
-        let strain = self.strain.0[usize::from(key == ALL_LATE)];
-        let is_over = records as f64 / seconds > self.shedder.fair_rate(strain)
+        let rate_in = |records: fn(&Period) -> &HashMap<Key, u32>| {
+            let own = recent.periods.iter().filter_map(|it| records(it).get(&key));
+            own.map(|it| f64::from(*it)).sum::<f64>() / seconds
+        };
+        let admitted = rate_in(|it| &it.admitted_records);
+        let is_quiet = admitted + rate_in(|it| &it.refused_records) < QUIET_RATE;
+        let is_spared = is_quiet && request_bytes <= SMALL_BODY_BYTES_MAX;
+        let overrun = recent.overrun_at(self.strain.live_debt);
+        let strain = self.strain.by_age[usize::from(key == ALL_LATE)]
+            + within(overrun, &OVERRUN_BANDS[usize::from(is_spared)]);
+        let records = request_bytes / BYTES_PER_RECORD;
+        let is_over = admitted + records as f64 / seconds > self.shedder.fair_rate(strain)
             && !recent.has_had_little(self.tenant);
+        self.connection.store(is_quiet && !is_over, Relaxed);
         if is_over {
+            count(&mut recent.periods[1].refused_records, key, records as u32);
             let reading = Duration::from_secs_f64(request_bytes as f64 / READ_BYTES_PER_SECOND);
             // By the clock, decompressing can seem to take any time on a starved node.
             *recent.periods[1].wasted.entry(self.tenant).or_default() +=
@@ -264,8 +326,17 @@ mod tests {
     /// Plays a minute against compactors that take 100,000 records a second. Returns the percentage of each
     /// offer that was admitted in its second half.
     async fn play<const N: usize>(offers: [Offer; N], is_being_paid: bool) -> [usize; N] {
+        play_for(600, offers, is_being_paid).await
+    }
+
+    /// As [`play`], for so many tenths of a second, of which the last 300 count.
+    async fn play_for<const N: usize>(
+        ticks: usize,
+        offers: [Offer; N],
+        is_being_paid: bool,
+    ) -> [usize; N] {
         let (shedder, mut queue, mut admitted) = (Shedder::new(8), [0usize; 2], [0; N]);
-        for tick in 0..600 {
+        for tick in 0..ticks {
             let [live, total] =
                 [queue[0], queue[0] + queue[1]].map(|it| Duration::from_micros(10 * it as u64));
             let debt = CompactionDebt {
@@ -276,8 +347,11 @@ mod tests {
             for ((service, age, records), admitted) in offers.into_iter().zip(&mut admitted) {
                 for _ in 0..records.div_ceil(500) {
                     let records = records.min(500);
-                    let mut sender =
-                        shedder.begin(&Tenant::default(), Strain::of(debt, Duration::ZERO));
+                    let mut sender = shedder.begin(
+                        &Tenant::default(),
+                        Strain::of(debt, Duration::ZERO),
+                        IsQuiet::default(),
+                    );
                     if sender
                         .begin_run(service, age, records * BYTES_PER_RECORD)
                         .is_ok()
@@ -285,7 +359,7 @@ mod tests {
                         (0..records).for_each(|_| sender.count_record());
                         sender.charge();
                         queue[usize::from(age > 0)] += records;
-                        *admitted += records * usize::from(tick >= 300);
+                        *admitted += records * usize::from(tick >= ticks - 300);
                     }
                 }
             }
@@ -310,7 +384,11 @@ mod tests {
     async fn a_tenants_rare_large_request_is_not_refused_for_anothers_burst() {
         let shedder = Shedder::new(2);
         let is_admitted = |tenant: &str, strain| {
-            let mut sender = shedder.begin(&tenant.parse().unwrap(), Strain([strain; 2]));
+            let strain = Strain {
+                by_age: [strain; 2],
+                ..Strain::default()
+            };
+            let mut sender = shedder.begin(&tenant.parse().unwrap(), strain, IsQuiet::default());
             let verdict = sender.begin_run("shop", 0, 4 << 20);
             sender.count_record();
             verdict.map(|()| sender.charge()).is_ok()
@@ -321,19 +399,48 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "all were admitted")]
-    async fn known_issue_small_requests_of_many_quiet_services_outrun_the_compactors() {
+    async fn small_requests_of_many_quiet_services_are_held_to_what_compactors_take() {
         // 150,000 records a second in all.
         let offers: [Offer; 300] = std::array::from_fn(|it| (&*it.to_string().leak(), 0, 50));
-        assert!(play(offers, true).await != [100; 300], "all were admitted");
+        let percent = play_for(1200, offers, true).await.iter().sum::<usize>() / 300;
+        assert!((62..=70).contains(&percent), "{percent}% were admitted");
+    }
+
+    /// The heavy ones alone are too much at the quiet rate. The quiet ones are 75,000 records a second.
+    #[tokio::test(start_paused = true)]
+    async fn quiet_services_are_spared_unless_they_are_too_much_by_themselves() {
+        let records = |number| if number < 150 { 50 } else { 500 };
+        let offers: [Offer; 300] =
+            std::array::from_fn(|it| (&*it.to_string().leak(), 0, records(it)));
+        let percents = play_for(1200, offers, true).await;
+        assert_eq!(percents[..150], [100; 150]);
+        let of_heavy = percents[150..].iter().sum::<usize>() as f64 / 150.0;
+        assert!((2.0..5.0).contains(&of_heavy), "{of_heavy}%");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the whole backlog was admitted")]
+    async fn known_issue_a_sudden_backlog_gets_in_before_it_is_felt() {
+        let shedder = Shedder::new(8);
+        let is_admitted = |age| {
+            let (tenant, no_debt_yet) = (Tenant::default(), Strain::default());
+            let mut sender = shedder.begin(&tenant, no_debt_yet, IsQuiet::default());
+            let verdict = sender.begin_run("shop", age, 5000 * BYTES_PER_RECORD);
+            (0..5000).for_each(|_| sender.count_record());
+            verdict.map(|()| sender.charge()).is_ok()
+        };
+        assert!(is_admitted(0));
+        let are_all = (0..1000).all(|_| is_admitted(HOUR));
+        assert!(!are_all, "the whole backlog was admitted");
     }
 
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "its other services are refused unread")]
-    async fn known_issue_one_services_flood_keeps_out_the_large_requests_of_its_tenant() {
+    async fn known_issue_a_flood_keeps_out_the_large_requests_of_a_new_connection() {
         let (shedder, tenant) = (Shedder::new(1), Tenant::default());
+        let strain = Strain::of(CompactionDebt::default(), PERIOD);
         for _ in 0..1000 {
-            let mut sender = shedder.begin(&tenant, Strain([1.0; 2]));
+            let mut sender = shedder.begin(&tenant, strain, IsQuiet::default());
             assert_eq!(sender.begin_run("burst", 0, 1 << 20), Err(TOO_HEAVY));
         }
         let is_flooded = shedder.is_flooded_by(&tenant, Duration::ZERO);

@@ -21,5 +21,5 @@ pub use listen::Listening;
 pub use node_keys::{Directory, KeyId, NodeKeys, Reader};
 pub use peers::Peers;
 pub use request_budget::{RETRY_AFTER_SECONDS, RequestBudget};
-pub use standing::{authenticate, bytes_received};
+pub use standing::{authenticate, bytes_received, is_quiet};
 pub use tunnel::{Duplex, Tunnel, accept_tunnel};

@@ -57,6 +57,12 @@ pub fn bytes_received(extensions: &Extensions) -> u64 {
     standing.map_or(0, |it| it.received_bytes.load(Relaxed))
 }
 
+/// Where handlers note whether the client of that connection sends little.
+pub fn is_quiet(extensions: &Extensions) -> Arc<AtomicBool> {
+    let standing = extensions.get::<Arc<Standing>>();
+    standing.map_or_else(Arc::default, |it| it.is_quiet.clone())
+}
+
 #[derive(Default)]
 pub struct Standing {
     authenticated: CancellationToken,
@@ -71,6 +77,7 @@ pub struct Standing {
     is_http1: AtomicBool,
     quota_bytes: AtomicUsize,
     received_bytes: AtomicU64,
+    is_quiet: Arc<AtomicBool>,
 }
 
 impl Standing {

@@ -8,7 +8,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use http::{HeaderMap, StatusCode, request::Parts};
 use stratum_ingest::{Ack, Envelope, Intake, Reservation, WriteError};
 use stratum_model::Signal;
-use stratum_net::{bytes_received, discard};
+use stratum_net::{bytes_received, discard, is_quiet};
 use tokio::{select, sync::oneshot, time::sleep};
 
 use super::{
@@ -128,7 +128,11 @@ pub async fn export<R: Send + 'static>(
             return Err(over_the_limit().into());
         }
         quota.admit_write(Instant::now())?;
-        let mut memory = ingester.admit_body(&envelope.tenant, claimed_bytes as usize)?;
+        let mut memory = ingester.admit_body(
+            &envelope.tenant,
+            claimed_bytes as usize,
+            is_quiet(extensions),
+        )?;
         let (growth, progress) = (packing.growth(), Progress::new(node.slow_export_bytes()));
         let chunks = (&mut body).inspect_ok(|chunk| progress.add(chunk.len()));
         let bytes = select! {

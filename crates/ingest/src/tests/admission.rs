@@ -4,9 +4,20 @@ use stratum_catalog::{CompactorLoad, Trouble};
 use stratum_model::Value;
 
 use super::*;
+use crate::IsQuiet;
 
 /// One log of this `service`, in a request of so many `bytes`.
 async fn write_as(
+    ingester: &Ingester,
+    service: &'static str,
+    time: Nanos,
+    bytes: usize,
+) -> Result<Ack, WriteError> {
+    write_over(&IsQuiet::default(), ingester, service, time, bytes).await
+}
+
+async fn write_over(
+    connection: &IsQuiet,
     ingester: &Ingester,
     service: &'static str,
     time: Nanos,
@@ -26,7 +37,7 @@ async fn write_as(
             },
         )
     };
-    let memory = ingester.admit(&Tenant::default())?;
+    let memory = ingester.admit_body(&Tenant::default(), usize::MAX, connection.clone())?;
     ingester.write(memory, envelope(), decode).await
 }
 
@@ -66,6 +77,39 @@ async fn a_compactors_debt_refuses_heavy_senders_and_the_status_names_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_flood_that_is_refused_unread_keeps_out_no_connection_of_a_quiet_service() {
+    let cluster = Cluster::new().await;
+    let (ingester, [quiet, burst]) = (cluster.ingester(Duration::ZERO), Default::default());
+    let write = async |connection: &IsQuiet, service, bytes| {
+        let reply = write_over(connection, &ingester, service, cluster.now, bytes).await;
+        reply.map(drop).map_err(|error| error.to_string())
+    };
+    let flood = async || {
+        let is_read = |reply: Result<(), String>| reply.unwrap_err().contains("its share");
+        while is_read(write(&burst, "burst", 2 << 20).await) {}
+    };
+    write(&quiet, "quiet", 100 << 10).await.unwrap();
+    cluster.catalog.report_compactor_load(Some(CompactorLoad {
+        waiting_rows: 60_000_000,
+        live_rows: 60_000_000,
+        rows_per_second: 1_000_000,
+        is_busy: true,
+    }));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    for _ in 0..3 {
+        flood().await;
+        write(&quiet, "quiet", 100 << 10).await.unwrap();
+    }
+    // A gateway's connection that turns to the flood is read just once more.
+    flood().await;
+    let (first, second) = (
+        write(&quiet, "burst", 2 << 20).await,
+        write(&quiet, "burst", 2 << 20).await,
+    );
+    assert!(first.unwrap_err().contains("its share") && !second.unwrap_err().contains("its share"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_small_request_is_let_in_while_its_tenants_large_ones_fill_the_memory() {
     let (cluster, tenant) = (Cluster::new().await, Tenant::default());
     let ingester = cluster.ingester(Duration::ZERO);
@@ -73,11 +117,11 @@ async fn a_small_request_is_let_in_while_its_tenants_large_ones_fill_the_memory(
     hoard.resize(15 << 20).await.unwrap();
     assert!(
         ingester
-            .admit_body(&tenant, SMALL_BODY_BYTES_MAX + 1)
+            .admit_body(&tenant, SMALL_BODY_BYTES_MAX + 1, IsQuiet::default())
             .is_err()
     );
     // A gRPC request does not say its length.
-    let mut memory = ingester.admit_body(&tenant, 0).unwrap();
+    let mut memory = ingester.admit_body(&tenant, 0, IsQuiet::default()).unwrap();
     assert_eq!(memory.note_body_length(SMALL_BODY_BYTES_MAX), Ok(()));
     let refusal = memory.note_body_length(SMALL_BODY_BYTES_MAX + 1);
     assert!(matches!(refusal, Err(WriteError::Overloaded(_))));
