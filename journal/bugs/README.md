@@ -368,13 +368,13 @@ A row without a file of its own links to where it was first described. Where suc
 | [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | fixed; caused by a fix |
 | [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | fixed; caused by a fix |
 | [TK1](TK1-a-stop-loses-a-steady-senders-syslog.md) | A clean stop loses many of a steady syslog sender's messages | fixed |
-| [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | partly fixed |
+| [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | fixed, but for an outage of the bucket, where that is proved impossible |
 | [TK2](TK2-a-loki-line-beats-its-labels.md) | A Loki line destroys the labels `service.name` and `host.name`, and beats its metadata's ids | fixed |
 | [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
 | [TM1](TM1-the-collector-drops-logs-that-it-used-to-cut.md) | The supplied Collector drops large logs that it used to cut | fixed; caused by a fix |
-| [TM2](TM2-forbidden-lines-of-a-moved-file.md) | Forbidden lines of a file that rotation only moved are not stored when the key is widened | open |
+| [TM2](TM2-forbidden-lines-of-a-moved-file.md) | Forbidden lines of a file that rotation only moved are not stored when the key is widened | fixed |
 | [TM3](TM3-a-bad-sector-of-ids-passes-for-an-outage.md) | `verify` and `backup` take a bad sector in a file of ids for an outage | fixed; caused by a fix |
-| [TM4](TM4-stalled-long-syslog-locks-others-out.md) | Senders of syslog that stall in long messages lock all others out | open; caused by a fix |
+| [TM4](TM4-stalled-long-syslog-locks-others-out.md) | Senders of syslog that stall in long messages lock all others out | fixed; caused by a fix |
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TO1](TO1-an-unrelated-purge-fails-every-rule.md) | After an unrelated purge, a restart fails every rule | fixed; caused by a fix |
@@ -382,7 +382,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md) | A state that is readable again repeats a finished alert, and ends one that holds | fixed; caused by a fix |
 | [TP3](TP3-a-purge-erases-other-services-histories.md) | A purge for one service erases the histories of rules that do not read it | fixed; caused by a fix |
 | [TM5](TM5-winston-behind-a-proxy.md) | Behind a proxy, `winston-loki` stores its lines again | fixed; caused by a fix |
-| [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | open |
+| [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | fixed |
 | [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | fixed |
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed; caused by a fix |
@@ -422,7 +422,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TL3](TL3-an-idle-ingester-does-not-wait-for-peers.md) | With keys alone, an idle ingester does not wait for a stopping peer's events | fixed; caused by a fix |
 | [TL4](TL4-slow-reads-of-keys-stop-revocations.md) | While each read of the keys takes 5 s, no revocation applies | fixed; caused by a fix |
 | [TL5](TL5-one-hung-read-outlasts-a-repair.md) | After one read of the keys hangs, a repair is not seen | fixed; caused by a fix |
-| [TL6](TL6-an-older-peer-tells-no-services.md) | A service that only a peer of 0.2 allows gets a 403 | open |
+| [TL6](TL6-an-older-peer-tells-no-services.md) | A service that only a peer of 0.2 allows gets a 403 | fixed |
 | [TL7](TL7-a-backup-lacks-events-written-ahead.md) | A backup has a killed node's change, but not its event | fixed |
 | [TL8](TL8-a-clean-stop-deletes-an-unstored-event.md) | A clean stop deletes the event of a change that was never stored | fixed; caused by a fix |
 | [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | partly fixed |
@@ -513,7 +513,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-few-open-files-admit-few-syslog-senders.md) | A limit of 1,024 open files admits only 64 senders of syslog | fixed; caused by a fix |
 | [N](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | partly fixed; caused by a fix |
 | [N](N-a-card-number-after-a-point.md) | Masking misses a card number after a number and a point | partly fixed; caused by a fix |
-| [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | open |
+| [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | fixed |
 | [N](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | tried and failed |
 | [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
 | [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |

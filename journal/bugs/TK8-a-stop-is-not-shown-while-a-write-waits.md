@@ -1,7 +1,7 @@
 # TK8: A node that stops while it cannot store goes on accepting syslog
 
-- **State:** partly fixed
-- **Test:** `inputs::syslog::tests::a_stop_is_shown_to_the_sender_though_a_write_cannot_end`, `shippers::syslog::known_issue_a_node_that_stops_without_a_leader_loses_the_syslog_that_it_has_read`
+- **State:** fixed, but for an outage of the bucket, where that is proved impossible
+- **Test:** `inputs::syslog::tests::a_stop_is_shown_to_the_sender_though_a_write_cannot_end`, `a_write_that_was_left_in_the_bucket_is_stored_once_though_its_last_try_was_committed`, `shippers::syslog::syslog_that_a_node_has_read_outlasts_its_stop_without_a_leader`, `known_issue_a_node_that_stops_while_the_bucket_is_away_loses_the_syslog_that_it_has_read`
 
 Found by independent testing. A whole cluster was stopped at once, and 240 of rsyslog's 300 lines were lost.
 
@@ -9,6 +9,12 @@ Found by independent testing. A whole cluster was stopped at once, and 240 of rs
 
 **Fix.** The connection's end is shown beside the reading, at once.
 
-**Still open.** The script now loses 8 lines, those that had arrived when the leader left. A cure would have the last leader wait for the ingesters' last writes, which was not tried.
+That left 8 lines, those that had arrived when the leader left. So once a write has been stuck for 3 s of a stop, or 8 s have passed, a node puts each write that it has not stored into `cluster/syslog/`, which needs no leader, with its tenant, its services and its idempotency key. Any node with `--syslog` stores it under that key, and deletes it.
 
-The test was not run without the fix.
+**Turned down.** To have the last leader wait for the ingesters. That helps only if all are stopped at once, and not if the leader has crashed or was stopped first.
+
+**Cost.** A node with `--syslog` lists that folder every 30 s. Such a message without a time gets that of its late arrival. Until it is stored it is like one in a sender's queue: no backup has it, and no purge reaches it.
+
+**No fix exists for the rest.** A node that is stopped while the bucket is away has no place that outlasts it, since its disk is safe to lose, and syslog has no way to hand a message back.
+
+CHECKS-TK8

@@ -1,6 +1,14 @@
 # TL6: A service that only a peer of 0.2 allows gets a 403
 
-- **State:** open
-- **Test:** none, since it takes a node of 0.2
+- **State:** fixed
+- **Test:** `access::pending::tests::a_peer_that_tells_no_services_may_have_widened_a_key`
 
-Independent testing found it. It is what is left of KN5: release 0.2 tells only which keys may write. Reading that as doubt would turn every forbidden service's 403 into a 503 for as long as an upgrade lasts, and so hold up all else that such a sender has. Widen keys before or after an upgrade.
+Independent testing found it. It is what was left of KN5.
+
+**Cause.** Release 0.2 tells only which keys may write, and the untold services were read as none.
+
+**Fix.** They are unknown, so such a write gets a 503, as it does while a peer is silent.
+
+**Cost.** Until 30 s after the last node of 0.2 has gone, a sender with a service that is really forbidden is held up, where it was refused for good. Release 0.2 dropped that sender's batches whole, or stopped its follower, so nothing that worked is held up. A node of 0.2 still gives a 403 for a service that only its peers know.
+
+CHECKS-TL6

@@ -50,6 +50,8 @@ pub struct Intake {
     pub(crate) sender: Option<Sender>,
     is_allowed: Option<ServiceTest>,
     rejects_forbidden_singly: bool,
+    /// The first that was rejected so.
+    forbidden_service: Option<String>,
     parts: Vec<Rows>,
     memory: Reservation,
     part_bytes: usize,
@@ -117,6 +119,7 @@ impl Intake {
             sender: None,
             is_allowed: None,
             rejects_forbidden_singly: false,
+            forbidden_service: None,
             parts: Vec::new(),
             memory,
             part_bytes: 0,
@@ -130,17 +133,25 @@ impl Intake {
         self.is_allowed = Some(Box::new(services));
     }
 
-    /// For a sender that cannot take a record out of its request. A log of a service that is not
+    /// For a sender that cannot take a record out of its request. One of a service that is not
     /// allowed is then counted as rejected, and the others are stored.
     pub fn reject_forbidden_services_singly(&mut self) {
         self.rejects_forbidden_singly = true;
     }
 
-    /// Counts such a rejection. It comes before the log has an identity, since a receipt can tell
+    /// Fails as the whole request otherwise would, if some records were rejected so, and none is left.
+    pub fn require_an_allowed_record(&mut self) -> Result<(), WriteError> {
+        let service = self.forbidden_service.take().filter(|_| !self.has_rows());
+        service.map_or(Ok(()), |it| Err(WriteError::ForbiddenService(it)))
+    }
+
+    /// Counts such a rejection. It comes before the record has an identity, since a receipt can tell
     /// only of rejections by time.
     fn judge_service(&mut self, origin: &Origin) -> Verdict {
         let test = (self.is_allowed.as_ref()).filter(|_| self.rejects_forbidden_singly);
         if test.is_some_and(|is_allowed| !is_allowed(&RowsBuilder::service_of(origin))) {
+            self.forbidden_service
+                .get_or_insert_with(|| RowsBuilder::service_of(origin).to_string());
             self.reject(Rejection::Forbidden);
             return Err(Rejection::Forbidden);
         }
@@ -283,6 +294,9 @@ impl Intake {
     }
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
+        if self.judge_service(origin).is_err() {
+            return Ok(());
+        }
         self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
         let verdict = self

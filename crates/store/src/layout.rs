@@ -89,6 +89,7 @@ folders! {
     SignOuts "cluster/sign-outs" Holds::Side(Side::Expiring),
     // In a backup they would let purged rows outlive their erasure.
     LogKeys "log-keys" Holds::Local,
+    Syslog "cluster/syslog" Holds::Local,
     Unlisted "unlisted" Holds::Local,
     Watermark "watermark" Holds::Local,
     Damaged "damaged" Holds::Local,

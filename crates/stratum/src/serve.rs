@@ -159,8 +159,14 @@ impl Server {
             return Ok(());
         };
         // Not sooner: a sender takes an open port for a promise, and only from here is that kept.
-        let syslog = (flags.syslog.map(|it| listen("--syslog", it)).transpose()?)
-            .map(|port| tokio::spawn(syslog.serve(port, self.memory_bytes, leaving.clone())));
+        let syslog = (flags.syslog.map(|it| listen("--syslog", it)).transpose()?).map(|port| {
+            tokio::spawn(syslog.serve(
+                port,
+                self.memory_bytes,
+                self.scratch_dir.clone(),
+                leaving.clone(),
+            ))
+        });
         let ready = leaving
             .run_until_cancelled(running.catalog.ready_or_unusable())
             .await;

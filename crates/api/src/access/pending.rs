@@ -160,12 +160,14 @@ async fn of_peers(catalog: Catalog) -> Option<Writers> {
         {
             return reply.json::<Vec<Writer>>().await;
         }
-        let (hashes, untold) = (reply.bytes().await?, Services::from(Some(Vec::new())));
-        Ok(Vec::from_iter(
-            hashes.as_chunks().0.iter().map(|it| (*it, untold.clone())),
-        ))
+        Ok(writers_of_hashes(&reply.bytes().await?))
     });
     Some(try_join_all(replies).await.ok()?.concat().into())
+}
+
+/// A peer that does not tell a key's services may allow any.
+fn writers_of_hashes(hashes: &[u8]) -> Vec<Writer> {
+    Vec::from_iter((hashes.as_chunks().0.iter()).map(|it| (*it, Services::default())))
 }
 
 /// Tells peers the keys that may write here, or soon will. Release 0.2 asks for, and tells, only their hashes.
@@ -183,6 +185,14 @@ pub fn key_routes(node: AppState) -> Router {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_peer_that_tells_no_services_may_have_widened_a_key() {
+        let (key, shop) = ([7; 32], Services::from(Some(vec!["shop".into()])));
+        let (pending, told) = (PendingKeys::new(|| None), writers_of_hashes(&key).into());
+        assert!(pending.is_reported_lately(&key, Some(&shop), &told));
+        assert!(!pending.is_reported_lately(&key, Some(&Services::default()), &told));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_peers_key_outlasts_a_poll_that_misses_the_peer() {

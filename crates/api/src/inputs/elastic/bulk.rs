@@ -206,7 +206,7 @@ fn store(
     name: Name,
     document: &[u8],
 ) -> Result<Option<Fault>, WriteError> {
-    if document.len() > RECORD_BYTES_MAX {
+    if is_too_large(document) {
         writer.intake().reject(Rejection::TooLarge);
         return Ok(Some(Fault::Rejected(Rejection::TooLarge)));
     }
@@ -247,6 +247,19 @@ fn store(
         }),
     };
     Ok(writer.push(sent, record)?.err().map(Fault::Rejected))
+}
+
+/// An escape counts as the bytes that it stands for, at most. A shipper needs six for each NUL of a file's hole.
+fn is_too_large(document: &[u8]) -> bool {
+    let bytes = document.iter().batching(|rest| {
+        if *rest.next()? != b'\\' || rest.next() != Some(&b'u') {
+            return Some(1);
+        }
+        let is_ascii = matches!(rest.as_slice(), [b'0', b'0', b'0'..=b'7', ..]);
+        rest.nth(3);
+        Some(if is_ascii { 1 } else { 3 })
+    });
+    document.len() > RECORD_BYTES_MAX && bytes.sum::<usize>() > RECORD_BYTES_MAX
 }
 
 /// A time without a zone is in that of `event.timezone`, as in Elastic's schema, or else in UTC.

@@ -4,21 +4,22 @@
 //! random idempotency key, and tries again until it is stored. Meanwhile it reads no more, so that TCP holds the
 //! true sender up.
 //!
-//! A connection has a *place*, which stands for the memory of one write, only while it reads and stores. While it
-//! waits for the rest of a message, it is charged just for that *remainder*. So idle senders hold up nobody.
+//! What is still not stored near the end of a stop is left in the bucket, for another node (`unstored`).
 //!
-//! Invariant: a message that was read is lost only if the node ends before it can store it, or if
-//! the key may not write its service. No message holds up another.
+//! Invariant: a message that was read is lost only if the node is killed, or stops while the bucket is away, or
+//! if the key may not write its service. No message holds up another.
 
 mod decode;
 mod frames;
+mod room;
+mod unstored;
 
-use std::{os::fd::AsRawFd, pin::pin, sync::Arc, time::Duration};
+use std::{os::fd::AsRawFd, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use futures::FutureExt;
 use http::{
-    HeaderValue, Request, StatusCode,
+    HeaderMap, HeaderValue, Request, StatusCode,
     header::{AUTHORIZATION, InvalidHeaderValue},
 };
 use nix::sys::{
@@ -27,7 +28,7 @@ use nix::sys::{
 };
 use stratum_ingest::Intake;
 use stratum_logparse::LINE_BYTES_MAX;
-use stratum_model::{Rejection, Signal};
+use stratum_model::{Rejection, Signal, Tenant};
 use tokio::{
     io::AsyncReadExt,
     net::{TcpListener, TcpStream},
@@ -40,14 +41,17 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use self::{
     decode::decode,
     frames::{Frame, Frames, Sequel},
+    room::{Hold, MEMORY_BYTES_PER_CONNECTION, Room},
 };
 use super::export::{self, Packing};
-use crate::{AppState, access::Scope, failure::Failure};
+use crate::{
+    AppState,
+    access::{Principal, Scope, Services},
+    failure::Failure,
+};
 
 /// Connections may have one in so many of the files that the process may open, as those of HTTP may.
 const FILES_PER_CONNECTION: u64 = 4;
-/// A busy connection's share of the node's memory: four times what it reads for one write.
-const MEMORY_BYTES_PER_CONNECTION: u64 = 4 * LINE_BYTES_MAX as u64;
 /// A write begins once a connection has been silent for so long, or has sent for ten times as long.
 const PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -57,32 +61,22 @@ const LAST_SILENCE: Duration = Duration::from_millis(500);
 const CUT_OFF_TIME: Duration = Duration::from_secs(6);
 /// Of one write, so that its list of them fits a place too. Only messages under 64 bytes reach it.
 const FRAMES_MAX: usize = LINE_BYTES_MAX / 64;
-/// So much of a remainder is not charged. An idle connection's task takes about as much.
-const FREE_REMAINDER_BYTES: usize = 4 << 10;
-/// Remainders may take one in so many bytes of the node's memory. Any further one keeps its place.
-const MEMORY_BYTES_PER_REMAINDER_BYTE: u64 = 8;
+/// During a stop, a write that takes so long has all be left in the bucket, so that reading goes on before the cut-off.
+const STUCK_WRITE_TIME: Duration = Duration::from_secs(3);
+/// They are anyway after so long, which leaves that a third of the stop's time.
+const LAST_WRITES_TIME: Duration = Duration::from_secs(8);
 
-/// The memory that connections share.
-struct Room {
-    places: Semaphore,
-    remainder_bytes: Semaphore,
-}
-
-impl Room {
-    fn within(memory_bytes: u64) -> Self {
-        let share = |bytes| Semaphore::new((memory_bytes / bytes) as usize);
-        Self {
-            places: share(MEMORY_BYTES_PER_CONNECTION),
-            remainder_bytes: share(MEMORY_BYTES_PER_REMAINDER_BYTE),
-        }
-    }
-}
+/// For whom a write is made, and the services that it may have.
+type Author = (Tenant, Services);
 
 /// Takes syslog for a node.
 #[derive(Clone)]
 pub struct Syslog {
     node: AppState,
     authorization: Option<HeaderValue>,
+    stopping: CancellationToken,
+    /// Once it is cancelled, writes are left in the bucket.
+    out_of_time: CancellationToken,
 }
 
 impl Syslog {
@@ -92,11 +86,41 @@ impl Syslog {
         Ok(Self {
             node,
             authorization,
+            stopping: CancellationToken::new(),
+            out_of_time: CancellationToken::new(),
         })
     }
 
-    /// After `stop`, it ends once all that has arrived is stored.
-    pub async fn serve(self, listener: TcpListener, memory_bytes: u64, stop: CancellationToken) {
+    /// After `stop`, it ends once all that has arrived is stored, or left in the bucket.
+    pub async fn serve(
+        self,
+        listener: TcpListener,
+        memory_bytes: u64,
+        spill_dir: impl AsRef<Path>,
+        stop: CancellationToken,
+    ) {
+        let room = Arc::new(Room::within(memory_bytes, spill_dir.as_ref()));
+        let beside = async {
+            stop.run_until_cancelled(self.store_what_others_left())
+                .await;
+            self.stopping.cancel();
+            sleep(LAST_WRITES_TIME).await;
+            self.out_of_time.cancel();
+            std::future::pending().await
+        };
+        select! {
+            () = beside => {}
+            () = self.accept(listener, memory_bytes, room, &stop) => {}
+        }
+    }
+
+    async fn accept(
+        &self,
+        listener: TcpListener,
+        memory_bytes: u64,
+        room: Arc<Room>,
+        stop: &CancellationToken,
+    ) {
         let busy_max = memory_bytes / MEMORY_BYTES_PER_CONNECTION;
         let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE).unwrap_or((u64::MAX, 0));
         let open_max = open_max(busy_max, files_max);
@@ -105,7 +129,6 @@ impl Syslog {
                 "the limit on open files leaves room for only {open_max} senders of syslog: raise `ulimit -n` for more"
             );
         }
-        let room = Arc::new(Room::within(memory_bytes));
         let sockets = Arc::new(Semaphore::new(open_max as usize));
         let connections = TaskTracker::new();
         let mut closing = pin!(async {
@@ -156,19 +179,21 @@ impl Syslog {
     }
 
     async fn read(&self, stream: &mut TcpStream, room: &Room, stop: &CancellationToken) {
-        let (mut frames, mut place) = (Frames::default(), None);
-        let (mut remainder, mut has_paused, mut stopped_at) = (None, true, None);
+        let (mut frames, mut hold) = (Frames::default(), Hold::Nothing);
+        let (mut has_paused, mut stopped_at) = (true, None);
         loop {
             let is_over = has_paused
                 && select! {
                     _ = stream.readable() => false,
                     () = stop.cancelled().then(|()| sleep(LAST_SILENCE)) => true,
-                    () = sleep(RETRY_PAUSE), if place.is_some() && !stop.is_cancelled() => false,
+                    () = sleep(RETRY_PAUSE), if hold.is_place() && !stop.is_cancelled() => false,
                 };
-            if place.is_none() {
-                place = room.places.acquire().await.ok();
-                drop(remainder);
-            }
+            hold = match room.enter(hold, &mut frames.buffer).await {
+                Ok(place) => place,
+                Err(error) => {
+                    return tracing::warn!(%error, "cannot read half a message of syslog back from --cache-dir, so its connection is closed");
+                }
+            };
             let (began, mut sequel) = (Instant::now(), Sequel::More);
             while sequel == Sequel::More
                 && frames.buffer.len() < LINE_BYTES_MAX
@@ -193,12 +218,7 @@ impl Syslog {
             }
             has_paused = sequel == Sequel::Pause;
             self.store(&mut frames, sequel).await;
-            let bytes = frames.buffer.len().saturating_sub(FREE_REMAINDER_BYTES);
-            remainder = room.remainder_bytes.try_acquire_many(bytes as u32).ok();
-            if remainder.is_some() {
-                // A copy, which has no room to spare.
-                (frames.buffer, place) = (frames.buffer[..].into(), None);
-            }
+            hold = room.leave(hold, &mut frames.buffer).await;
         }
         // Before the last write, during which the kernel would accept what nobody reads.
         shutdown(stream.as_raw_fd(), Shutdown::Both).ok();
@@ -212,16 +232,36 @@ impl Syslog {
             if write.is_empty() {
                 return;
             }
-            store_by_halves(write, |part| self.store_in_one_write(part)).await;
+            let key = format!("{:032x}", rand::random::<u128>());
+            store_by_halves(write, &key, |part, key| self.store_or_leave(part, key)).await;
         }
     }
 
-    /// Fails only if they are too large for one.
-    async fn store_in_one_write(&self, frames: Arc<[Frame]>) -> Result<(), Failure> {
-        let key = format!("{:032x}", rand::random::<u128>());
+    async fn store_or_leave(&self, frames: Arc<[Frame]>, key: String) -> Result<(), Failure> {
+        let leaving = async {
+            let stuck = self.stopping.cancelled().then(|()| sleep(STUCK_WRITE_TIME));
+            self.out_of_time.run_until_cancelled(stuck).await;
+            self.out_of_time.cancel();
+            while self.leave_in_bucket(&frames, &key).await.is_none() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        select! {
+            outcome = self.store_in_one_write(frames.clone(), &key, None) => outcome,
+            () = leaving => Ok(()),
+        }
+    }
+
+    /// Fails only if they are too large for one. Without an `author`, the node's own key counts.
+    async fn store_in_one_write(
+        &self,
+        frames: Arc<[Frame]>,
+        key: &str,
+        author: Option<&Author>,
+    ) -> Result<(), Failure> {
         let began = std::time::Instant::now();
         let mut has_warned = false;
-        while let Err(failure) = self.try_to_store(frames.clone(), &key).await {
+        while let Err(failure) = self.try_to_store(frames.clone(), key, author).await {
             if failure.status == StatusCode::PAYLOAD_TOO_LARGE {
                 return Err(failure);
             }
@@ -239,17 +279,30 @@ impl Syslog {
         Ok(())
     }
 
-    async fn try_to_store(&self, frames: Arc<[Frame]>, key: &str) -> Result<(), Failure> {
-        let request = Request::builder().header("idempotency-key", key);
-        let request = (self.authorization.iter())
-            .fold(request, |request, it| request.header(AUTHORIZATION, it));
-        let (head, ()) = request.body(()).map_err(Failure::invalid)?.into_parts();
-        let principal = self
-            .node
-            .gate()
-            .identify(&head.headers, &[Scope::Write])
-            .await?;
+    async fn identify(&self) -> Result<Principal, Failure> {
+        let headers =
+            HeaderMap::from_iter(self.authorization.clone().map(|it| (AUTHORIZATION, it)));
+        let principal = self.node.gate().identify(&headers, &[Scope::Write]).await?;
         principal.require(&[Scope::Write])?;
+        Ok(principal)
+    }
+
+    async fn try_to_store(
+        &self,
+        frames: Arc<[Frame]>,
+        key: &str,
+        author: Option<&Author>,
+    ) -> Result<(), Failure> {
+        let request = Request::builder().header("idempotency-key", key);
+        let (head, ()) = request.body(()).map_err(Failure::invalid)?.into_parts();
+        let principal = match author.cloned() {
+            Some((tenant, services)) => Principal {
+                tenant,
+                services,
+                ..Principal::default()
+            },
+            None => self.identify().await?,
+        };
         // As a body they are charged to the tenant's limits, and to the node's memory.
         let body = Body::from(Vec::from_iter(frames.iter().map(|it| &it.text[..])).concat());
         let key = key.to_owned();
@@ -267,17 +320,21 @@ fn open_max(busy_max: u64, files_max: u64) -> u64 {
 }
 
 /// Fields can take a hundred times the bytes of their JSON, so a write may be refused for its size.
-/// Its halves are then tried in its place, in order.
+/// Its halves are then tried in its place, in order. Their keys follow from the `key` of the whole.
 async fn store_by_halves<T: Clone, F: Future<Output = Result<(), Failure>>>(
     all: Arc<[T]>,
-    mut store: impl FnMut(Arc<[T]>) -> F,
+    key: &str,
+    mut store: impl FnMut(Arc<[T]>, String) -> F,
 ) {
-    let mut parts = vec![all];
-    while let Some(part) = parts.pop() {
+    let mut parts = vec![(all, key.to_owned())];
+    while let Some((part, key)) = parts.pop() {
         let (first, second) = part.split_at(part.len() / 2);
-        match store(part.clone()).await {
+        match store(part.clone(), key.clone()).await {
             Ok(()) => {}
-            Err(_) if !first.is_empty() => parts.extend([second.into(), first.into()]),
+            Err(_) if !first.is_empty() => parts.extend([
+                (second.into(), format!("{key}b")),
+                (first.into(), format!("{key}a")),
+            ]),
             Err(failure) => {
                 tracing::warn!(
                     reason = failure.message,
@@ -293,9 +350,11 @@ async fn store_by_halves<T: Clone, F: Future<Output = Result<(), Failure>>>(
 
 #[cfg(test)]
 mod tests {
+    use std::env::temp_dir;
+
     use tokio::io::AsyncWriteExt;
 
-    use super::*;
+    use super::{room::FREE_REMAINDER_BYTES, *};
     use crate::tests::{ready_node, rows};
 
     /// A sender's connection, on which it has written a message.
@@ -324,7 +383,7 @@ mod tests {
         }
         let syslog = Syslog::new(node.clone(), None).unwrap();
         syslog
-            .serve(listener, MEMORY_BYTES_PER_CONNECTION, stopped())
+            .serve(listener, MEMORY_BYTES_PER_CONNECTION, temp_dir(), stopped())
             .await;
         assert_eq!(rows(&node, "SELECT count(*) FROM logs").await[0][0], 3);
     }
@@ -339,12 +398,12 @@ mod tests {
     #[tokio::test]
     async fn a_write_that_is_too_large_is_divided_and_keeps_its_order() {
         let mut stored = Vec::new();
-        let store = |part: Arc<[u32]>| {
+        let store = |part: Arc<[u32]>, _| {
             let fits = part.iter().sum::<u32>() < 10;
             stored.extend(part.iter().copied().filter(|_| fits));
             std::future::ready(fits.then_some(()).ok_or(Failure::invalid("too large")))
         };
-        store_by_halves([1, 2, 99, 3, 8, 4, 5].into(), store).await;
+        store_by_halves([1, 2, 99, 3, 8, 4, 5].into(), "key", store).await;
         assert_eq!(stored, [1, 2, 3, 8, 4, 5]);
     }
 
@@ -359,6 +418,40 @@ mod tests {
         two_senders_share_one_place(&"long".repeat(FREE_REMAINDER_BYTES)).await;
     }
 
+    /// Neither remainder fits the memory that there is for them.
+    #[tokio::test]
+    async fn connections_that_stall_within_the_longest_messages_hold_up_no_other() {
+        two_senders_share_one_place(&"long".repeat(60_000)).await;
+    }
+
+    #[tokio::test]
+    async fn a_write_that_was_left_in_the_bucket_is_stored_once_though_its_last_try_was_committed()
+    {
+        let node = ready_node().await;
+        let syslog = Syslog::new(node.clone(), None).unwrap();
+        let mut frames = Frames::default();
+        frames.buffer.extend(b"<14>up\n<14>up\n");
+        let frames: Arc<[Frame]> = std::iter::from_fn(|| frames.next(Sequel::End)).collect();
+        for key in ["committed", "failed"] {
+            syslog.leave_in_bucket(&frames, key).await.unwrap();
+        }
+        syslog
+            .store_in_one_write(frames, "committed", None)
+            .await
+            .unwrap();
+        let (objects, folder) = (node.library().unwrap().objects(), "cluster/syslog".into());
+        let emptied = async {
+            while futures::StreamExt::count(objects.list(Some(&folder))).await > 0 {
+                sleep(PAUSE).await;
+            }
+        };
+        select! {
+            _ = futures::future::join(syslog.store_what_others_left(), syslog.store_what_others_left()) => unreachable!(),
+            outcome = timeout(Duration::from_secs(300), emptied) => outcome.expect("both are deleted"),
+        }
+        assert_eq!(rows(&node, "SELECT count(*) FROM logs").await[0][0], 4);
+    }
+
     /// Each sends a message, and falls silent after the `remainder` until both messages are stored.
     async fn two_senders_share_one_place(remainder: &str) {
         let node = ready_node().await;
@@ -371,6 +464,7 @@ mod tests {
         let serving = syslog.serve(
             listener,
             MEMORY_BYTES_PER_CONNECTION,
+            temp_dir(),
             CancellationToken::new(),
         );
         let stored = async {
@@ -406,7 +500,7 @@ mod tests {
         let (stream, _) = listener.accept().await.unwrap();
         let (syslog, room) = (
             Syslog::new(node.clone(), None).unwrap(),
-            Room::within(1 << 30),
+            Room::within(1 << 30, &temp_dir()),
         );
         (
             sender,
@@ -461,7 +555,7 @@ mod tests {
         node.ingester().unwrap().drain().await;
         let mut sender = sender_to(&listener).await;
         let (stream, _) = listener.accept().await.unwrap();
-        let room = Room::within(MEMORY_BYTES_PER_CONNECTION);
+        let room = Room::within(MEMORY_BYTES_PER_CONNECTION, &temp_dir());
         let receiving = Syslog::new(node, None)
             .unwrap()
             .receive(stream, &room, stopped());

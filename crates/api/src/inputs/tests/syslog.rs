@@ -23,7 +23,9 @@ pub async fn deliver(node: &AppState, stream: &str) {
         stop.cancel();
     };
     tokio::join!(
-        syslog.unwrap().serve(listener, 1 << 30, stop.clone()),
+        syslog
+            .unwrap()
+            .serve(listener, 1 << 30, std::env::temp_dir(), stop.clone()),
         sending
     );
 }

@@ -21,7 +21,7 @@ mod observation;
 mod owner;
 mod state;
 mod times;
-mod uid;
+pub mod uid;
 
 use std::{
     collections::HashMap,

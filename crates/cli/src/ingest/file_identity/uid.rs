@@ -208,6 +208,17 @@ impl Uid {
     }
 }
 
+/// What tells a log that has been given its [`Uid`] from any other line's.
+pub fn identity_of(log: &LogRecord) -> Option<Vec<u8>> {
+    let marks = log
+        .attributes
+        .iter()
+        .filter(|it| [UID_KEY, LINE_KEY].contains(&&*it.key));
+    marks
+        .map(prost::Message::encode_to_vec)
+        .reduce(|all, it| [all, it].concat())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,7 +1,8 @@
-//! Lines of services that the key may not write. They hold up no others, and wait in their files.
+//! Lines of services that the key may not write. They hold up no others. They are `set_aside`, or
+//! wait in their files if the disk has no room for that.
 //!
 //! One line of each such service is kept, and these are sent again in turn. Once the node takes one,
-//! the key has been widened, and the files are read again from their first forbidden lines.
+//! the key has been widened, and all that waits is sent again.
 
 use std::{
     collections::VecDeque,

@@ -25,6 +25,7 @@ mod outbox;
 mod pattern;
 mod progress;
 mod reader;
+mod set_aside;
 mod spool;
 mod tail;
 
@@ -46,6 +47,7 @@ use self::{
     listing::Patterns,
     outbox::{Outage, Outbox, Share},
     reader::Batch,
+    set_aside::SetAside,
     tail::Tail,
 };
 use super::{
@@ -99,8 +101,8 @@ pub async fn run(patterns: &[PathBuf], setup: Setup) -> Result<()> {
     let for_reader = (shared.clone(), outage.clone(), Handle::current());
     thread::spawn(move || {
         let (shared, outage, runtime) = for_reader;
-        let outbox = Outbox::new(setup.client.clone(), runtime, outage);
-        (sender.send(Follower::new(patterns, setup, shared, outbox).map(Follower::run))).ok();
+        (sender.send(Follower::new(patterns, setup, shared, runtime, outage).map(Follower::run)))
+            .ok();
     });
 
     // Only a node that is away or busy is waited for, so that a wrong key shows at once.
@@ -122,9 +124,20 @@ pub async fn run(patterns: &[PathBuf], setup: Setup) -> Result<()> {
 }
 
 impl Follower {
-    fn new(patterns: Patterns, setup: Setup, shared: Arc<Shared>, outbox: Outbox) -> Result<Self> {
-        let destination = setup.client.destination();
-        let files = (setup.load_state()).and_then(|it| Files::new(patterns, it, destination));
+    fn new(
+        patterns: Patterns,
+        setup: Setup,
+        shared: Arc<Shared>,
+        runtime: Handle,
+        outage: Outage,
+    ) -> Result<Self> {
+        let (client, state) = (&setup.client, setup.load_state().map_err(state_failure)?);
+        // Not by the key, since a wider one may take its place.
+        let address = blake3::hash(client.url().as_bytes()).to_hex();
+        let folder = format!("forbidden-{}-{}", patterns.hash(), &address[..16]);
+        let set_aside = SetAside::in_folder(state.folder().join(folder));
+        let outbox = Outbox::new(client.clone(), runtime, outage, set_aside);
+        let files = Files::new(patterns, state, client.destination());
         Ok(Self {
             host: setup.owner.host.clone().or_else(machine_name),
             files: files.map_err(state_failure)?,
@@ -148,6 +161,9 @@ impl Follower {
             let tails = &mut self.files.tails;
             if (self.outbox).may_resend_forbidden(tails.iter().any(Tail::has_forbidden_lines)) {
                 tails.iter_mut().for_each(Tail::rewind);
+            }
+            if self.shared.age_max.get().is_some() {
+                self.outbox.resend_a_segment();
             }
             if self.shared.age_max.get().is_none() || self.outbox.is_stalled() {
                 self.files.spool_some();

@@ -7,6 +7,7 @@ use std::{
     cell::Cell,
     collections::VecDeque,
     ops::Range,
+    path::PathBuf,
     rc::Rc,
     sync::{Arc, Mutex},
     time::Duration,
@@ -20,6 +21,7 @@ use super::{
     forbidden::{Forbidden, Sample},
     halves,
     reader::Batch,
+    set_aside::{self, SetAside},
 };
 use crate::{
     client::{Client, RETRY_PAUSE},
@@ -39,7 +41,7 @@ const FORBIDDEN_SERVICE: &str = "may not write for the service";
 #[derive(Clone, Copy)]
 pub struct Answered {
     pub lines: u64,
-    /// Some lines after this position were forbidden.
+    /// Some lines after this position were forbidden, and could not be set aside.
     pub forbidden_from: Option<u64>,
 }
 
@@ -74,20 +76,31 @@ pub struct Outbox {
     /// When the latest requests were answered, and their bytes.
     answered: VecDeque<(Instant, usize)>,
     forbidden: Forbidden,
+    set_aside: SetAside,
+    /// Those of its segments that are to be sent again.
+    segments: VecDeque<PathBuf>,
     pub stored: u64,
 }
 
 #[derive(Default)]
 struct Answer {
     totals: Totals,
-    samples: Vec<Sample>,
+    forbidden: Vec<Refused>,
     /// The numbers of the records that have those services.
-    forbidden: Vec<Range<u64>>,
+    forbidden_records: Vec<Range<u64>>,
+}
+
+/// Lines of one forbidden service.
+struct Refused {
+    sample: Sample,
+    lines: Export,
 }
 
 struct InFlight {
     answer: oneshot::Receiver<Answer>,
     shares: Vec<Share>,
+    /// If its lines had been set aside.
+    segment: Option<PathBuf>,
     bytes: usize,
     sent_at: Instant,
 }
@@ -130,8 +143,10 @@ impl Outage {
 }
 
 impl Outbox {
-    pub fn new(client: Client, runtime: Handle, outage: Outage) -> Self {
+    pub fn new(client: Client, runtime: Handle, outage: Outage, mut set_aside: SetAside) -> Self {
         Self {
+            segments: set_aside.take_segments().into(),
+            set_aside,
             client,
             runtime,
             outage,
@@ -162,18 +177,45 @@ impl Outbox {
     /// `is_any_waiting` says whether an open file has such lines.
     pub fn may_resend_forbidden(&mut self, is_any_waiting: bool) -> bool {
         let may = self.forbidden.is_any_allowed() && self.is_empty();
-        if may || !is_any_waiting {
+        if may {
+            self.segments.extend(self.set_aside.take_segments());
+        }
+        if may || (!is_any_waiting && self.set_aside.is_empty()) {
             self.forbidden = Forbidden::new();
         }
         self.forbidden.probe(&self.client, &self.runtime);
         may
     }
 
+    /// If one is due. One at a time, so that the files have the rest of the room.
+    pub fn resend_a_segment(&mut self) {
+        let is_free = self.has_room() && self.in_flight.iter().all(|it| it.segment.is_none());
+        let Some(segment) = self.segments.pop_front_if(|_| is_free) else {
+            return;
+        };
+        match set_aside::read(&segment) {
+            Ok(request) => {
+                let (records, request) =
+                    (halves::lines_in(&request) as u64, request.encode_to_vec());
+                self.start(Batch { request, records }, Vec::new(), Some(segment));
+            }
+            Err(error) => {
+                say!("{}: {error}", segment.display());
+                self.set_aside.settle(segment, true);
+            }
+        }
+    }
+
     pub fn send(&mut self, batch: Batch, shares: Vec<Share>) {
+        self.start(batch, shares, None);
+    }
+
+    fn start(&mut self, batch: Batch, shares: Vec<Share>, segment: Option<PathBuf>) {
         let (sender, answer) = oneshot::channel();
         self.in_flight.push_back(InFlight {
             answer,
             shares,
+            segment,
             bytes: batch.request.len(),
             sent_at: Instant::now(),
         });
@@ -193,22 +235,32 @@ impl Outbox {
         while let Some(request) = self.in_flight.front_mut()
             && let Ok(answer) = request.answer.try_recv()
         {
+            // One write for all services.
+            let groups = answer
+                .forbidden
+                .iter()
+                .flat_map(|it| it.lines.request().resource_logs);
+            let lines = Request {
+                resource_logs: groups.collect(),
+            };
+            let is_kept = answer.forbidden.is_empty() || self.set_aside.keep(&lines).is_ok();
+            if let Some(segment) = request.segment.take() {
+                self.set_aside.settle(segment, !is_kept);
+            }
             for share in &request.shares {
                 let before = share.answered.get();
-                let has_forbidden =
-                    (answer.forbidden.iter()).any(|it| share.records.contains(&it.start));
+                let mut forbidden = answer.forbidden_records.iter();
+                let waits = !is_kept && forbidden.any(|it| share.records.contains(&it.start));
                 share.answered.set(Answered {
                     lines: share.position,
-                    forbidden_from: before
-                        .forbidden_from
-                        .or(has_forbidden.then_some(before.lines)),
+                    forbidden_from: before.forbidden_from.or(waits.then_some(before.lines)),
                 });
             }
             self.stored += answer.totals.stored;
             if let Some(refusal) = answer.totals.refusal() {
                 say!("{refusal}");
             }
-            (answer.samples.into_iter()).for_each(|it| self.forbidden.add(it));
+            (answer.forbidden.into_iter()).for_each(|it| self.forbidden.add(it.sample));
             self.answered.push_back((Instant::now(), request.bytes));
             self.in_flight.pop_front();
         }
@@ -241,12 +293,18 @@ async fn deliver(export: Export, client: &Client, outage: &Outage) -> Answer {
                 if halves.is_none() {
                     answer.totals.add(part.refused(why));
                     let [first, _] = halves::split_at(part.request(), 1);
-                    answer
-                        .samples
-                        .extend(first.resource_logs.first().map(|it| Sample {
-                            service: halves::service_of(it).to_owned(),
-                            line: export_of(&first),
-                        }));
+                    let sample = Sample {
+                        service: first
+                            .resource_logs
+                            .first()
+                            .map_or("", halves::service_of)
+                            .to_owned(),
+                        line: export_of(&first),
+                    };
+                    answer.forbidden.push(Refused {
+                        sample,
+                        lines: part,
+                    });
                     continue;
                 }
                 halves
@@ -269,9 +327,14 @@ async fn deliver(export: Export, client: &Client, outage: &Outage) -> Answer {
             None => parts.push(part),
         }
     }
-    if !answer.samples.is_empty() {
-        let is_forbidden = |service: &str| answer.samples.iter().any(|it| it.service == service);
-        answer.forbidden = halves::lines_of(&export.request(), is_forbidden);
+    if !answer.forbidden.is_empty() {
+        let is_forbidden = |service: &str| {
+            answer
+                .forbidden
+                .iter()
+                .any(|it| it.sample.service == service)
+        };
+        answer.forbidden_records = halves::lines_of(&export.request(), is_forbidden);
     }
     answer
 }

@@ -285,7 +285,10 @@ impl Tail {
     pub fn is_done(&self) -> bool {
         let has_gone = self.given.is_none() || self.known.is_emptied;
         let is_read = self.is_finished || (self.known.is_emptied && self.reader.is_none());
+        // Forbidden lines that had no room elsewhere are worth a descriptor, but not a deleted file's space.
+        let has_text = !(self.is_deleted || self.known.is_emptied || self.is_succeeded);
         has_gone
+            && !(has_text && self.has_forbidden_lines())
             && is_read
             && self.active_at.elapsed() >= LINGER
             && self.answered.get().lines == self.position

@@ -304,6 +304,18 @@ async fn rsyslog_loses_no_text_after_a_nul() {
 }
 
 #[tokio::test]
+async fn rsyslog_loses_no_line_after_a_large_hole() {
+    let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
+    let (_rsyslog, mut input) = start_rsyslog(&folder, bed.client(0).url(), "any").await;
+    let text = "\0".repeat(250_000) + "paid\nend\n";
+    input.write_all(text.as_bytes()).await.unwrap();
+    input.flush().await.unwrap();
+    let ends = async || bed.count("logs WHERE body = 'end'").await;
+    eventually("the last line is stored", ends, |it| *it > 0).await;
+    assert_eq!(bed.count("logs WHERE right(body, 4) = 'paid'").await, 1);
+}
+
+#[tokio::test]
 #[should_panic(expected = "a refused line is given up")]
 async fn known_issue_rsyslog_drops_what_a_proxy_refuses() {
     use tonic::{
@@ -338,28 +350,69 @@ async fn known_issue_rsyslog_drops_what_a_proxy_refuses() {
     }
 }
 
-/// No shipper sends a batch again after a 403.
+/// A document or a Loki stream of each service, and the route for it.
+fn shipments(services: &[&str]) -> [(&'static str, String); 2] {
+    let document = |it| format!("{}\n{{}}\n", json!({ "create": { "_index": it } }));
+    let stream =
+        |it| json!({ "stream": { "service_name": it }, "values": [[now().to_string(), "up"]] });
+    let streams = json!({ "streams": Vec::from_iter(services.iter().map(stream)) });
+    [
+        ("/_bulk", services.iter().map(document).collect()),
+        ("/loki/api/v1/push", streams.to_string()),
+    ]
+}
+
+/// No shipper divides a batch after a 403.
 #[tokio::test]
-#[should_panic(expected = "the allowed document is lost")]
-async fn known_issue_a_foreign_document_costs_a_limited_shipper_its_batch() {
+async fn a_foreign_record_costs_a_limited_shipper_no_other() {
     let keys = KeyFile::new();
-    let key = keys.add_with("default", "read,write", &["--services", "shop"]);
+    let key = keys.add_with("default", "write", &["--services", "shop"]);
+    let reader = keys.add("default", "read");
     let bed = Bed::start([keys.node("all")]).await;
-    let client = bed.client(0).clone().with_key(&key);
-    let batch =
-        ["shop", "cron"].map(|it| format!("{}\n{{}}\n", json!({ "create": { "_index": it } })));
-    client
-        .post("/_bulk")
-        .body(batch.concat())
-        .send()
-        .await
-        .unwrap();
-    let rows = client.sql("SELECT service FROM logs").await.unwrap().rows;
-    assert_eq!(
-        json!(rows),
-        json!([["shop"]]),
-        "the allowed document is lost"
+    let (client, reader) = (
+        bed.client(0).clone().with_key(&key),
+        bed.client(0).clone().with_key(&reader),
     );
+    let post = |(path, body): (&str, String)| {
+        client
+            .post(path)
+            .header("content-type", "application/json")
+            .body(body)
+    };
+    let stored = async || json!(reader.sql("SELECT service FROM logs").await.unwrap().rows);
+
+    // Nothing could be saved of the first, and the sender of the second can send it again.
+    let whole = shipments(&["cron"]).map(post);
+    let keyed = shipments(&["cron", "shop"]).map(|it| post(it).header("idempotency-key", "k"));
+    for request in whole.into_iter().chain(keyed) {
+        assert_eq!(request.send().await.unwrap().status(), 403);
+    }
+    assert_eq!(stored().await, json!([]));
+
+    let [bulk, loki] = shipments(&["cron", "shop"]).map(post);
+    let bulk: serde_json::Value = bulk.send().await.unwrap().json().await.unwrap();
+    let statuses = [0, 1].map(|it| &bulk["items"][it]["create"]["status"]);
+    assert_eq!(json!(statuses), json!([403, 201]));
+    let loki = loki.send().await.unwrap();
+    assert_eq!(loki.status(), 400);
+    assert!(
+        loki.text()
+            .await
+            .unwrap()
+            .contains("1 of a service that the key may not write")
+    );
+    assert_eq!(stored().await, json!([["shop"], ["shop"]]));
+
+    // While the file may be about to allow more, no record is given up.
+    std::fs::write(keys.path(), "[[key").unwrap();
+    for (request, status) in shipments(&["cron", "shop"])
+        .map(post)
+        .into_iter()
+        .zip([429, 503])
+    {
+        assert_eq!(request.send().await.unwrap().status(), status);
+    }
+    assert_eq!(stored().await, json!([["shop"], ["shop"]]));
 }
 
 #[tokio::test]

@@ -163,13 +163,59 @@ async fn a_node_that_has_not_joined_its_cluster_takes_no_syslog() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the message is lost")]
-async fn known_issue_a_node_that_stops_without_a_leader_loses_the_syslog_that_it_has_read() {
-    let port = Port::reserve().unwrap();
-    let mut bed = Bed::start([node("all"), node("ingest").flag("syslog", port.address())]).await;
+async fn syslog_that_a_node_has_read_outlasts_its_stop_without_a_leader() {
+    let (keys, port) = (KeyFile::new(), Port::reserve().unwrap());
+    let limited = keys.add_with("acme", "write", &["--services", "shop"]);
+    let (other, reader) = (keys.add("other", "write"), keys.add("acme", "read"));
+    let leaders_port = Port::reserve().unwrap();
+    let with_syslog = |role, port: &Port, key: &str| {
+        keys.node(role)
+            .flag("syslog", port.address())
+            .flag("syslog-key", key)
+    };
+    let mut bed = Bed::start([
+        with_syslog("all", &leaders_port, &other),
+        with_syslog("ingest", &port, &limited),
+    ])
+    .await;
     bed.cluster.nodes[0].terminate().await.unwrap();
-    send(&port, "<14>up\n").await.unwrap();
+    // Several writes, of which all but the first wait in the kernel.
+    let padding = "x".repeat(100_000);
+    let lines = ["cron", "shop", "shop", "shop", "shop", "shop"]
+        .map(|it| format!("<14>1 - web-1 {it} - - - {padding}\n"));
+    send(&port, &lines.concat()).await.unwrap();
     bed.cluster.nodes[1].terminate().await.unwrap();
+    // A node with another tenant's key stores them.
+    bed.cluster.nodes[0].start().unwrap();
+    let reader = bed.client(0).clone().with_key(&reader);
+    let rows = async || {
+        reader
+            .sql("SELECT service FROM logs")
+            .await
+            .map(|it| it.rows)
+            .unwrap_or_default()
+    };
+    let rows = eventually("they are stored", rows, |it| it.len() >= 5).await;
+    assert_eq!(json!(rows), json!(vec![["shop"]; 5]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the message is lost")]
+async fn known_issue_a_node_that_stops_while_the_bucket_is_away_loses_the_syslog_that_it_has_read()
+{
+    let port = Port::reserve().unwrap();
+    let mut bed = Bed::start([node("all").flag("syslog", port.address())]).await;
+    let outage = Faults {
+        outage: Some(Outage::Refuse),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&outage).await.unwrap();
+    send(&port, "<14>up\n").await.unwrap();
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
     bed.cluster.start_stopped().await.unwrap();
-    assert_eq!(bed.count("logs").await, 1, "the message is lost");
+    send(&port, "<14>end\n").await.unwrap();
+    let ends = async || bed.count("logs WHERE body = '<14>end'").await;
+    eventually("a later one is stored", ends, |it| *it > 0).await;
+    assert_eq!(bed.count("logs").await, 2, "the message is lost");
 }

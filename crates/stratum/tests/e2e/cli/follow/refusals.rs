@@ -71,3 +71,50 @@ async fn forbidden_lines_are_stored_once_the_key_is_widened_with_a_restart_or_wi
     terminate(follower).await;
     assert_eq!(stored().await, 8);
 }
+
+#[tokio::test]
+async fn forbidden_lines_outlive_their_files() {
+    let keys = KeyFile::new();
+    let writer = keys.add_with("shop", "write", &["--services", "cart,spare"]);
+    let (wider, reader) = (keys.add("shop", "write"), keys.add("shop", "read"));
+    let shell = Shell {
+        bed: crate::bed::Bed::start([keys.node("all")]).await,
+        folder: tempfile::TempDir::new().unwrap(),
+    };
+    let stored = async || {
+        shell
+            .run(&["search", "--key", &reader])
+            .await
+            .out
+            .lines()
+            .count()
+    };
+    let follow = |key| shell.follow(&["*.log", "--key", key], "said");
+    let [pay, bank] = ["pay", "bank"].map(|it| format!(r#"{{"msg":"up","service":"{it}"}}"#));
+
+    let follower = follow(&writer);
+    shell.append("cart.log", format!("a\n{pay}\n{pay}\n{bank}\nb\n"));
+    eventually("the others are stored", stored, |it| *it == 2).await;
+    terminate(follower).await;
+    fs::remove_file(shell.path("cart.log")).unwrap();
+
+    let follower = follow(&writer);
+    let said = async || fs::read_to_string(shell.path("said")).unwrap();
+    eventually("it has begun", said, |it| it.contains("No file matches")).await;
+    let draft = keys.path().with_extension("new");
+    fs::write(
+        &draft,
+        fs::read_to_string(keys.path())
+            .unwrap()
+            .replace("spare", "pay"),
+    )
+    .unwrap();
+    fs::rename(draft, keys.path()).unwrap();
+    eventually("those of pay are stored", stored, |it| *it >= 4).await;
+    terminate(follower).await;
+
+    let follower = follow(&wider);
+    eventually("that of bank is stored", stored, |it| *it >= 5).await;
+    terminate(follower).await;
+    assert_eq!(stored().await, 5);
+}

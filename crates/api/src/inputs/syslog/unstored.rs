@@ -1,0 +1,110 @@
+//! Writes that a stopping node could not store, as when the last leader has gone before it.
+//!
+//! 1. The node puts each into the bucket, which needs no leader, as `cluster/syslog/<its idempotency key>`.
+//! 2. Any node that takes syslog stores it under that key, and then deletes it.
+//!
+//! So it is stored once, even if the first node's last try was committed, or several nodes find it.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
+use prost::Message;
+use stratum_store::StoreFolder;
+use tokio::time::{sleep, timeout};
+
+use super::{Author, Frame, Syslog};
+
+const FOLDER: &str = StoreFolder::Syslog.name();
+const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Message)]
+struct Unstored {
+    /// The JSON of its tenant and of the services that it may write, which another node's key may not have.
+    #[prost(string, tag = "1")]
+    author: String,
+    #[prost(message, repeated, tag = "2")]
+    frames: Vec<UnstoredFrame>,
+}
+
+#[derive(Message)]
+struct UnstoredFrame {
+    #[prost(bytes = "bytes", tag = "1")]
+    text: Bytes,
+    #[prost(bytes = "vec", optional, tag = "2")]
+    start_of_message: Option<Vec<u8>>,
+    #[prost(bool, tag = "3")]
+    is_truncated: bool,
+}
+
+fn encode(author: &Author, frames: &[Frame]) -> Vec<u8> {
+    let frames = frames.iter().map(|it| UnstoredFrame {
+        text: it.text.clone(),
+        start_of_message: it.start_of_message.as_deref().map(Vec::from),
+        is_truncated: it.is_truncated,
+    });
+    let unstored = Unstored {
+        author: serde_json::to_string(author).expect("it is made of texts"),
+        frames: frames.collect(),
+    };
+    unstored.encode_to_vec()
+}
+
+fn decode(bytes: Bytes) -> Option<(Author, Arc<[Frame]>)> {
+    let unstored = Unstored::decode(bytes).ok()?;
+    let frames = unstored.frames.into_iter().map(|it| Frame {
+        text: it.text,
+        start_of_message: it.start_of_message.map(Arc::from),
+        is_truncated: it.is_truncated,
+    });
+    let author = serde_json::from_str(&unstored.author).ok()?;
+    Some((author, frames.collect()))
+}
+
+impl Syslog {
+    /// One attempt.
+    pub(super) async fn leave_in_bucket(&self, frames: &[Frame], key: &str) -> Option<()> {
+        let principal = self.identify().await.ok()?;
+        let bytes = encode(&(principal.tenant, principal.services), frames);
+        let (objects, path) = (
+            self.node.library().ok()?.objects(),
+            format!("{FOLDER}/{key}"),
+        );
+        objects.put(&path.into(), bytes.into()).await.ok().map(drop)
+    }
+
+    /// It never ends. Whatever fails is left for the next round.
+    pub(super) async fn store_what_others_left(&self) {
+        loop {
+            if let Ok(library) = self.node.library() {
+                let (objects, folder) = (library.objects(), Path::from(FOLDER));
+                let list = objects.list(Some(&folder)).try_collect::<Vec<ObjectMeta>>();
+                if let Ok(Ok(mut left)) = timeout(BUCKET_TIMEOUT, list).await {
+                    left.sort_by_key(|it| it.last_modified);
+                    for object in left {
+                        self.store_from(objects, &object.location).await;
+                    }
+                }
+            }
+            sleep(SWEEP_PERIOD).await;
+        }
+    }
+
+    async fn store_from(&self, objects: &dyn ObjectStore, path: &Path) -> Option<()> {
+        let get = async { objects.get(path).await?.bytes().await };
+        let Some((author, frames)) = decode(timeout(BUCKET_TIMEOUT, get).await.ok()?.ok()?) else {
+            tracing::warn!(%path, "cannot read the syslog that a node left in the bucket");
+            return None;
+        };
+        let author = Some(&author);
+        let write =
+            |part, key: String| async move { self.store_in_one_write(part, &key, author).await };
+        super::store_by_halves(frames, path.filename()?, write).await;
+        timeout(BUCKET_TIMEOUT, objects.delete(path))
+            .await
+            .ok()?
+            .ok()
+    }
+}
