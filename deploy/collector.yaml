@@ -170,32 +170,144 @@ processors:
           - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
           - set(log.attributes["log.record.uid"], Concat([log.cache["name"], log.cache["place"]], "-"))
   # A record of over 1 MiB would be dropped after its ack. So it is cut to fit, and marked: first its longest attributes, if
-  # those alone are too large, and then its body. This comes last, so that uids and masking go by the whole.
+  # those alone are too large, and then its body or its last events. This comes last, so that uids and masking go by the whole.
+  # The Collector cannot tell a record's size as protobuf. So each "size" here is an upper bound of it, and what may be too
+  # large is first turned into text, whose size is known.
   transform/size:
     error_mode: silent
     log_statements:
-      - &cut-attributes
-        context: log
-        conditions: ['Len(ToKeyValueString(attributes)) > 1048576 - 4096 and Len(ToKeyValueString(attributes)) - Len(Split(ToKeyValueString(attributes), "\"")) > 1048576 - 4096']
-        statements:
-          - stringify_all(attributes)
-          - truncate_all(attributes, 524288)
-          - truncate_all(attributes, 65536) where Len(ToKeyValueString(attributes)) > 786432
-          - truncate_all(attributes, 4096) where Len(ToKeyValueString(attributes)) > 786432
-          - set(attributes["stratum.truncated"], true)
       - context: log
-        conditions: ['Len(body.string) > 1024']
+        # Protobuf takes under six times what text does. A value with a NaN or an infinity has no text.
+        conditions:
+          - Len(body.string) + Len(ToKeyValueString(attributes)) > 16384
+          - (IsMap(body) or IsList(body)) and body.string == ""
+          - &may-have-a-nan 'IsMatch(ToKeyValueString(attributes), "=(?: |$$)")'
         statements:
-          # About what the rest takes as protobuf.
-          - set(cache["room"], 1048576 - 80 - Len(scope.name) - Len(ToKeyValueString(attributes)) + Len(Split(ToKeyValueString(attributes), "\"")) - 1 - Len(ToKeyValueString(resource.attributes)) - Len(ToKeyValueString(scope.attributes)) - 8 * (Len(attributes) + Len(resource.attributes) + Len(scope.attributes)))
-          - set(cache["is too large"], true) where Len(body.string) > cache["room"] and (((IsMap(body) or IsList(body)) and Len(body.string) - Len(Split(body.string, "\\\"")) > cache["room"]) or Len(body) > cache["room"])
+          - set(cache["part"], {"r":resource.attributes, "s":scope.attributes})
+          # The size of a part is at most that of its JSON, and 12 bytes for each value.
+          - &forget delete_matching_keys(cache, "^(json|values|size|text|may not fit)$$")
+          - &write set(cache["json"], String(cache["part"]))
+          - &add-text set(cache["size"], Len(cache["json"])) where cache["json"] != nil
+          - &find-values replace_pattern(cache["json"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^,[{\"]+", "") where cache["json"] != nil
+          - &count-values set(cache["values"], Len(cache["json"])) where cache["json"] != nil
+          - &add-values set(cache["size"], cache["size"] + 12 * cache["values"]) where cache["json"] != nil
+          # It is also at most that of its flattened keys and values, and 16 bytes for each. That counts no escapes, and needs
+          # no JSON. Bytes are joined as base64, so a quarter of all that is no string is taken off.
+          - &choose set(cache["text"], 0) where cache["json"] == nil or (cache["size"] > 1024 and cache["values"] <= 4096)
+          - &flatten-part flatten(cache["part"], resolveConflicts = true) where cache["text"] != nil
+          - &count-paths set(cache["values"], Len(Split(Concat(Keys(cache["part"]), "."), "."))) where cache["json"] == nil
+          - &join-text set(cache["text"], Len(Concat(Values(cache["part"]), ""))) where cache["text"] != nil
+          - &empty-strings truncate_all(cache["part"], 0) where cache["text"] != nil
+          - &take-off-base64 set(cache["text"], cache["text"] - Len(Concat(Values(cache["part"]), "")) / 4) where cache["text"] != nil
+          - &add-keys set(cache["text"], cache["text"] + Len(Concat(Keys(cache["part"]), "")) + 16 * cache["values"]) where cache["text"] != nil
+          - &take-less set(cache["size"], cache["text"]) where cache["text"] != nil and (cache["size"] == nil or cache["text"] < cache["size"])
+          # A log's other fields take up to 80 bytes, of which 39 have been counted with its origin.
+          - set(cache["free"], 1048576 - 41 - cache["size"] - Len(Concat([scope.name, scope.version, scope.schema_url, resource.schema_url, severity_text, event_name], "")))
+
+          - set(cache["part"], {})
+          - set(cache["part"]["b"], body) where IsMap(body) or IsList(body)
+          - *forget
+          - *write
+          - *add-text
+          - *find-values
+          - *count-values
+          - *add-values
+          - *choose
+          - *flatten-part
+          - *count-paths
+          - *join-text
+          - *empty-strings
+          - *take-off-base64
+          - *add-keys
+          - *take-less
+          - set(cache["size"], Len(body)) where not (IsMap(body) or IsList(body))
+          - set(cache["body size"], cache["size"])
+          - set(cache["room"], cache["free"] - 2048)
+          - set(cache["room"], cache["free"] - cache["size"]) where cache["size"] < 2048
+
+          - &take-attributes set(cache["part"], attributes)
+          - *forget
+          - *write
+          - *add-text
+          - *find-values
+          - *count-values
+          - *add-values
+          - *choose
+          - *flatten-part
+          - *count-paths
+          - *join-text
+          - *empty-strings
+          - *take-off-base64
+          - *add-keys
+          - *take-less
+          # Attributes that may pass their room become text. If that passes it, they are cut, in steps.
+          - &judge-size set(cache["may not fit"], true) where cache["size"] > cache["room"]
+          - &flatten-nans flatten(attributes, resolveConflicts = true) where cache["may not fit"] == true and cache["json"] == nil
+          - &make-text stringify_all(attributes) where cache["may not fit"] == true
+          - &measure-text set(cache["size"], Len(Concat(Keys(attributes), "")) + Len(Concat(Values(attributes), "")) + 16 * Len(attributes)) where cache["may not fit"] == true
+          - &mark set(attributes["stratum.truncated"], true) where cache["size"] > cache["room"] and Len(attributes) > 0
+          - &cut-long truncate_all(attributes, 524288) where cache["size"] > cache["room"]
+          - *measure-text
+          - &cut-shorter truncate_all(attributes, 65536) where cache["size"] > cache["room"]
+          - *measure-text
+          - &cut-short truncate_all(attributes, 4096) where cache["size"] > cache["room"]
+          - *measure-text
+          - &keep-many limit(attributes, 4096, ["log.record.uid", "stratum.truncated"]) where cache["size"] > cache["room"]
+          - *measure-text
+          - &keep-few limit(attributes, 128, ["log.record.uid", "stratum.truncated"]) where cache["size"] > cache["room"]
+          - *measure-text
+          - &keep-none keep_keys(attributes, ["log.record.uid", "stratum.truncated"]) where cache["size"] > cache["room"]
+          - *measure-text
+
+          # Likewise the body.
+          - set(cache["room"], cache["free"] - cache["size"])
+          - *forget
+          - set(cache["may not fit"], true) where cache["body size"] > cache["room"]
+          - set(cache["body"]["value"], body) where cache["may not fit"] == true and (IsMap(body) or IsList(body)) and body.string == ""
+          - flatten(cache["body"], resolveConflicts = true) where cache["body"] != nil
+          - stringify_all(cache["body"]) where cache["body"] != nil
+          - set(body, cache["body"]) where cache["body"] != nil
           # That fails for a map or a list.
-          - set(body, Decode(body, "utf-8")) where cache["is too large"] == true
-          - set(body, Substring(body.string, 0, cache["room"] - 1024, true)) where cache["is too large"] == true
-          - set(attributes["stratum.truncated"], true) where cache["is too large"] == true
+          - set(body, Decode(body, "utf-8")) where cache["may not fit"] == true
+          - set(body, body.string) where cache["may not fit"] == true
+          - set(attributes["stratum.truncated"], true) where cache["may not fit"] == true and Len(body) > cache["room"]
+          - set(body, Substring(body, 0, cache["room"] - 64, true)) where cache["may not fit"] == true and Len(body) > cache["room"]
     trace_statements:
-      - {<<: *cut-attributes, context: span}
-      - {<<: *cut-attributes, context: spanevent}
+      # Links cannot be measured. Each has some room kept for it, and so have up to 1,024 events, for a name and a mark.
+      - context: span
+        conditions:
+          - Len(ToKeyValueString(attributes)) + Len(name) + Len(status.message) > 16384
+          - *may-have-a-nan
+        statements:
+          ['set(cache["part"], {"r":resource.attributes, "s":scope.attributes, "t":[name, status.message, trace_state]})',
+           *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part, *count-paths,
+           *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
+           'set(cache["room"], 1048576 - 2048 - cache["size"] - 128 * (Len(links) + Len(events)))',
+           'set(cache["room"], cache["room"] + 128 * (Len(events) - 1024)) where Len(events) > 1024',
+           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
+           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size, *flatten-nans,
+           *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
+           *measure-text, *keep-many, *measure-text, *keep-few, *measure-text, *keep-none, *measure-text]
+      # Each event has the room that its span and the events before it have left.
+      - context: spanevent
+        shared_cache: true
+        statements:
+          ['set(cache["part"], {})',
+           'set(cache["part"], {"r":resource.attributes, "s":scope.attributes, "t":[span.name, span.status.message, span.trace_state], "a":span.attributes}) where cache["left"] == nil',
+           *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part, *count-paths,
+           *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
+           'set(cache["free"], 1048576 - 1024 - cache["size"] - 128 * Len(span.links)) where cache["left"] == nil',
+           'set(cache["left"], Len(span.events)) where cache["left"] == nil',
+           'set(cache["left"], cache["left"] - 1)',
+           'set(cache["free"], cache["free"] - 18 - Len(name))',
+           'set(cache["room"], cache["free"] - 128 * cache["left"])',
+           'set(cache["room"], cache["free"] - 128 * 1024) where cache["left"] > 1024',
+           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
+           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size, *flatten-nans,
+           *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
+           *measure-text, *keep-many, *measure-text, *keep-few, *measure-text, *keep-none, *measure-text,
+           'set(cache["free"], cache["free"] - cache["size"])',
+           'delete_key(cache, "left") where cache["left"] == 0']
 
 exporters:
   otlp_grpc:

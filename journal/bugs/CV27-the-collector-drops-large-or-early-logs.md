@@ -1,7 +1,7 @@
 # CV27: The supplied Collector acknowledges large and early logs that are then dropped
 
 - **State:** partly fixed
-- **Test:** `go::collector::values::a_log_that_is_too_large_or_too_early_is_stored_and_marked`, `a_span_from_the_future_is_moved_back_by_whole_days_and_stored_once`, `known_issue_a_span_whose_events_are_too_large_together_is_dropped_after_its_ack`
+- **Test:** `go::collector::values::a_log_that_is_too_large_or_too_early_is_stored_and_marked`, `a_span_from_the_future_is_moved_back_by_whole_days_and_stored_once`, `no_record_is_dropped_for_its_size_whatever_its_shape`, `a_span_whose_events_are_too_large_together_is_stored`, `a_large_map_with_a_nan_is_stored`, `known_issue_a_span_whose_link_is_too_large_is_dropped_after_its_ack`
 
 Found by independent testing. A log of 1.1 MB, and one from 25 hours ahead, each got a plain 200 and were never stored.
 
@@ -9,10 +9,12 @@ Found by independent testing. A log of 1.1 MB, and one from 25 hours ahead, each
 
 **Fix.** `transform/size` cuts a record to fit, and marks it. For the time, the exporter sends `Stratum-Acknowledged: true`, and the node stores such a log at its arrival, with the stated time as an attribute. A span is moved back by whole days, to within 12 hours of now. So a retry gets the same time, unless it crosses that bound, and the spans of one clock stay in step. A sender without that header is told of the rejection, as before.
 
+Its measure is now [an upper bound](TF1-the-collector-cuts-records-that-fit.md#fix), and a span's events share one budget. So no shape of a body, of attributes or of events has a record dropped. Two tests of that were known issues before.
+
 **Turned down.** The Collector cannot judge the time itself, since it mostly shares the wrong clock. To refuse the batch would cost the other records.
 
-**Still open.** What is cut off is lost, since `transform` cannot make several logs of one. A span whose events are too large only together is dropped. A node of 512 MiB still refuses 900,000 records in one request, which the Collector never sends.
+**Still open.** What is cut off is lost, since `transform` cannot make several logs of one. No statement can reach a span's links, so a span that they make too large is dropped. So is a record whose resource, scope or names alone are over 1 MiB, which are not cut. A node of 512 MiB still refuses 900,000 records in one request, which the Collector never sends.
 
-**Cost.** The Collector writes each record's attributes out once more, to measure them. It measures bytes as base64, so an attribute of over 780 KB of bytes is cut though it would fit. A retry that comes just after its log has ceased to be a day ahead is stored twice.
+**Cost.** The Collector writes each record's attributes out once more, to measure them. A retry that comes just after its log has ceased to be a day ahead is stored twice.
 
 The test failed before the fix and passes after it. So does the script that first showed the bug.

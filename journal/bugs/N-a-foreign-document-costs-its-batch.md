@@ -18,4 +18,4 @@ Before any record is given up, the node asks whether the key is being widened, a
 
 **Cost.** A program without a key that sends such a batch again, as after its key is widened, doubles the other records unless they have ids or certain times.
 
-CHECKS-FOREIGN
+With the former server the first test fails, and the second was still waiting for its records after 100 s.

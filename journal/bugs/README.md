@@ -449,6 +449,7 @@ A row without a file of its own links to where it was first described. Where suc
 | WP18 | A partial restore loses logs without an identity | same as KN16 |
 | [WP19](../testing-loader.md) | The loader stores more files twice | same as KN23 |
 | [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | open |
+| [TR5](TR5-an-indented-array-is-never-timed.md) | An indented JSON array never counts as timed or unique | partly fixed |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
 | WP23 | Retries of format 3 are doubled | same as KN35 |
@@ -511,7 +512,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-stalled-syslog-message-is-divided.md) | A message of syslog under 256 KiB is divided if its sender stalls | fixed; caused by a fix |
 | [N](N-counted-syslog-without-a-priority.md) | A counted message of syslog without a priority is joined to those after it | fixed; caused by a fix |
 | [N](N-few-open-files-admit-few-syslog-senders.md) | A limit of 1,024 open files admits only 64 senders of syslog | fixed; caused by a fix |
-| [N](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | partly fixed; caused by a fix |
+| [N](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | fixed, but for one client, where that is proved impossible; caused by a fix |
 | [N](N-a-card-number-after-a-point.md) | Masking misses a card number after a number and a point | partly fixed; caused by a fix |
 | [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | fixed |
 | [N](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | tried and failed |

@@ -17,4 +17,4 @@ That left 8 lines, those that had arrived when the leader left. So once a write 
 
 **No fix exists for the rest.** A node that is stopped while the bucket is away has no place that outlasts it, since its disk is safe to lose, and syslog has no way to hand a message back.
 
-CHECKS-TK8
+With the former server the test of a stop without a leader was still waiting for its lines after 100 s. It also failed on a first form of this fix, which waited for 8 s: by then the sender had been cut off, with lines still in its kernel. The script that first showed the bug now loses none.

@@ -11,4 +11,4 @@ Independent testing found it. It is what was left of KN5.
 
 **Cost.** Until 30 s after the last node of 0.2 has gone, a sender with a service that is really forbidden is held up, where it was refused for good. Release 0.2 dropped that sender's batches whole, or stopped its follower, so nothing that worked is held up. A node of 0.2 still gives a 403 for a service that only its peers know.
 
-CHECKS-TL6
+The script that first showed the bug holds now, beside a real node of 0.2. The test was not run without the fix.

@@ -12,6 +12,6 @@ Found by independent testing. Five logs of over 1 MiB got a 200 and were never s
 
 **Turned down.** A margin for each value. It would be one more estimate, whose errors lose records.
 
-**Still open,** as part of CV27. Both measures drop a map of over 1 MiB with a NaN (`known_issue_a_large_map_with_a_nan_is_dropped_after_its_ack`), a list of 6,300 small maps of just over 1 MiB, and a body of 1 MiB with 1,500 attributes.
+Both measures dropped a map of over 1 MiB with a NaN, a list of 6,300 small maps of just over 1 MiB, and a body of 1 MiB with 1,500 attributes. [An upper bound](TF1-the-collector-cuts-records-that-fit.md#fix) has since replaced them.
 
 The test has the cases of the script that showed the bug. It was not run without the fix.

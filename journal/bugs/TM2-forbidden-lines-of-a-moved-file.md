@@ -9,4 +9,4 @@ Found by independent testing. A log with two lines of a forbidden service was mo
 
 **Fix.** Forbidden lines [no longer depend on their file](N-the-follower-forgets-forbidden-lines.md#they-outlive-their-file). Where the disk has no room for that, a file that has only moved is held open until it is deleted, emptied or succeeded.
 
-CHECKS-TM2
+With the former command the test was still waiting for the lines after 100 s. The script that first showed the bug holds now.

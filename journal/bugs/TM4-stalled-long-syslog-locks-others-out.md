@@ -14,4 +14,4 @@ Found by independent testing. On a node of 512 MiB, 800 connections each sent 25
 
 **Cost.** Up to twice `--memory` of the disk, if every connection stalls near 256 KiB. If that disk is full or cannot be written, a stalled connection keeps its place, as before.
 
-CHECKS-TM4
+The script that first showed the bug holds now. The test was not run without the fix.

@@ -13,4 +13,4 @@ Independent testing lost the line after 250 kB of NULs, and not after 100 kB. It
 
 **Cost.** One more pass over a document of over 1 MiB.
 
-CHECKS-TM6
+The test fails with the former server. The script that first showed the bug holds now.

@@ -1,8 +1,10 @@
 # WT18: Two tests got easier inputs
 
 - **State:** partly fixed
-- **Test:** `suspects::so_are_they_if_the_logs_have_no_traces`, `search_layers::the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service`
+- **Test:** `suspects::so_are_they_if_the_logs_have_no_traces`, `jaeger::call_graph::tests::a_burst_of_more_spans_than_a_sample_has_is_counted_exactly`, `search_layers::the_calls_of_a_burst_are_counted_and_so_are_those_of_a_quiet_service`
 
-Found by a review of the tests. Each hard case is back beside the easy one, but neither is as strict as at first.
+Found by a review of the tests. Each hard case is back beside the easy one.
 
-Logs without traces must give the same suspects, and a start within the incident. Its first second is not demanded, since sampling may leave the first errors out. The exact count of 550,000 calls must be right, but may be a 504, since a test asserts no timing.
+The exact count of 550,000 calls may be a 504 over HTTP, since a test asserts no timing. So a unit test now demands it, with a deadline of its own.
+
+**Still looser.** Logs without traces must give the same suspects, and a start within the incident. Its first second is not demanded, since sampling may leave the first errors out.

@@ -170,3 +170,79 @@ impl Counter for CallGraph<'_> {
         Ok(answers.into_iter().map(|it| it.value).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use opentelemetry_proto::tonic::{
+        common::v1::{AnyValue, KeyValue, any_value::Value},
+        resource::v1::Resource,
+        trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData},
+    };
+    use prost::Message;
+
+    use super::*;
+    use crate::tests::{ready_node, send};
+
+    /// The span `id` of each of the `traces`, whose parent is the one before.
+    fn export(service: &str, id: u64, traces: std::ops::Range<u64>, start: u64) -> Vec<u8> {
+        let span = |trace: u64| Span {
+            trace_id: u128::from(trace).to_be_bytes().into(),
+            span_id: id.to_be_bytes().into(),
+            parent_span_id: (id - 1).to_be_bytes().into(),
+            start_time_unix_nano: start + trace * 80_000,
+            ..Span::default()
+        };
+        let name = KeyValue {
+            key: "service.name".into(),
+            value: Some(AnyValue {
+                value: Some(Value::StringValue(service.into())),
+            }),
+            ..KeyValue::default()
+        };
+        let resource_spans = vec![ResourceSpans {
+            resource: Some(Resource {
+                attributes: vec![name],
+                ..Resource::default()
+            }),
+            scope_spans: vec![ScopeSpans {
+                spans: traces.map(span).collect(),
+                ..ScopeSpans::default()
+            }],
+            ..ResourceSpans::default()
+        }];
+        TracesData { resource_spans }.encode_to_vec()
+    }
+
+    /// With time enough for a busy machine, which a request cannot have.
+    #[tokio::test]
+    async fn a_burst_of_more_spans_than_a_sample_has_is_counted_exactly() {
+        let node = ready_node().await;
+        let start = node.catalog().unwrap().clock().unwrap().now - stratum_model::HOUR;
+        for first in (1..550_000).step_by(50_000) {
+            for (service, id) in [("web", 1), ("db", 2)] {
+                let export = export(service, id, first..first + 50_000, start as u64);
+                let protobuf = [("content-type", "application/x-protobuf")];
+                assert_eq!(
+                    send(&node, "POST /v1/traces", &protobuf, export)
+                        .await
+                        .status,
+                    200
+                );
+            }
+        }
+        let anyone = crate::access::Principal::default();
+        let counted = node.query(&anyone, async move |queries: crate::Queries| {
+            let times = TimeRange::since(start);
+            let mut graph = CallGraph::new(&queries.engine, &queries.tenant, times);
+            graph.deadline += 9 * TIMEOUT_DEFAULT;
+            let (answer, share) = graph.calls(times, false).await?;
+            let calls = answer
+                .value
+                .into_iter()
+                .map(|(services, it)| (services, it.count));
+            Ok((Vec::from_iter(calls), share))
+        });
+        let expected = vec![(("web".into(), "db".into()), 550_000.0)];
+        assert_eq!(counted.await.ok().unwrap(), (expected, 1.0));
+    }
+}

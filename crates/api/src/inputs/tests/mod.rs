@@ -269,6 +269,11 @@ async fn a_bad_document_fails_alone() {
     assert_eq!((reply.status, count(&node).await), (400, json!(2)));
 }
 
+async fn create(node: &AppState, document: serde_json::Value) {
+    let body = ndjson(&[json!({ "create": {} }), document]);
+    send(node, "POST /_bulk", &[], body).await;
+}
+
 #[tokio::test]
 async fn a_time_of_iso_8601_may_lack_its_seconds() {
     let node = ready_node().await;
@@ -276,13 +281,7 @@ async fn a_time_of_iso_8601_may_lack_its_seconds() {
     for (offset, zone) in [(0, "Z"), (2 * HOUR, "+02:00"), (0, "")] {
         let document =
             json!({ "@timestamp": format!("{:.16}{zone}", stamp(time + offset)), "message": "up" });
-        send(
-            &node,
-            "POST /_bulk",
-            &[],
-            ndjson(&[json!({ "create": {} }), document]),
-        )
-        .await;
+        create(&node, document).await;
     }
     assert_eq!(logs(&node, "time").await, json!(vec![[stamp(time)]; 3]));
 }
@@ -294,13 +293,7 @@ async fn known_issue_a_local_time_without_a_zone_is_read_as_utc() {
     let node = ready_node().await;
     let time = now(&node);
     let document = json!({ "@timestamp": stamp(time - 5 * HOUR)[..19], "message": "up" });
-    send(
-        &node,
-        "POST /_bulk",
-        &[],
-        ndjson(&[json!({ "create": {} }), document]),
-    )
-    .await;
+    create(&node, document).await;
     assert_eq!(
         logs(&node, "time").await,
         json!([[stamp(time)]]),

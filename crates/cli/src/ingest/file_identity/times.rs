@@ -69,6 +69,36 @@ pub struct Times {
     first_parsed_time: Option<Nanos>,
     last_doubtful_time: Option<Nanos>,
     undated_lines: usize,
+    layout: Layout,
+}
+
+/// Whether the text is an indented JSON array, which has a line for each member of an object.
+#[derive(Clone, Copy, Default)]
+enum Layout {
+    #[default]
+    Unknown,
+    /// With the indentation of its objects' own members, once one has come.
+    Array(Option<usize>),
+    Lines,
+}
+
+impl Layout {
+    /// Notes the next `line`. If that is an object's own member, gives an object of it alone.
+    fn object_of(&mut self, line: &str) -> Option<String> {
+        let text = line.trim_start_matches('\u{feff}').trim();
+        match self {
+            _ if text.is_empty() => {}
+            Self::Unknown if ["[", "[{", "[ {"].contains(&text) => *self = Self::Array(None),
+            Self::Unknown => *self = Self::Lines,
+            Self::Array(own) if text.starts_with('"') => {
+                let indentation = line.len() - line.trim_start().len();
+                let is_own = *own.get_or_insert(indentation) == indentation;
+                return is_own.then(|| format!("{{{}}}", text.trim_end_matches(',')));
+            }
+            Self::Array(_) | Self::Lines => {}
+        }
+        None
+    }
 }
 
 /// A line's own time.
@@ -100,13 +130,14 @@ impl Times {
         }
         let line = String::from_utf8_lossy(line);
         let line = line.trim_start_matches('\0');
+        let object = self.layout.object_of(line);
         match time_of(line) {
             Some(time) if time.has_date => return self.add_date(&time),
             Some(time) => self.add_time_of_day(&time),
             None => {}
         }
         if !self.is_timed() && self.undated_lines < UNDATED_LINES_MAX {
-            self.add_parsed_time(line);
+            self.add_parsed_time(object.as_deref().unwrap_or(line));
         }
     }
 
@@ -215,6 +246,34 @@ mod tests {
             found.1 = found.1.or(times.is_timed().then_some(n + 1));
         }
         assert_eq!(found, (unique, timed));
+    }
+
+    /// Unique it cannot become, since the uids of stored files depend on that.
+    #[test]
+    fn an_indented_array_is_timed_by_the_times_of_its_own_objects() {
+        let array = |indentation: &'static str| {
+            move |n: usize, at: &str| match n {
+                0 => "[".to_owned(),
+                1 => "  {".to_owned(),
+                2 => r#"    "msg": "paid","#.to_owned(),
+                _ => format!(r#"{indentation}"time": "2027-01-01T{at}.{n:03}Z","#),
+            }
+        };
+        check(array("    "), None, Some(5));
+        check(array("      "), None, None);
+    }
+
+    #[test]
+    #[should_panic(expected = "a copy in another folder is stored again")]
+    fn known_issue_an_indented_array_never_becomes_unique() {
+        let object = |n| serde_json::json!({ "time": format!("2027-01-01T04:00:00.{n:03}Z") });
+        let text = serde_json::to_string_pretty(&Vec::from_iter((0..100).map(object))).unwrap();
+        let mut times = Times::default();
+        text.lines().for_each(|it| times.add(it.as_bytes()));
+        assert!(
+            times.is_unique(),
+            "a copy in another folder is stored again"
+        );
     }
 
     #[test]

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::{Value, json};
 
 use super::Collector;
@@ -240,13 +241,77 @@ async fn too_many_bytes_or_control_characters_are_cut() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "records that fit are cut")]
-async fn known_issue_bytes_or_control_characters_that_fit_are_cut() {
-    assert_eq!(
-        cut_of_twelve(1_020_000).await,
-        0,
-        "records that fit are cut"
-    );
+async fn bytes_or_control_characters_that_fit_are_not_cut() {
+    assert_eq!(cut_of_twelve(1_020_000).await, 0);
+}
+
+/// It takes 938,000 bytes.
+#[tokio::test]
+#[should_panic(expected = "a record that fits is cut")]
+async fn known_issue_thousands_of_values_that_just_fit_are_cut() {
+    let rig = Rig::start().await;
+    let values = vec![json!({ "bytesValue": "/+7d".repeat(43) }); 7000];
+    let odd = json!({ "body": { "arrayValue": { "values": values } } });
+    assert_eq!(rig.stored("logs", odd).await, 2);
+    assert_eq!(rig.bed.count(CUT).await, 0, "a record that fits is cut");
+}
+
+/// A value of some kind that takes about so many bytes as protobuf.
+fn random_value(random: &mut SmallRng, bytes: usize) -> Value {
+    let text = |it: &str| json!({ "stringValue": it.repeat(bytes / it.len()) });
+    let list = |it, count| json!({ "arrayValue": { "values": vec![it; count] } });
+    let map = |a, b| json!({ "kvlistValue": { "values": [{ "key": "a", "value": a }, { "key": "b", "value": b }] } });
+    match random.random_range(0..8) {
+        0 => text("订"),
+        1 => map(text("\x1b[m<a>\"\\\n."), json!({})),
+        2 => json!({ "bytesValue": "/+7d".repeat(bytes / 3) }),
+        3 => map(text("x"), json!({ "doubleValue": "NaN" })),
+        4 => list(json!({ "doubleValue": 1.0 }), bytes / 11),
+        5 => list(json!({ "intValue": "-1" }), bytes / 13),
+        6 => list(
+            map(
+                json!({ "intValue": "7" }),
+                json!({ "stringValue": "b".repeat(140) }),
+            ),
+            bytes / 168,
+        ),
+        _ => list(
+            json!({ "stringValue": r"C:\Users\app\data\in\f00000.txt" }),
+            bytes / 35,
+        ),
+    }
+}
+
+/// Each takes from 1 to 1.2 MiB, in its body, its attributes and its events.
+#[tokio::test]
+async fn no_record_is_dropped_for_its_size_whatever_its_shape() {
+    let (rig, mut random) = (Rig::start().await, SmallRng::seed_from_u64(1));
+    for case in 0..30 {
+        let bytes = random.random_range(1 << 20..1_260_000);
+        let in_attributes = [0, bytes / 3, bytes][case % 3];
+        let count = [1, 3, 1500][random.random_range(0..3)];
+        let value = random_value(&mut random, in_attributes / count);
+        // Flattening so many beside a NaN would take minutes.
+        let has_a_nan = value.to_string().contains("NaN");
+        let count = if has_a_nan { count.min(3) } else { count };
+        let attributes = (0..count).map(|it| json!({ "key": format!("k{it}"), "value": value }));
+        let mut odd = json!({ "attributes": Vec::from_iter(attributes) });
+        let table = ["logs", "spans"][case % 2];
+        let parts = if table == "logs" {
+            1
+        } else {
+            [2, 128][case / 2 % 2]
+        };
+        let rest = match has_a_nan {
+            true => json!({ "stringValue": "x".repeat((bytes - in_attributes) / parts) }),
+            false => random_value(&mut random, (bytes - in_attributes) / parts),
+        };
+        match table {
+            "logs" => odd["body"] = rest,
+            _ => odd["events"] = json!(vec![with(&rest); parts]),
+        }
+        assert_eq!(rig.stored(table, odd).await, 2, "case {case}");
+    }
 }
 
 #[tokio::test]
@@ -277,8 +342,7 @@ async fn a_log_that_is_larger_as_protobuf_than_its_text_is_cut_and_not_dropped()
 }
 
 #[tokio::test]
-#[should_panic(expected = "an acknowledged log is missing")]
-async fn known_issue_a_large_map_with_a_nan_is_dropped_after_its_ack() {
+async fn a_large_map_with_a_nan_is_stored() {
     let values = json!([
         { "key": "a", "value": { "stringValue": "x".repeat(1_100_000) } },
         { "key": "n", "value": { "doubleValue": "NaN" } },
@@ -325,12 +389,23 @@ async fn a_span_from_the_future_is_moved_back_by_whole_days_and_stored_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an acknowledged span is missing")]
-async fn known_issue_a_span_whose_events_are_too_large_together_is_dropped_after_its_ack() {
+async fn a_span_whose_events_are_too_large_together_is_stored() {
     let event = with(&json!({ "stringValue": "x".repeat(600_000) }));
     let stored = Rig::start()
         .await
         .stored("spans", json!({ "events": [event, event] }))
+        .await;
+    assert_eq!(stored, 2, "an acknowledged span is missing");
+}
+
+/// No statement can reach a link.
+#[tokio::test]
+#[should_panic(expected = "an acknowledged span is missing")]
+async fn known_issue_a_span_whose_link_is_too_large_is_dropped_after_its_ack() {
+    let link = with(&json!({ "stringValue": "x".repeat(1_100_000) }));
+    let stored = Rig::start()
+        .await
+        .stored("spans", json!({ "links": [link] }))
         .await;
     assert_eq!(stored, 2, "an acknowledged span is missing");
 }
