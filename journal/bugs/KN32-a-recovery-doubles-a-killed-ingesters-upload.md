@@ -1,7 +1,7 @@
 # KN32: A recovery doubles the last upload of an ingester that was killed
 
 - **State:** partly fixed
-- **Test:** `accidents::salvage::the_upload_of_an_ingester_that_was_killed_is_not_doubled_in_silence`; open: `known_issue_a_recovery_doubles_a_killed_ingesters_upload_if_the_leader_crashed_too`
+- **Test:** `accidents::salvage::writers::the_upload_of_an_ingester_that_was_killed_is_not_doubled_in_silence`; open: `known_issue_a_recovery_doubles_a_killed_ingesters_upload_if_the_leader_crashed_too`
 
 It was known, and independent testing showed it again: ten plain lines became twenty, with exit code 0.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a review of the tests that had been changed before c796b1d
-- **Test:** `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing`, `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure`
+- **Test:** `accidents::salvage::control::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing`, `accidents::salvage::control::a_damaged_object_of_the_catalog_is_named_with_its_cure`
 
 ## How it showed
 After commit a083d4c the first test stopped its node cleanly, where it had killed it. The second no longer damaged `catalog/compacted/`, and cut objects short where it had overwritten them. No other end-to-end test names that folder.

@@ -1,7 +1,7 @@
 # L03: `recover` leaves out a merged file whose inputs are gone
 
 - **State:** fixed
-- **Test:** `accidents::salvage::a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged`, `rebuild::tests::`, and `check_with_more_lost` in every run of the simulation
+- **Test:** `accidents::salvage::files::a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged`, `rebuild::tests::`, and `check_with_more_lost` in every run of the simulation
 
 ## How it showed
 

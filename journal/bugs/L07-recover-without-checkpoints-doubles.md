@@ -1,7 +1,7 @@
 # L07: `recover` without `checkpoints/` doubles records
 
 - **State:** fixed
-- **Test:** `accidents::salvage::a_merge_that_was_never_committed_is_not_kept_without_a_word`
+- **Test:** `accidents::salvage::files::a_merge_that_was_never_committed_is_not_kept_without_a_word`
 
 ## How it showed
 

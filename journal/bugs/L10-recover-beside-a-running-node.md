@@ -1,7 +1,7 @@
 # L10: `recover` beside a node that was not stopped deletes or doubles records
 
 - **State:** fixed
-- **Test:** `accidents::salvage::an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again`
+- **Test:** `accidents::salvage::writers::an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # L13: A stray object stops every start, or stops `recover`
 
 - **State:** fixed
-- **Test:** `accidents::salvage::stray_objects_in_a_bucket_stop_neither_a_start_nor_a_recovery`, `accidents::salvage::in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted`
+- **Test:** `accidents::salvage::control::stray_objects_in_a_bucket_stop_neither_a_start_nor_a_recovery`, `accidents::salvage::control::in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted`
 
 ## How it showed
 
@@ -24,4 +24,4 @@ Each page of a listing is scanned twice more. Not measured.
 
 A second engineer found one more way in which `recover` failed after it had put the old catalog out of use: the manifest's two copies were of different stores, which it noticed last. It now looks before it changes anything.
 A damaged manifest stopped it with "restore it from a backup", and a damaged copy was blamed on the other. The error now names the right one and says to delete it, after which `recover` works
-(`accidents::salvage::a_manifest_that_is_damaged_or_foreign_stops_a_recovery_before_it_changes_anything`).
+(`accidents::salvage::control::a_manifest_that_is_damaged_or_foreign_stops_a_recovery_before_it_changes_anything`).

@@ -1,7 +1,7 @@
 # L14: One damaged object under `catalog/` makes a node loop for ever
 
 - **State:** fixed
-- **Test:** `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure`, `system::damage::tests::only_damage_that_lasts_stops_a_node`
+- **Test:** `accidents::salvage::control::a_damaged_object_of_the_catalog_is_named_with_its_cure`, `system::damage::tests::only_damage_that_lasts_stops_a_node`
 
 ## How it showed
 
@@ -26,4 +26,4 @@ A network that damages replies in four openings in a row stops a starting node, 
 ## Review
 
 A second engineer ran the original case again, and recovered stores whose every object under `catalog/` was damaged (see L03). Both held. Two kinds of damage are known only by the text of SlateDB's errors, and the end-to-end test would show a change of that text.
-`stratum verify` on a stopped folder logged errors of SlateDB's about a flush that its own end had cut short. Commands no longer show SlateDB's log (`accidents::salvage::commands_on_a_stopped_folder_log_no_errors`).
+`stratum verify` on a stopped folder logged errors of SlateDB's about a flush that its own end had cut short. Commands no longer show SlateDB's log (`accidents::salvage::control::commands_on_a_stopped_folder_log_no_errors`).

@@ -1,7 +1,7 @@
 # L20: An old log object that lands after `recover` stops the store later
 
 - **State:** fixed
-- **Test:** `accidents::salvage::writes_of_the_old_log_that_land_after_a_recovery_are_never_read`
+- **Test:** `accidents::salvage::writers::writes_of_the_old_log_that_land_after_a_recovery_are_never_read`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # L22: Other people's files under `checkpoints/` are deleted, and half-written files stay for good
 
 - **State:** fixed
-- **Test:** `accidents::salvage::a_merge_that_was_never_committed_is_not_kept_without_a_word`, `accidents::salvage::in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted`
+- **Test:** `accidents::salvage::files::a_merge_that_was_never_committed_is_not_kept_without_a_word`, `accidents::salvage::control::in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted`
 
 ## How it showed
 

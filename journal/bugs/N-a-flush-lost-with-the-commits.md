@@ -1,7 +1,7 @@
 # N: `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too
 
 - **State:** fixed
-- **Test:** `accidents::salvage::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over`, `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost`
+- **Test:** `accidents::salvage::commits::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over`, `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost`
 
 ## How it showed
 In the review of [L03](L03-recover-drops-merged-files.md#review). A store of two flushed files loses `catalog/`, `commits/` and one of the files. `stratum recover` exited with 0.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of [the fix for misplaced files](N-recover-passes-another-file-under-a-listed-name.md). It repeated on c796b1d
-- **Test:** `accidents::salvage::a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed`. On real nodes the case fails on f01cab50, and holds with the fix
+- **Test:** `accidents::salvage::files::a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed`. On real nodes the case fails on f01cab50, and holds with the fix
 
 ## How it showed
 A data file that no checkpoint listed yet was cut short, and `stratum recover --keep-all` left it out. Its sound copy was put back, and the command was run again.

@@ -1,7 +1,7 @@
 # N: After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help
 
 - **State:** fixed
-- **Test:** `accidents::salvage::a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure`
+- **Test:** `accidents::salvage::control::a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure`
 
 ## How it showed
 In a check from outside, seed 56415. `stratum recover --keep-all` had run with `cluster/`, `commits/` and the checkpoints lost too. Then an earlier backup of `catalog/` was put back.

@@ -1,7 +1,7 @@
 # N: A backup of all but `data/` is served without the newer records
 
 - **State:** fixed
-- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a), `a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered`, `accidents::put_back` (whose other three failed on 08b98cda), `ingest::tests::adoption`
+- **Test:** `catalog::tests::names::a_file_is_named_by_the_version_of_its_nodes_last_commit`, `catalog::tests::names::a_file_is_not_named_by_a_commit_that_a_restore_may_have_undone`, `accidents::salvage::commits::a_lost_commit_of_records_with_an_identity_is_made_again` (which failed on 79a50df0 as a known issue), `so_is_one_of_a_request_with_a_key` (which failed on 831e09a), `a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered`, `accidents::put_back` (whose other three failed on 08b98cda), `ingest::tests::adoption`
 
 ## How it showed
 In the check from outside, seeds 58032, 58126 and 58132. `catalog/`, `cluster/`, `watermark/` and `commits/` were put back from a copy that lacked the last 1 to 20 commits, and `data/` stayed as it was.
@@ -82,5 +82,5 @@ The manifest's copy has then been written again, so its time is no longer a sign
 
 ## How it ended
 The guess from objects' times is gone, and with it every case above that hid a restore. The commit of a file that no leader could adopt now has [its copy under `data/`](../last-commit.md).
-The tests are `accidents::put_back`, `accidents::salvage::a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered` and `ingest::tests::adoption`.
+The tests are `accidents::put_back`, `accidents::salvage::commits::a_lost_commit_of_a_log_with_neither_is_found_out_and_recovered` and `ingest::tests::adoption`.
 A restore that rolls back `data/commits/` too has rolled back part of `data/`, leaves exactly what a crash leaves, and needs `stratum recover`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a tester of 08b98cda, by reading
-- **Test:** `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage`. On real nodes the case fails on 08b98cda, and holds with the fix.
+- **Test:** `accidents::salvage::files::another_sound_file_under_a_listed_name_counts_as_damage`. On real nodes the case fails on 08b98cda, and holds with the fix.
 
 ## How it showed
 One data file was copied over another that a checkpoint listed. The recovery exited with 0, also with `--keep-all`. Every query then failed, and the lost records got a 503 when they were sent again.
@@ -29,4 +29,4 @@ That found what is still open, and [an older loss](N-a-sound-copy-of-a-recent-fi
 ## How it ended
 `--keep-all` writes such a file again under a new name, for the tenant that it was written for, less the rows that the other files have. It also opens a file that the listing shows too short, since that may be another one, whole.
 Planning it with the foreign files was rejected: a merged file that has swapped names with its own input would give way to itself.
-The test is `accidents::salvage::a_file_that_lies_under_anothers_name_is_kept`.
+The test is `accidents::salvage::files::a_file_that_lies_under_anothers_name_is_kept`.

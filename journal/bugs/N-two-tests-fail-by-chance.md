@@ -1,7 +1,7 @@
 # N: Two end-to-end tests fail by chance
 
 - **State:** fixed
-- **Test:** `retries::regrouped_and_cut_retries_are_stored_once_on_any_node`, `accidents::salvage::ids_are_archived_before_a_file_that_a_recovery_left_out_is_deleted`
+- **Test:** `retries::regrouped_and_cut_retries_are_stored_once_on_any_node`, `accidents::salvage::ids::ids_are_archived_before_a_file_that_a_recovery_left_out_is_deleted`
 
 ## How it showed
 Each failed once, in a run of the whole suite. The first was told that three records were "taken for retries", where it expects a plain 200. The second got a 404 from the bucket.

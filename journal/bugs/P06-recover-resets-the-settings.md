@@ -1,7 +1,7 @@
 # P06: `recover` without `cluster/` resets the grace and the lifetimes
 
 - **State:** fixed
-- **Test:** `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing`
+- **Test:** `accidents::salvage::control::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing`
 
 ## How it showed
 

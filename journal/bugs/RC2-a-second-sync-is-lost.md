@@ -24,7 +24,7 @@ In the simulation an object of no history must now stay, and a second one that i
 A second engineer compared them with the old ones.
 
 **The outside script for half-written files** ([L22](L22-foreign-and-half-written-files.md)) is as strict. Its control planted a whole upload under an invented name, which is now a stranger and stays. The corrected copy keeps a real file's version and tag, and changes no limit and no verdict.
-Both versions find the bug in e3ae1b8, and the copy holds on c796b1d and with the tags. Its staged file has the real tag too, so only `accidents::salvage::in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted` still shows that one with any name goes. The script for other people's files is unchanged, and holds.
+Both versions find the bug in e3ae1b8, and the copy holds on c796b1d and with the tags. Its staged file has the real tag too, so only `accidents::salvage::control::in_a_folder_strays_are_left_alone_and_half_written_files_are_deleted` still shows that one with any name goes. The script for other people's files is unchanged, and holds.
 
 **The simulation's rules** were less strict in two places, which are mended.
 - That a foreign object stays is a new check. But the second object, which must go after the grace, was planted only if a file was live: in 56 of 75 runs. It is now planted in all.

@@ -192,7 +192,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN47](KN47-timeouts-lose-a-firing.md) | Five minutes of timeouts lose a rule's firing | fixed |
 | [KN48](../testing-promises.md) | One run of the checker missed 17 alerts, for a cause that was not confirmed | open |
 | [KN49](N-a-frozen-leader-confirms-an-old-snapshot.md) | A node that is frozen with all its clocks can give a stale answer that is older than the limit | proved impossible |
-| [KN51](KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | open |
+| [KN51](KN51-a-backups-secret-follows-the-catalog.md) | A backup's secret can follow the live catalog | partly fixed |
 | [KN52](KN52-a-killed-node-hides-a-change.md) | A killed node may have made a change unrecorded | partly fixed |
 | [KN50](KN50-a-rare-job-is-blamed.md) | "Find the cause" can blame an hourly job's usual errors in a young store | partly fixed; the rest is proved impossible |
 | [KN53](../purges.md) | In a very large store, a purge takes hours or days to erase | open |
@@ -352,7 +352,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TC3](TC3-verify-passes-a-catalog-that-lacks-a-table.md) | `verify` passes a store whose catalog lacks a table | fixed |
 | [TC4](TC4-a-bad-sector-in-one-rule-silences-all.md) | A bad sector in one rule silences every alert | same as AL6 |
 | [TC5](TC5-a-typo-in-the-keys-gives-a-new-key-a-401.md) | A mistake elsewhere in the file of keys gives a new key a 401 | fixed |
-| [TC6](TC6-a-flipped-bit-in-the-catalogs-manifest.md) | One flipped bit in the catalog's manifest doubles retries | partly fixed |
+| [TC6](TC6-a-flipped-bit-in-the-catalogs-manifest.md) | One flipped bit in the catalog's manifest doubles retries | fixed |
 | [TC7](TC7-a-disk-outage-doubles-retries.md) | An outage of the disk counts as lost ids | fixed |
 | [TC8](TC8-backups-keep-a-repaired-rules-old-text.md) | Backups keep the old text of a rule that was removed and saved again | fixed |
 | [TD1](TD1-the-upgrade-drops-a-rule-for-the-trail.md) | The upgrade drops an operator's own rule for the audit trail | fixed; caused by a fix |
@@ -414,6 +414,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TI4](TI4-a-late-reading-sets-now-back.md) | A late reading of the bucket's clock sets `now` back | fixed |
 | [TJ1](TJ1-an-unset-variable-between-stars-purges-all.md) | An unset variable between stars, or in a regex, purges every log | fixed |
 | [TJ3](TJ3-a-recovery-purges-later-equal-logs.md) | A recovery purges acknowledged logs that equal purged ones | partly fixed; the rest is proved impossible |
+| [TP4](TP4-a-put-back-upload-undoes-a-purge.md) | Purged logs return from an uncommitted upload that is put back after a recovery | fixed; caused by a fix |
+| [TP5](TP5-a-held-object-stops-a-restore.md) | One object that cannot be deleted keeps a backup from being restored | fixed |
+| [TP7](TP7-a-repeated-purge-overtakes-a-held-one.md) | A purge that is sent again says `erased` beside a held copy of a commit | fixed; caused by a fix |
+| [TP8](TP8-a-held-file-expires-unsearched.md) | A purge says `erased` while a held file has matching records that had expired | fixed; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |
@@ -536,27 +540,27 @@ A row without a file of its own links to where it was first described. Where suc
 | | bug | state | test |
 |---|---|---|---|
 | [L01](L01-a-copy-joins-the-original.md) | A node on a copy of the store joins the original | fixed | `simulation::copies::a_node_on_a_copy_leads_the_copy_and_leaves_the_original_alone` |
-| [L02](L02-recover-brings-back-an-old-retention.md) | `recover` puts an old, shorter retention in force | fixed | `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
-| [L03](L03-recover-drops-merged-files.md) | `recover` leaves out a merged file whose inputs are gone | fixed | `accidents::salvage::a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged` |
+| [L02](L02-recover-brings-back-an-old-retention.md) | `recover` puts an old, shorter retention in force | fixed | `accidents::salvage::control::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
+| [L03](L03-recover-drops-merged-files.md) | `recover` leaves out a merged file whose inputs are gone | fixed | `accidents::salvage::files::a_merged_file_is_kept_if_one_of_its_inputs_is_lost_or_damaged` |
 | [L04](L04-merge-writes-an-unreadable-page.md) | A merge writes a page that no reader accepts | fixed | `tests::limits::many_short_keys_beside_long_shredded_ones` |
 | [L05](L05-long-span-names-break-counts.md) | Long span names make a rollup that cannot be read | fixed | `tests::limits::long_span_names` |
 | [L06](L06-unknown-fields-acknowledged.md) | Records under an unknown field get a plain 200, and nothing is stored | fixed | `bad_input::what_is_not_understood_is_refused_or_named` |
-| [L07](L07-recover-without-checkpoints-doubles.md) | `recover` without `checkpoints/` doubles records | fixed | `accidents::salvage::a_merge_that_was_never_committed_is_not_kept_without_a_word` |
+| [L07](L07-recover-without-checkpoints-doubles.md) | `recover` without `checkpoints/` doubles records | fixed | `accidents::salvage::files::a_merge_that_was_never_committed_is_not_kept_without_a_word` |
 | [L08](L08-a-suspended-leader.md) | A leader that wakes from a suspension trusts its lease and its time | fixed | `simulation::suspension::a_leader_that_wakes_neither_answers_nor_writes_before_it_has_seen_its_lease` |
 | [L09](L09-lost-last-commit.md) | The last commit is lost unnoticed, and its file is deleted | fixed | `simulation::scenarios::a_catalog_that_lacks_only_its_last_commit_gets_it_back` |
-| [L10](L10-recover-beside-a-running-node.md) | `recover` beside a node that was not stopped deletes or doubles records | fixed | `accidents::salvage::an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again` |
+| [L10](L10-recover-beside-a-running-node.md) | `recover` beside a node that was not stopped deletes or doubles records | fixed | `accidents::salvage::writers::an_ingester_that_outlives_a_recovery_does_not_store_its_batch_again` |
 | [L11](L11-a-pause-uses-up-the-grace.md) | A paused leader uses up the grace | fixed | `simulation::suspension::time_without_a_valid_lease_does_not_count` |
 | [L12](L12-lost-file-raises-no-alert.md) | A lost data file is neither logged nor alerted on | fixed | `operation::alerts::a_query_that_meets_a_lost_file_is_counted_and_logged` |
-| [L13](L13-stray-objects.md) | A stray object stops every start, or stops `recover` | fixed | `accidents::salvage::stray_objects_in_a_bucket_stop_neither_a_start_nor_a_recovery` |
-| [L14](L14-damaged-catalog-object.md) | One damaged object under `catalog/` makes a node loop for ever | fixed | `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
+| [L13](L13-stray-objects.md) | A stray object stops every start, or stops `recover` | fixed | `accidents::salvage::control::stray_objects_in_a_bucket_stop_neither_a_start_nor_a_recovery` |
+| [L14](L14-damaged-catalog-object.md) | One damaged object under `catalog/` makes a node loop for ever | fixed | `accidents::salvage::control::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
 | [L15](L15-read-only-while-deletes-are-refused.md) | If the bucket refuses deletes, one failed write stops all writes for good | fixed | `simulation::sickness::writes_resume_after_a_failed_one_though_deletes_are_refused` |
 | [L16](L16-a-stalled-compactor-wedges-the-store.md) | After the catalog's compactor has stalled, the store never opens again | fixed | `system::slate::tests::opens_again_after_the_compactor_stalled_until_writes_stopped` |
 | [L17](L17-upload-damaged-on-its-way.md) | A file that is damaged on its way to the bucket is committed | fixed | `backend::tests::every_upload_carries_a_digest_for_the_bucket_to_verify` |
 | [L18](L18-a-moved-folder.md) | A folder that is moved under a node is made again | fixed | `folder::tests::nothing_is_done_at_the_path_while_the_folder_is_elsewhere` |
 | [L19](L19-recover-drops-a-file-of-many-rows.md) | `recover` calls a sound flush of over 8M rows damaged | fixed | `data::lineage::tests::a_flush_of_any_number_of_rows_can_be_described` |
-| [L20](L20-late-log-object.md) | An old log object that lands after `recover` stops the store later | fixed | `accidents::salvage::writes_of_the_old_log_that_land_after_a_recovery_are_never_read` |
+| [L20](L20-late-log-object.md) | An old log object that lands after `recover` stops the store later | fixed | `accidents::salvage::writers::writes_of_the_old_log_that_land_after_a_recovery_are_never_read` |
 | [L21](L21-unreadable-ids-stop-writes.md) | One unreadable object under `ids/` gets new writes a 503 | fixed | `a_segment_that_stays_unreadable_is_passed_over_unless_the_whole_bucket_fails` |
-| [L22](L22-foreign-and-half-written-files.md) | Other people's files under `checkpoints/` are deleted, and half-written files stay for good | fixed | `accidents::salvage::a_merge_that_was_never_committed_is_not_kept_without_a_word` |
+| [L22](L22-foreign-and-half-written-files.md) | Other people's files under `checkpoints/` are deleted, and half-written files stay for good | fixed | `accidents::salvage::files::a_merge_that_was_never_committed_is_not_kept_without_a_word` |
 | [E01](E01-equal-events-dropped.md) | Different events with equal bytes are acknowledged, and one is stored | fixed | `identities::equal_events_beyond_the_first_are_counted_as_rejected` |
 | [E02](E02-cut-retries-on-a-busy-cluster.md) | Above 125,000 records a second, spans that come again in other pieces are doubled | fixed | `identities::a_cut_retry_is_known_on_a_busy_cluster` |
 | [E03](E03-ingest-doubles-files.md) | `stratum ingest` stores a file again | fixed | `cli::files::a_rotated_file_is_the_same_file_and_another_name_is_another_program` |
@@ -606,14 +610,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [P03](P03-sql-refused-for-another-reason.md) | Valid everyday SQL gets a 400 that blames something else | fixed | `sql::scripts::clauses` |
 | [P04](P04-a-worker-never-ends.md) | A test of shuffles waits in vain for the workers to end | fixed | `sql::shuffles::a_node_that_shuffles_everything_starts_no_shared_worker_while_it_is_alone` |
 | [P05](P05-writes-wait-for-a-leader.md) | Writes have no reply in 20 s while leaders come and go | fixed | `simulation::sickness::a_write_that_finds_no_leader_is_refused_before_its_sender_gives_up` |
-| [P06](P06-recover-resets-the-settings.md) | `recover` without `cluster/` resets the grace and the lifetimes | fixed | `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
+| [P06](P06-recover-resets-the-settings.md) | `recover` without `cluster/` resets the grace and the lifetimes | fixed | `accidents::salvage::control::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
 | [P07](P07-untrue-words.md) | Untrue words in the documents, and a keys file's unknown field is ignored | fixed | `access::keys::tests::a_mistake_is_placed_but_not_quoted` |
 | [P08](P08-retry-after.md) | Python's SDK gives up after 5 s of an outage | fixed | `api::tests` |
 | [P09](P09-widened-limits.md) | Limits that were widened after a run had missed them | fixed | `regexes::tests::a_long_search_is_left_soon_after_it_is_told_to` |
 | [P10](P10-loosened-tests.md) | Tests that were loosened round a bug | fixed | `policy::simulation::history_in_any_order` |
 | [U01](U01-failing-file-holds-up-merges.md) | One file that keeps failing to be read holds up the files beside it | fixed | `tests::poison::a_file_whose_reads_keep_failing_holds_up_no_others` |
 | [U02](U02-directories-not-synced.md) | A new store's parent, and a directory that another thread made, are not synced | fixed | `folder::tests::every_directory_above_a_file_is_synced_whoever_made_it` |
-| [U03](U03-recover-memory-and-snapshot.md) | `recover` needs much memory at a high rate, and its version may show expired rows | fixed | `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
+| [U03](U03-recover-memory-and-snapshot.md) | `recover` needs much memory at a high rate, and its version may show expired rows | fixed | `accidents::salvage::control::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing` |
 | [U04](U04-damaged-reply-blames-the-file.md) | A damaged reply makes a sound file seem damaged, and hints drop `partial` | fixed | `tests::reads_outlast_faults_and_count_every_attempt` |
 | [U05](U05-logs-stamped-ahead-of-now.md) | After a folder's clock steps back, logs without a time are stamped ahead of `now` | fixed | `accidents::present::a_range_that_ends_now_finds_logs_that_were_stamped_by_a_later_clock` |
 | [U06](U06-spills-and-workers.md) | A statement may fill the disk, and a worker can read its node's secrets | fixed | `worker::serve::run::tests::a_statement_cannot_fill_the_disk` |
@@ -630,7 +634,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-duration-with-its-unit-is-not-compared.md) | `took>1s` finds nothing where the value is `3s` | fixed | `search_corners::a_value_with_its_own_unit_is_compared_and_sorted_as_a_length_of_time` |
 | [N](N-a-filter-tests-a-namesake.md) | A filter above a join tests the other table's column of the same name | fixed | `sql::scripts::optimizer` |
 | [N](N-a-floats-last-bit-shows.md) | SQL's functions of floats and casts of text are off on everyday values | fixed | `sql::scripts::functions` |
-| [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | fixed | `accidents::salvage::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over` |
+| [N](N-a-flush-lost-with-the-commits.md) | `recover` exits with 0 though a flushed file is lost, if `commits/` is lost too | fixed | `accidents::salvage::commits::a_flush_that_is_lost_with_the_copies_of_commits_is_not_passed_over` |
 | [N](N-a-frozen-leader-confirms-an-old-snapshot.md) | A leader that was frozen with all its clocks confirms an old snapshot | proved | `simulation::suspension::stale_limit::a_leader_that_was_frozen_with_all_its_clocks_confirms_no_old_snapshot` |
 | [N](N-a-frozen-node-stamps-logs-early.md) | A node that was frozen with all its clocks stamps its first logs early | fixed | `ingest::tests::times::what_was_decoded_by_a_frozen_clock_is_refused_and_spares_the_rest_of_its_batch` |
 | [N](N-a-guard-does-not-guard.md) | `FILTER` and `CASE` do not keep a cast from the rows that they rule out | fixed | `sql::scripts::functions` |
@@ -667,7 +671,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 54 to 76% of their peak | partly fixed | `index::tests::archiving::commits_are_not_refused_while_segments_are_merged` |
 | [N](N-advice-to-add-a-limit.md) | A search with a `limit` is told to add a LIMIT | fixed | `tests::bounds::the_advice_for_groups_that_are_too_large_works` |
 | [N](N-an-ingester-remembers-an-undone-request.md) | An ingester that outlives a restore acknowledges a resent request, and does not store it | fixed | `accidents::copies::an_ingester_that_outlives_a_restore_stores_an_undone_request_again` |
-| [N](N-an-old-backup-is-taken-for-another-store.md) | After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help | fixed | `accidents::salvage::a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure` |
+| [N](N-an-old-backup-is-taken-for-another-store.md) | After a recovery that lost nearly everything, a backup of `catalog/` is refused with advice that does not help | fixed | `accidents::salvage::control::a_catalog_from_before_the_identity_was_lost_is_refused_with_its_cure` |
 | [N](N-an-old-checkpoint-hides-a-recovered-file.md) | A checkpoint from before a recovery hides the files that the recovery listed | fixed | `catalog::recovering::tests::a_checkpoint_from_before_a_recovery_hides_no_file_that_it_listed` |
 | [N](N-an-order-is-taken-for-an-argument.md) | An aggregate takes the keys of its `ORDER BY` for arguments | fixed | `sql::scripts::functions` |
 | [N](N-an-unanswered-probe-waits-a-period.md) | A leader acknowledges for 13 s after conditional PUTs have stopped | fixed | `simulation::suspension::a_probe_of_the_conditions_that_had_no_answer_is_soon_sent_again` |
@@ -708,7 +712,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-recover-doubles-across-the-upgrade.md) | `recover` doubles a request that was retried across the upgrade from e3ae1b8 | ended | `rebuild::tests::a_legacy_try_that_was_never_committed_is_left_out_or_doubted` |
 | [N](N-recover-forgets-a-try-in-the-same-file.md) | After `recover`, a retry doubles a record if two tries of its request were flushed together | fixed | `file_ids::tests::two_tries_in_one_file_have_the_receipts_that_their_commit_stored` |
 | [N](N-recover-forgets-part-of-a-receipt.md) | After `recover`, a retry doubles a record that only one of two tries accepted | fixed | `simulation::seeds::the_invariants_hold_across_recoveries_whatever_else_is_lost` |
-| [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | no fix exists | `accidents::salvage::a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once` |
+| [N](N-recover-keeps-a-refused-upload.md) | A recovery doubles a log without an identity whose first try was uploaded and refused | no fix exists | `accidents::salvage::writers::a_request_without_an_identity_that_was_uploaded_and_given_up_is_kept_once` |
 | [N](N-recovered-log-expires-early.md) | A recovered log without a time may expire early | fixed | `rebuild::tests::the_later_stamp_of_a_log_is_kept_though_its_file_ranks_last` |
 | [N](N-refused-commits-on-a-very-slow-bucket.md) | On a very slow bucket, repeated batches hold up a new file for over 12 s | fixed | `simulation::sickness::refused_commits_do_not_hold_up_a_new_file_on_a_very_slow_bucket` |
 | [N](N-rejected-by-an-old-retention.md) | An ingester that was paused rejects records by a retention that has since been raised | fixed | `retention::an_ingester_that_was_paused_rejects_nothing_by_the_old_retention` |
@@ -862,7 +866,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-recover-passes-a-file-that-is-damaged-inside.md) | `recover` passes an older data file that is damaged inside, and keeps its ids | fixed | `accidents::histories::a_plain_recovery_refuses_damage_inside_an_older_file` |
 | [N](N-recover-forgets-ids-in-silence.md) | `recover --keep-all` forgets the ids of a lost flush without saying so | fixed | `accidents::histories::a_recovery_says_that_it_has_forgotten_the_ids_of_a_lost_flush` |
 | [N](N-verify-calls-a-running-store-damaged.md) | `verify` calls a sound catalog damaged while nodes write to it | fixed | `system::slate_reader::tests::a_reader_sees_nothing_that_is_written_after_it_is_opened` |
-| [KT5](KT5-two-tests-of-recovery-were-loosened.md) | Two tests of recovery were loosened | fixed | `accidents::salvage::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
+| [KT5](KT5-two-tests-of-recovery-were-loosened.md) | Two tests of recovery were loosened | fixed | `accidents::salvage::control::a_damaged_object_of_the_catalog_is_named_with_its_cure` |
 | [N](N-nodes-that-are-cut-off-together-stay-ready.md) | Nodes that are cut off together, or on a folder, stay ready for over 5 s | fixed | `nodes_that_are_cut_off_together_are_not_ready_within_5_s` |
 | [N](N-a-413-keeps-out-another-tenants-exports.md) | One tenant's 413 keeps out another's large exports for 45 s | fixed | `a_request_that_can_never_fit_claims_no_room` |
 | [N](N-the-tests-freeze-their-own-bucket.md) | The tests freeze their own bucket, and blame the server for the outage | fixed | `process::tests::starting_a_child_leaves_our_memory_alone` |
@@ -1029,7 +1033,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-the-collector-acknowledges-json-that-it-skips.md) | The Collector acknowledges JSON that it does not read | a limit of the Collector's own | `go::collector::values::a_second_json_document_is_acknowledged_and_dropped` |
 | [N](N-a-bare-mount-point-is-marked.md) | A disk that is late at an upgrade is refused, and its mount point passes for it from then on | fixed | `folder_disk::tests::a_mount_point_that_was_used_before_its_disk_came_does_not_pass_for_the_disk` |
 | [N](N-a-span-whose-service-is-a-map-is-doubled.md) | A span whose `service.name` is a map is doubled across an upgrade | fixed | see its file |
-| [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | fixed | `accidents::salvage::another_sound_file_under_a_listed_name_counts_as_damage` |
+| [N](N-recover-passes-another-file-under-a-listed-name.md) | `stratum recover` passes a sound file that has taken another's name | fixed | `accidents::salvage::files::another_sound_file_under_a_listed_name_counts_as_damage` |
 | [N](N-sudo-keeps-the-catalogs-large-tables.md) | Large tables that `sudo stratum recover` writes stay root's | fixed | `folder::tests::what_root_uploads_in_parts_is_the_folders_owners` |
 | [N](N-an-old-node-refuses-numbers-after-a-cold-start.md) | Old and new nodes refuse each other's snapshots after all catalog nodes were down | ended | see its file |
 | [N](N-a-long-list-holds-the-collector-up.md) | A long list in one record holds its batch up at the Collector | fixed | `go::collector::values::a_long_list_holds_no_batch_up` |
@@ -1048,7 +1052,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-renamecopy-is-doubled-file-by-file.md) | A file that `renamecopy` has rotated twice is stored again if it is loaded alone | proved | `ingest::file_identity::tests::histories` |
 | [N](N-pinos-and-pythons-levels-are-confused.md) | pino's lines lose their level, and Python's get pino's | proved | `ingest::reading::tests::the_common_layouts_are_read_rightly` |
 | [N](N-a-hung-data-disk-freezes-the-node.md) | While the mount of `data/` hangs, so does the whole node | fixed | `folder_hang::tests::a_disk_that_hangs_holds_up_only_the_requests_to_the_folder` |
-| [N](N-a-sound-copy-of-a-recent-file-is-deleted.md) | The sound copy of a recent damaged file is ignored, and then deleted | fixed | `accidents::salvage::a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed` |
+| [N](N-a-sound-copy-of-a-recent-file-is-deleted.md) | The sound copy of a recent damaged file is ignored, and then deleted | fixed | `accidents::salvage::files::a_sound_copy_is_kept_in_the_place_of_a_damaged_file_that_no_checkpoint_listed` |
 | [N](N-a-lost-bucket-uses-up-a-resignation.md) | A slow leader does not hand over if it lost the bucket in the last five minutes | fixed | `simulation::sickness::resignations::a_leader_that_had_lost_the_bucket_still_hands_over_when_it_is_slow` |
 | [N](N-a-power-rounds-a-half-to-even.md) | A power of a decimal rounds a half to even | fixed | `sql::scripts::case_types` |
 | [N](N-a-retention-flag-is-ignored-in-silence.md) | `--retention` and `--grace` are ignored in silence, and `1m` is taken for a minute | fixed | `retention::a_flag_that_an_existing_store_would_ignore_is_refused` |

@@ -1,7 +1,7 @@
 # TO4: Slow regex searches in a burst of writes leave a node whose queries time out
 
 - **State:** fixed
-- **Test:** none. It is a race, and there was no time to write one
+- **Test:** `run_queue::tests::a_worker_that_is_stopped_while_it_waits_for_a_core_leaves_its_task_to_another`
 - **Caused by a fix:** e85e5784
 
 ## How it showed

@@ -1,7 +1,7 @@
 # U03: `recover` needs much memory at a high rate, and its version may show expired rows
 
 - **State:** fixed
-- **Test:** `accidents::salvage::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing`, `catalog::recovered_ids::tests::few_ids_are_in_memory_however_many_files_there_are`, `rebuild::tests::of_any_number_of_tries_one_is_kept`
+- **Test:** `accidents::salvage::control::the_last_retention_and_the_settings_come_back_and_a_guess_hides_nothing`, `catalog::recovered_ids::tests::few_ids_are_in_memory_however_many_files_there_are`, `rebuild::tests::of_any_number_of_tries_one_is_kept`
 
 ## How it showed
 

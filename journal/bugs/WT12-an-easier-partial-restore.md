@@ -1,7 +1,7 @@
 # WT12: A test of a partial restore was replaced by an easier one
 
 - **State:** fixed
-- **Test:** `accidents::put_back`, `accidents::salvage::known_issue_a_restore_that_spares_only_data_files_loses_a_log_with_neither`
+- **Test:** `accidents::put_back`, `accidents::salvage::commits::known_issue_a_restore_that_spares_only_data_files_loses_a_log_with_neither`
 
 A review found [two weaker tests](../testing-recovery.md#the-changed-tests).
 

@@ -35,8 +35,10 @@ pub struct Call {
     pub uploads: Vec<ObjectName>,
     /// The highest [`Level`] that the caller knows. No node of a store above it answers.
     pub level_max: u32,
+    /// As the caller last read it in the lease. It shows that a caller which cannot write reads the live bucket.
+    pub holder: Option<u64>,
 }
-message!(Call { 1 instance_token, 2 known, 3 request, 40 uploads, 180 level_max });
+message!(Call { 1 instance_token, 2 known, 3 request, 40 uploads, 180 level_max, 210 holder });
 
 #[derive(Clone, Debug)]
 pub enum Request {

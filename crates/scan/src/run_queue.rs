@@ -148,3 +148,53 @@ impl Queries {
 fn place_of(account: &Account, now: Instant) -> (u64, Reverse<u64>) {
     (account.urgency(now), Reverse(account.arrival))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{env, process::Command};
+
+    use stratum_memory::Governor;
+    use tokio::{task::yield_now, time::timeout};
+
+    use super::*;
+    use crate::CpuScheduler;
+
+    /// The cores belong to the whole process, so it runs in one of its own.
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_that_is_stopped_while_it_waits_for_a_core_leaves_its_task_to_another() {
+        const IS_ALONE: &str = "STRATUM_TEST_IS_ALONE";
+        if env::var_os(IS_ALONE).is_none() {
+            let mut own = Command::new(env::current_exe().unwrap());
+            let output = own
+                .arg(std::thread::current().name().unwrap())
+                .env(IS_ALONE, "")
+                .output()
+                .unwrap();
+            assert!(
+                String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"),
+                "{output:?}"
+            );
+            return;
+        }
+        stratum_cpu::share(1);
+        stratum_cpu::expect_writes(1, Duration::from_hours(1));
+        while stratum_cpu::thread_time() < Duration::from_millis(200) {}
+        stratum_cpu::is_short();
+        stratum_cpu::charge_thread();
+
+        let scheduler = CpuScheduler::new(1, Duration::MAX, None, Governor::unlimited());
+        let queue = RunQueue::new(Handle::current(), 0, Size::Small);
+        let (runnable, task) = async_task::spawn(async {}, drop);
+        queue.push(&scheduler.open_account(), runnable);
+        let stopped = queue.add_worker();
+        yield_now().await;
+        assert!(!task.is_finished(), "it did not wait");
+        drop(stopped);
+        yield_now().await;
+        stratum_cpu::expect_writes(0, Duration::ZERO);
+        let _next = queue.add_worker();
+        timeout(Duration::from_mins(1), task)
+            .await
+            .expect("no worker takes it");
+    }
+}

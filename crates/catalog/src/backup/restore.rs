@@ -104,11 +104,9 @@ pub async fn restore(
         if metadata_db.get(&rows::HEAD_KEY).await?.is_some() {
             return Ok(());
         }
-        delete_files(&outdated, bucket, leadership).await?;
+        leave_if_held(delete_files(&outdated, bucket, leadership).await);
         if lost_list.is_none() {
-            contents
-                .delete_ids_outside(&ids, bucket, leadership)
-                .await?;
+            leave_if_held(contents.delete_ids_outside(&ids, bucket, leadership).await);
         }
         if let Some(mut manifest) = ClusterManifest::find(bucket).await? {
             manifest.raise_format(bucket, image.head.level).await?;
@@ -127,9 +125,16 @@ pub async fn restore(
     written?;
     // The snapshot goes last, or the rest would pass for a backup that was never finished.
     for name in &folder.names {
-        bucket.remove(&name.path()).await?;
+        leave_if_held(bucket.remove(&name.path()).await);
     }
     Ok(())
+}
+
+/// A store needs none of what a restore deletes, and is no backup once it has a version of its own.
+fn leave_if_held(deleted: Result<()>) {
+    if let Err(error) = deleted {
+        tracing::warn!(%error, "could not delete objects that the restored store does not need");
+    }
 }
 
 /// Takes the `image` on to the `version` of a run that was cut off, and has left these `files`.

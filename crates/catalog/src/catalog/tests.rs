@@ -30,6 +30,7 @@ mod large_commits;
 mod names;
 mod places;
 mod purges;
+mod readers;
 
 async fn join(store: &Store, config: Config) -> Catalog {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -36,7 +36,7 @@ use std::{
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use stratum_model::{DAY, Entry, Kind, ObjectName, PurgeState, Version, nanos};
+use stratum_model::{DAY, Entry, Kind, ObjectName, Version, nanos};
 use stratum_store::StoreFolder;
 
 use super::{
@@ -44,7 +44,7 @@ use super::{
     commit_copies::CommitCopies,
     context::Context,
     epochs::Epochs,
-    erasure::{Due, Erasure, Leftovers, may_have_rows_of},
+    erasure::{Due, Erasure, Leftovers},
     ids::StoredIds,
     leadership::Leadership,
     undeleted,
@@ -203,8 +203,6 @@ impl Collector {
         let mut failed = Failed::default();
         failed.note(deleted, removed.iter().map(|it| &it.entry.object));
         let replaced = Vec::from_iter(removed.into_iter().map(|it| it.entry));
-        let mut unerased = Vec::from_iter(state.snapshot().all_purges().cloned());
-        unerased.retain(|it| !matches!(it.purge_state(), Some(PurgeState::Erased(_))));
 
         let (head, purges) = (state.head().clone(), Due::of(&state));
         let has_seen_all = unlisted.len() < UNKNOWN_OBJECTS_MAX;
@@ -240,7 +238,7 @@ impl Collector {
             };
             let is_there = |it: &ObjectName| failed.objects.contains(it) || is_unknown(it);
             for entry in undeleted::update(bucket, &replaced, is_there).await? {
-                if !unerased.iter().any(|it| may_have_rows_of(it, &entry)) {
+                if !purges.may_match(&entry) {
                     failed.objects.remove(&entry.object);
                 }
             }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use stratum_model::{Entry, Kind, ObjectName, PurgeState, Tenant, Version};
+use stratum_model::{Entry, Kind, Nanos, ObjectName, PurgeState, Tenant, Version};
 
 use super::{
     carried_files::CarriedFiles, commit_copies::UndeletedCopies, commit_copy::CopyName,
@@ -63,7 +63,9 @@ impl Erasure {
             let purge = &entry.object;
             let mut older = copies.iter().filter(|it| it.version < *unlisted);
             let held = older.clone().find(|it| match undeleted.get(it) {
-                Some(Some(files)) => files.iter().any(|it| may_have_rows_of(entry, it)),
+                Some(Some(files)) => files
+                    .iter()
+                    .any(|it| it.object.tenant == purge.tenant && due.may_match(it)),
                 damaged => damaged.is_some(),
             });
             let kept = leftovers.files.iter().find(|it| it.0 == purge.tenant);
@@ -74,7 +76,7 @@ impl Erasure {
             kept.is_none() && older.all(|it| undeleted.contains_key(it))
         };
         let last = due.through();
-        let swept = due.waiting.into_iter().filter(is_swept);
+        let swept = due.waiting.iter().filter(|it| is_swept(it));
         *self.swept.lock() = swept.map(|it| (it.0.object.clone(), it.1)).collect();
         Ok((copies.iter()).any(|it| it.version < last && !undeleted.contains_key(it)))
     }
@@ -93,12 +95,23 @@ pub struct Due {
     unlisted: BTreeMap<Tenant, Version>,
     /// Those that have yet to be erased.
     waiting: Vec<(Arc<Entry>, Version)>,
+    /// The same, whether or not they are due. Each has the time before which its search may have missed expired rows.
+    unerased: Vec<(Arc<Entry>, Nanos)>,
 }
 
 impl Due {
     pub fn of(state: &State) -> Self {
         let (mut unlisted, mut waiting) = (BTreeMap::new(), Vec::new());
-        for purge in state.snapshot().all_purges() {
+        let (snapshot, mut unerased) = (state.snapshot(), Vec::new());
+        for purge in snapshot.all_purges() {
+            if !matches!(purge.purge_state(), Some(PurgeState::Erased(_))) {
+                let by_rules = snapshot.dropped_by_rules(&purge.object.tenant, purge.signal);
+                let floors = by_rules.iter().map(|it| it.before);
+                unerased.push((
+                    purge.clone(),
+                    floors.fold(state.head().timeline.dropped_before(), Ord::max),
+                ));
+            }
             let at = purge.purge_state().and_then(PurgeState::unlisted_at);
             let Some(at) = at.filter(|it| *it <= state.head().timeline.commit_floor) else {
                 continue;
@@ -109,12 +122,26 @@ impl Due {
                 waiting.push((purge.clone(), at));
             }
         }
-        Self { unlisted, waiting }
+        Self {
+            unlisted,
+            waiting,
+            unerased,
+        }
     }
 
     /// The last version at which any was unlisted.
     pub fn through(&self) -> Version {
         self.unlisted.values().copied().max().unwrap_or_default()
+    }
+
+    /// Whether an object that the catalog has given up may have rows that match the search of any unerased purge.
+    /// A purge's tombstones tell only of the rows that were there to be found: not of those that had expired, or that
+    /// an earlier purge had taken.
+    pub fn may_match(&self, object: &Entry) -> bool {
+        self.unerased.iter().any(|(purge, searched_from)| {
+            (&purge.object.tenant, purge.signal) == (&object.object.tenant, object.signal)
+                && (object.times.hull().min < *searched_from || may_have_rows_of(purge, object))
+        })
     }
 
     /// Whether an object that no entry lists may have purged rows.

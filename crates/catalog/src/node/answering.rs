@@ -8,7 +8,10 @@ use super::{
     dates, instance_proof,
     link::{Link, PING_TIMEOUT},
 };
-use crate::protocol::{Call, Reply, Request};
+use crate::{
+    protocol::{Call, Heartbeat, Reply, Request},
+    state::Level,
+};
 
 /// How long a node that is about to lead keeps a peer's request waiting. That is quicker and
 /// cheaper than its retries.
@@ -40,6 +43,34 @@ impl Link {
             // It then drops its replica, and so gives not even a stale answer.
             true => Reply::AnotherHistory,
             false => Reply::Outdated,
+        }
+    }
+
+    /// The same, for a peer that has shown only the cluster's secret, which every backup has too.
+    pub async fn answer_reader(&self, call: Call) -> Reply {
+        let (holder, is_stopwatch) = (call.holder, matches!(call.request, Request::Stopwatch));
+        let reply = self.answer(call).await;
+        // Only now, since this node may have begun to lead meanwhile.
+        let is_proven = self.level() < Level::PROVEN_READERS
+            || self
+                .leader()
+                .is_some_and(|it| Some(it.leadership.holder) == holder);
+        match reply {
+            _ if is_proven => reply,
+            Reply::Date(_) => reply,
+            // They can only rule out a stale answer.
+            Reply::Heartbeat(heartbeat, _) if is_stopwatch => {
+                let (holder, totals) = Default::default();
+                Reply::Heartbeat(
+                    Heartbeat {
+                        holder,
+                        totals,
+                        ..heartbeat
+                    },
+                    None,
+                )
+            }
+            _ => Reply::NotLeader,
         }
     }
 

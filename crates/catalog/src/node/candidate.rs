@@ -120,6 +120,7 @@ async fn win(link: &Link, elector: &mut dyn Elector, rest: Duration) -> Leadersh
                     };
                     of.clone_from(&address);
                 });
+                link.holder_seen.update(|it| *it = Some(holder));
                 link.point_at(Target::Peer(address));
                 if has_changed {
                     link.lease_changed.update(|it| *it = Some(host.now()));

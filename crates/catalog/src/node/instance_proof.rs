@@ -98,6 +98,7 @@ async fn prove(link: &Link, leader: &UnprovenLeader) -> Result<Option<Standing>>
             known: Vec::new(),
             request: Request::ReadBack { nonce },
             uploads: Vec::new(),
+            holder: link.holder_seen.read(|it| *it),
             level_max: Level::NEWEST.number(),
         };
         match within(REQUEST_TIMEOUT, "a call", host.call(&leader.address, &call)).await? {

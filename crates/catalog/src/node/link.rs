@@ -64,6 +64,8 @@ pub struct Link {
     pub obstacle: Watched<Option<CatalogError>>,
     /// Some of the other nodes, as the leader last told of them.
     pub(super) peers: Watched<Vec<NodeInfo>>,
+    /// Whom the lease named at the last look.
+    pub(super) holder_seen: Watched<Option<u64>>,
     /// When the lease was last seen to have been renewed by another node.
     pub(super) lease_changed: Watched<Option<Instant>>,
     /// The holder's address, and how often it has renewed since the first look of this search. The count
@@ -100,6 +102,7 @@ impl Link {
             contact: Watched::default(),
             obstacle: Watched::default(),
             peers: Watched::default(),
+            holder_seen: Watched::default(),
             lease_changed: Watched::default(),
             renewals_seen: Watched::default(),
             health: Watched::default(),
@@ -229,6 +232,7 @@ impl Link {
         Call {
             instance_token: standing.token,
             uploads,
+            holder: self.holder_seen.read(|it| *it),
             level_max: Level::NEWEST.number(),
             known: heard
                 .into_iter()

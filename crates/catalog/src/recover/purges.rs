@@ -145,10 +145,9 @@ impl Recovery {
             for input in Vec::from_iter(inputs.filter(|it| !is_clean(it))) {
                 let output = new_name(&object.tenant, surviving, context);
                 let origin = self.origin_of(&input).clone();
-                if let Some(rewrite) = tombstones
-                    .apply(&input, lost_tries.get(&origin), output)
-                    .await?
-                {
+                let lost_try =
+                    (lost_tries.get(&origin)).filter(|_| origin.began < tombstones.as_of());
+                if let Some(rewrite) = tombstones.apply(&input, lost_try, output).await? {
                     rewrite::apply(&mut draft, &rewrite);
                     self.origins.extend(
                         rewrite

@@ -137,7 +137,7 @@ impl<'a> Rebuilt<'a> {
             .add_uploads(uploads, surviving, context, files)
             .await?;
         let mut flushed = plan.flushed;
-        let own_in_question = flushed.in_question.clone();
+        let lost_tries = [&flushed.in_question[..], &foreign.flushed.in_question].concat();
         flushed.in_question.extend(&foreign.flushed.committed);
         flushed.in_question.extend(&foreign.flushed.in_question);
         recovery
@@ -145,7 +145,7 @@ impl<'a> Rebuilt<'a> {
             .await?;
         recovery.add_misplaced(surviving, context, files).await?;
         recovery
-            .apply_purges(&own_in_question, surviving, context, files)
+            .apply_purges(&lost_tries, surviving, context, files)
             .await?;
         if !recovery.warnings.is_empty() {
             flushed.keep_only_proven(inventory);

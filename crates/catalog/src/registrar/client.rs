@@ -109,6 +109,7 @@ impl Asking<'_> {
                     known: Vec::new(),
                     request: Request::Inquire(Arc::new(inquiry)),
                     uploads: Vec::new(),
+                    holder: None,
                     level_max: Level::NEWEST.number(),
                 };
                 let (sent, shard) = (host.now(), owner.grant.shard);

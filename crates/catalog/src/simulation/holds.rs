@@ -4,14 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use itertools::iproduct;
 use stratum_model::{Entry, Kind, Lineage};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
+    backups,
+    bucket::SimulatedBucket,
     cluster::{Cluster, Role, simulate},
     recoveries::lose,
     removals::{data_files, prepare},
     row::Row,
-    salvage::recover,
+    salvage::{OPERATOR, recover},
     scenarios::{seconds, soon_collected},
     workload::Worker,
 };
@@ -19,6 +21,8 @@ use crate::{
     CarriedFile, InDoubt, Recovery, Settings,
     leader::{UNKNOWN_PATH, rows},
     rebuild::Checkpoint,
+    state::Level,
+    system::ClusterManifest,
 };
 
 const FOLDERS: [&str; 5] = ["checkpoints/", "spare/", "commits/", "watermark/", ""];
@@ -164,6 +168,79 @@ fn a_held_copy_of_a_commit_holds_up_a_purge_of_the_rows_in_it() {
         work_on_purges(&worker).await;
         assert!(universe.seen.lock().contains("erased purge"), "not erased");
     });
+}
+
+#[test]
+fn nor_is_that_purge_erased_when_it_is_sent_again() {
+    check(|cluster| async move {
+        let (universe, worker) = (&cluster.universe, restart(&cluster).await);
+        carry_three_rows(&worker, 1).await;
+        let file = carry_three_rows(&worker, 2).await;
+        hold(&cluster, "data/commits/");
+        purge_from(&worker, &file).await;
+        // The file is gone, so this finds no row.
+        purge_from(&worker, &file).await;
+        assert!(!universe.seen.lock().contains("erased purge"), "erased");
+    });
+}
+
+#[test]
+fn a_held_file_that_expired_before_a_purge_could_search_it_holds_that_up() {
+    for seed in 0..3 {
+        let run = simulate(seed, async move |universe| {
+            prepare(&universe, false);
+            let settings = Settings {
+                retention: seconds(600),
+                grace: seconds(2),
+                ..soon_collected()
+            };
+            let cluster = Cluster::new(universe.clone(), settings);
+            let worker = restart(&cluster).await;
+            store_three_rows(&worker, 0).await;
+            hold(&cluster, "data/");
+            sleep(seconds(800)).await;
+            purge_a_new_row(&worker).await;
+            assert!(!universe.seen.lock().contains("erased purge"), "erased");
+            universe.stored.lock().held_paths.clear();
+            work_on_purges(&worker).await;
+            assert!(universe.seen.lock().contains("erased purge"), "not erased");
+        });
+        assert_eq!(run.failure, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_backup_is_restored_beside_what_is_held() {
+    for (seed, folder) in (0..).zip(["backup/", "data/", ""]) {
+        let run = simulate(seed, async move |universe| {
+            universe.oracle.lock().skips_rebuilds = true;
+            let source = Cluster::new(universe.clone(), soon_collected());
+            let manifest = ClusterManifest::new(source.settings, Level::NEWEST);
+            let bucket = SimulatedBucket::new(universe.clone(), OPERATOR);
+            manifest.copy_to(&bucket).await.unwrap();
+            let (worker, target) = (restart(&source).await, backups::elsewhere(&source));
+            let back_up = async || backups::run(&source, &target, seconds(600)).await.unwrap();
+            store_three_rows(&worker, 0).await;
+            back_up().await.unwrap();
+            hold(&target, folder);
+            merge_all(&worker).await;
+            back_up().await.unwrap_err();
+            target.universe.oracle.lock().evidence.uploads =
+                universe.oracle.lock().evidence.uploads.clone();
+            for _ in 0..2 {
+                let node = target.start(0, Role::All).worker;
+                let ready = timeout(seconds(60), node.catalog.ready_or_unusable()).await;
+                ready.expect("the backup is not served").unwrap();
+                let files = data_files(&node.catalog.fresh_snapshot().await.unwrap());
+                assert_eq!(
+                    files,
+                    data_files(&worker.catalog.fresh_snapshot().await.unwrap())
+                );
+            }
+            assert_eq!(*target.universe.panic.lock(), None);
+        });
+        assert_eq!(run.failure, None, "{folder}");
+    }
 }
 
 #[test]

@@ -46,6 +46,8 @@ impl Level {
     pub const CONDITIONAL_RULES: Self = Self(2);
     /// No node archives the ids of blocks and pairs as short-lived ones.
     pub const LASTING_PAIRS: Self = Self(2);
+    /// A node that cannot write the bucket must show that it has read the lease.
+    pub const PROVEN_READERS: Self = Self(2);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self::ALERTS_BY_NAME;
 

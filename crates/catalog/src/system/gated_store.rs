@@ -4,7 +4,7 @@
 //! conditions, a leader that wakes from a pause would go on with a flush, a compaction or an
 //! opening, and overwrite its successor's objects. Its other objects have names of their own.
 //!
-//! Deletes wait likewise. And reads pass the [`EpochGuard`].
+//! Deletes wait likewise. And manifests pass the [`EpochGuard`], and get a checksum (`slate_seal`).
 //!
 //! SlateDB also logs the errors that it is given, so they lose any quotation of the request here.
 
@@ -23,9 +23,12 @@ use object_store::{
     ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
     Result, path::Path,
 };
+use stratum_store::Store;
 use tokio_util::sync::CancellationToken;
 
-use super::{epoch_guard::EpochGuard, hedge::Hedge, prefetch::Prefetch, replay::Replay};
+use super::{
+    epoch_guard::EpochGuard, hedge::Hedge, prefetch::Prefetch, replay::Replay, slate_seal,
+};
 use crate::env::Permit;
 
 pub struct GatedStore {
@@ -39,6 +42,33 @@ pub struct GatedStore {
     pub is_folder: bool,
     pub epochs: EpochGuard,
     pub hedge: Arc<Hedge>,
+}
+
+impl GatedStore {
+    /// For a reader, which may write nothing.
+    pub fn shut(store: &Store) -> Self {
+        let clock_is_set = CancellationToken::new();
+        clock_is_set.cancel();
+        Self {
+            objects: store.raw(),
+            permit: Arc::new(Never),
+            prefetch: Weak::new(),
+            clock_is_set,
+            replay: Arc::default(),
+            is_folder: store.folder().is_some(),
+            epochs: EpochGuard::default(),
+            hedge: Hedge::new(store.clone()),
+        }
+    }
+}
+
+struct Never;
+
+#[async_trait]
+impl Permit for Never {
+    async fn wait(&self) -> crate::Result<()> {
+        Err(crate::CatalogError::unavailable("this node does not lead"))
+    }
 }
 
 #[async_trait]
@@ -58,9 +88,13 @@ impl ObjectStore for GatedStore {
         if self.is_folder && matches!(options.mode, PutMode::Update(_)) {
             options.mode = PutMode::Overwrite;
         }
+        let stored = match EpochGuard::watches(path) {
+            true => slate_seal::seal(payload.clone()),
+            false => payload.clone(),
+        };
         let put = || {
             let (objects, path) = (self.objects.clone(), path.clone());
-            let (payload, options) = (payload.clone(), options.clone());
+            let (payload, options) = (stored.clone(), options.clone());
             async move { objects.put_opts(&path, payload, options).await }
         };
         let put = self
@@ -86,15 +120,16 @@ impl ObjectStore for GatedStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         if EpochGuard::watches(path) && !options.head && options.range.is_none() {
             let found = self.objects.get_opts(path, options).await.map_err(redact)?;
-            let (meta, range) = (found.meta.clone(), found.range.clone());
+            let meta = found.meta.clone();
             let (attributes, extensions) = (found.attributes.clone(), found.extensions.clone());
-            let bytes = found.bytes().await.map_err(redact)?;
+            let bytes = slate_seal::open(found.bytes().await.map_err(redact)?);
+            let size = bytes.len() as u64;
             let checked = self.epochs.check_read(path, bytes.clone().into());
             checked.await.map_err(refusal)?;
             return Ok(GetResult {
                 payload: GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed()),
-                meta,
-                range,
+                meta: ObjectMeta { size, ..meta },
+                range: 0..size,
                 attributes,
                 extensions,
             });

@@ -28,11 +28,11 @@ pub fn routes(link: Arc<Link>) -> Router {
             .await
             .or(Err(StatusCode::BAD_REQUEST))?;
         let request = stratum_wire::decode(&bytes).or(Err(StatusCode::BAD_REQUEST))?;
-        let request = match reader {
-            Some(_) => as_reader(request).ok_or(StatusCode::FORBIDDEN)?,
-            None => request,
+        let reply = match reader {
+            Some(_) => (link.answer_reader(as_reader(request).ok_or(StatusCode::FORBIDDEN)?)).await,
+            None => link.answer(request).await,
         };
-        Ok::<_, StatusCode>(encode(&link.answer(request).await))
+        Ok::<_, StatusCode>(encode(&reply))
     };
     Router::new().route(PATH, post(answer))
 }

@@ -271,7 +271,7 @@ async fn close(db: Db) {
         .ok();
 }
 
-/// A manifest has no checksum, and the rows of a segment whose name is damaged would just be missing.
+/// A manifest of release 0.2 has no checksum, and the rows of a segment whose name is damaged would just be missing.
 fn check_segments(
     manifest: &slatedb::VersionedManifest,
 ) -> std::result::Result<(), slatedb::Error> {

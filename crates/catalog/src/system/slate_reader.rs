@@ -18,7 +18,7 @@ use slatedb_common::clock::{SystemClock, SystemClockTicker};
 use stratum_store::Store;
 use tokio::runtime::Handle;
 
-use super::{damage::Damage, generation, slate::FirstByte};
+use super::{damage::Damage, gated_store::GatedStore, generation, slate::FirstByte};
 use crate::{
     env::{Batch, Horizon, MetadataDb},
     error::{CatalogError, Result},
@@ -32,7 +32,8 @@ impl SlateReader {
             object_store_max_retries: Some(1),
             ..DbReaderOptions::default()
         };
-        let reader = DbReader::builder(generation::current_path(&store).await?, store.raw())
+        let objects = Arc::new(GatedStore::shut(&store));
+        let reader = DbReader::builder(generation::current_path(&store).await?, objects)
             .with_reader_mode(DbReaderMode::FollowLatest)
             .with_options(options)
             .with_system_clock(Arc::new(Unticking::Clock))

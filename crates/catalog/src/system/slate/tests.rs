@@ -250,3 +250,32 @@ async fn a_flipped_bit_in_the_name_of_a_segment_is_damage() {
         assert!(slate.await.is_err(), "bit {bit}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_anywhere_in_a_manifest_and_to_a_reader_too() {
+    let store = Store::in_memory();
+    let slate = open(&store, NOW).await;
+    flush_tables(&slate.db, 1).await;
+    slate.close().await;
+    let (objects, folder) = (store.raw(), format!("{PATH}/manifest").into());
+    let manifests: Vec<_> = objects.list(Some(&folder)).try_collect().await.unwrap();
+    let path = manifests.into_iter().map(|it| it.location).max().unwrap();
+    let sound = objects.get(&path).await.unwrap().bytes().await.unwrap();
+    let as_release_0_2 = Admin::builder(PATH, store.raw()).build();
+    as_release_0_2.read_manifest(None).await.unwrap().unwrap();
+    // The last bytes only mark it as sealed.
+    for at in 0..sound.len() - 16 {
+        let mut bytes = sound.to_vec();
+        bytes[at] ^= 1 << (at % 8);
+        objects.put(&path, bytes.into()).await.unwrap();
+        let bucket = StoreBucket::new(store.clone());
+        assert!(bucket.read_metadata_db().await.is_err(), "byte {at}");
+    }
+    let bucket = StoreBucket::new(store.clone());
+    let mut refusals = Vec::new();
+    for _ in 0..5 {
+        let opened = bucket.open_metadata_db(NOW, Arc::new(true)).await;
+        refusals.push(opened.err().unwrap().to_string());
+    }
+    assert!(refusals[4].contains("stratum recover"), "{refusals:?}");
+}

@@ -247,12 +247,3 @@ async fn the_peer_port_answers_only_the_nodes_of_its_store() {
         assert!(call.send().await.is_err(), "{scheme}");
     }
 }
-
-#[tokio::test]
-#[should_panic(expected = "the catalog read the call")]
-async fn known_issue_the_secret_of_a_backup_reaches_the_live_catalog() {
-    let bed = Bed::single().await;
-    let address = bed.cluster.nodes[0].peer().to_string();
-    let call = stratum_net::Peers::new(&bed.secret().await).post(&address, "/peer/catalog/v3");
-    assert_ne!(status(call).await, 400, "the catalog read the call");
-}

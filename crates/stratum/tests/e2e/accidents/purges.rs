@@ -201,7 +201,6 @@ async fn a_file_that_is_put_back_keeps_equal_logs_from_after_a_purge() {
 
 /// Purges a named document, loses all ids, and sends it again.
 async fn check_a_document_stays_purged(has_time: bool, is_recovered: bool) {
-    let mut bed = Bed::start([node_with_grace("all", "24h")]).await;
     let mut document = json!({ "message": SECRETS[0] });
     if has_time {
         document["@timestamp"] = rfc3339(now() - HOUR).into();
@@ -218,6 +217,11 @@ async fn check_a_document_stays_purged(has_time: bool, is_recovered: bool) {
             200
         )
     };
+    check_it_stays_purged(send, is_recovered).await;
+}
+
+async fn check_it_stays_purged(send: impl AsyncFn(&Bed), is_recovered: bool) {
+    let mut bed = Bed::start([node_with_grace("all", "24h")]).await;
     send(&bed).await;
     until_purge_is(&bed, &purge_the_secret(&bed).await, "erased").await;
     let archive = async || {
@@ -252,6 +256,13 @@ async fn a_recovery_gives_back_the_ids_of_purged_records_without_a_time() {
 #[tokio::test]
 async fn so_does_an_ingester_without_a_recovery() {
     check_a_document_stays_purged(false, false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is back")]
+async fn known_issue_a_purged_record_with_a_key_and_no_time_returns() {
+    let export = logs_of("pay", [log(0, SECRETS[0])]).with_key("one");
+    check_it_stays_purged(async |bed: &Bed| bed.store(&export).await, false).await;
 }
 
 /// Stores one export and purges by each query in turn. Then it recovers beside the `upload` of another, which
@@ -296,6 +307,34 @@ async fn each_of_several_purges_reaches_another_upload_of_its_logs() {
     );
     let export = logs_of("pay", names.map(|it| log(second, it)));
     assert_eq!(logs_left_beside(&export, &export, &names).await, 0);
+}
+
+#[tokio::test]
+async fn so_does_one_when_that_upload_is_put_back_after_a_recovery() {
+    let second = (now() - HOUR) / 1_000_000_000 * 1_000_000_000;
+    let export = logs_of("pay", [log(second, SECRETS[0])]);
+    let start = || Bed::start([node("ingest,query,catalog")]);
+    let (mut bed, other) = tokio::join!(start(), start());
+    other.store(&export).await;
+    // So the purge's search is of a later version than that upload's name.
+    for number in 0..20 {
+        bed.store(&spans_of("other", [span(1, number + 1, "tick", now())]))
+            .await;
+    }
+    bed.store(&export).await;
+    let request = json!({ "query": SECRETS[0], "signal": "logs", "from": "now-7d" });
+    assert_eq!(
+        call(bed.client(0).post("/api/v1/purges").json(&request))
+            .await
+            .1["rows"],
+        1
+    );
+    bed.cluster.kill_all();
+    recover(&mut bed, &[], &["--keep-all"]).await;
+    stop(&mut bed).await;
+    put_all(&bed, &copy_of(&other, "data/").await).await;
+    recover(&mut bed, &[], &["--keep-all"]).await;
+    assert_eq!(bed.count("logs").await, 0);
 }
 
 #[tokio::test]

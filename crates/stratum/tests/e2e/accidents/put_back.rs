@@ -44,7 +44,21 @@ async fn is_mended_by_a_node(back_up: &str, restore: &str) -> bool {
     run(dir.path(), &format!("{clear}; {restore}"));
     let is_mended = cluster.start_stopped().await.is_ok();
     if !is_mended {
-        assert!(cluster.nodes[0].log_tail().contains("catalog/ is older"));
+        let log = cluster.nodes[0].log_tail();
+        let refusal = "catalog/ is older than the rest of the store: it ends at version ";
+        let ends_at = log
+            .split_once(refusal)
+            .expect(&log)
+            .1
+            .split_once(',')
+            .unwrap()
+            .0;
+        let last = run(
+            dir.path(),
+            "ls store/data/commits | tail -n 1 | cut -d - -f 1",
+        );
+        let [ends_at, last] = [ends_at, &last].map(|it| it.parse::<u64>().unwrap());
+        assert!(last >= ends_at + 2, "it was refused without cause: {log}");
         let status = cluster.nodes[0].command("recover").status();
         assert!(status.unwrap().success());
         cluster.start_stopped().await.unwrap();
