@@ -23,8 +23,9 @@ const UNSETTLED_POLLS_MAX: u32 = 6;
 const REWRITE_PAUSE: Duration = Duration::from_millis(10);
 /// A read that takes longer has failed. Or a mount that hangs would stop revocations in silence.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// It doubles up to this while reads hang, since each leaves its thread behind.
-const READ_TIMEOUT_MAX: Duration = Duration::from_mins(5);
+/// Each read that hangs leaves its thread behind. With an hour's worth of those, a read waits so many times as long.
+const HUNG_READS_MAX: usize = 360;
+const BACKOFF: u32 = 30;
 const HANGS: &str = "reading it hangs";
 
 /// Applies the files now, and again after each change. Only the first failure is returned: after a
@@ -37,7 +38,7 @@ pub fn follow<const N: usize>(
 ) -> anyhow::Result<()> {
     let files = paths.map(Source::open);
     let mut tried = read(&files);
-    let mut read = reader(files);
+    let read = reader(files, READ_TIMEOUT);
     let apply = move |contents: &Contents<N>| match contents {
         Ok(contents) => apply(contents),
         Err(problem) => Err(anyhow::anyhow!("{problem}")),
@@ -55,7 +56,7 @@ pub fn follow<const N: usize>(
                 0
             };
             unsettled = if seen == tried { 0 } else { unsettled + 1 };
-            let mut is_whole = || {
+            let is_whole = || {
                 thread::sleep(REWRITE_PAUSE);
                 seen.as_ref().is_ok_and(|it| !it.iter().any(Vec::is_empty)) && read() == seen
             };
@@ -88,16 +89,13 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
 }
 
 /// Each read has a thread of its own, so that one which hangs holds up no other.
-fn reader<const N: usize>(files: [Source; N]) -> impl FnMut() -> Contents<N> {
-    let (files, mut timeout) = (Arc::new(files), READ_TIMEOUT);
+fn reader<const N: usize>(files: [Source; N], timeout: Duration) -> impl Fn() -> Contents<N> {
+    let files = Arc::new(files);
     move || {
+        let has_many_hung = Arc::strong_count(&files) > HUNG_READS_MAX;
         let (files, (answer, answered)) = (files.clone(), mpsc::channel());
         spawn(move || _ = answer.send(read(&files))).map_err(|it| it.to_string())?;
-        let answer = answered.recv_timeout(timeout);
-        timeout = match answer {
-            Ok(_) => READ_TIMEOUT,
-            Err(_) => READ_TIMEOUT_MAX.min(2 * timeout),
-        };
+        let answer = answered.recv_timeout(timeout * if has_many_hung { BACKOFF } else { 1 });
         answer.unwrap_or_else(|_| Err(HANGS.to_owned()))
     }
 }
@@ -199,6 +197,19 @@ mod tests {
         fs::write(&new, "a key").unwrap();
         fs::rename(new, path).unwrap();
         assert_eq!(next(), "applied");
+    }
+
+    #[test]
+    fn reads_that_have_hung_do_not_put_off_the_next() {
+        let (hanging, _writer) = std::io::pipe().unwrap();
+        let file = Source::File(format!("/dev/fd/{}", hanging.as_raw_fd()).into());
+        let (read, (sender, outcomes)) =
+            (reader([file], Duration::from_millis(1)), mpsc::channel());
+        thread::spawn(move || (0..40).for_each(|_| _ = sender.send(read())));
+        for _ in 0..40 {
+            let outcome = outcomes.recv_timeout(Duration::from_mins(1));
+            assert_eq!(outcome, Ok(Err(HANGS.to_owned())));
+        }
     }
 
     #[test]

@@ -197,14 +197,9 @@ impl Server {
         let last_answers =
             within(LAST_ANSWERS_TIME_MAX, "the last answers", listeners.wait()).shared();
         if let Some(audit) = &audit {
-            let needs_closing = audit.needs_closing();
-            if needs_closing {
-                last_answers.clone().await;
-            }
+            last_answers.clone().await;
             let trail = async {
-                if needs_closing {
-                    audit.close().await;
-                }
+                audit.close().await;
                 audit.until_peers_have_closed(&running.catalog).await;
             };
             let time_left = AUDIT_END.saturating_sub(signalled.elapsed());

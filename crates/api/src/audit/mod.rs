@@ -97,8 +97,6 @@ struct Unstored {
     queue: Queue,
     /// Told once the queue's events are stored.
     waiting: Vec<oneshot::Sender<()>>,
-    /// Whether the writer has events in hand.
-    is_storing: bool,
     /// When the writer last had nothing in hand that it had yet to store.
     caught_up_at: Option<Instant>,
 }
@@ -254,16 +252,6 @@ impl Trail {
         self.push(event);
         ended.cancel();
         is_a_change
-    }
-
-    /// False if a node that records only changes has no event, and no change under way.
-    fn needs_closing(&self) -> bool {
-        let state = self.state.lock();
-        let is_idle = state.under_way.is_empty()
-            && state.queue.is_empty()
-            && !state.is_storing
-            && self.written_ahead.is_empty();
-        self.records(event::QUERY) || !is_idle
     }
 
     /// For a node that is about to exit, and so to cut off the requests that are still under way.

@@ -61,11 +61,6 @@ impl AuditWriter {
         Self { node, _task }
     }
 
-    /// Whether there is, or may yet be, anything for [`Self::close`] to store.
-    pub fn needs_closing(&self) -> bool {
-        self.node.audit().needs_closing()
-    }
-
     /// For a node that has given its last answers. Waits until all their events are stored.
     pub async fn close(&self) {
         let trail = self.node.audit();
@@ -110,10 +105,7 @@ pub fn audit_routes(node: AppState) -> Router {
 
 /// A 202 while the node is stopping, and has yet to store its last events.
 async fn closing(State(node): State<AppState>) -> StatusCode {
-    match node.is_leaving()
-        && node.audit().needs_ingester.load(Relaxed)
-        && node.audit().needs_closing()
-    {
+    match node.is_leaving() && node.audit().needs_ingester.load(Relaxed) {
         true => StatusCode::ACCEPTED,
         false => StatusCode::OK,
     }
@@ -137,17 +129,20 @@ async fn write(node: &AppState) {
     let trail = node.audit();
     loop {
         timeout(PERIOD, trail.is_urgent.notified()).await.ok();
-        let Some(now) = now(node) else {
-            continue;
-        };
+        let now = now(node);
         let (events, waiting) = {
             let mut state = trail.state.lock();
+            // Only events need the time, so an idle node stops at once without a leader.
+            if now.is_none() && !state.queue.is_empty() {
+                continue;
+            }
             state.caught_up_at = Some(Instant::now());
-            state.is_storing = !state.queue.is_empty();
             (state.queue.take(), std::mem::take(&mut state.waiting))
         };
-        let is_stored = events.is_empty() || store_batch(node, events, now).await;
-        trail.state.lock().is_storing = false;
+        let is_stored = match now {
+            Some(now) if !events.is_empty() => store_batch(node, events, now).await,
+            _ => true,
+        };
         for waiter in waiting.into_iter().filter(|_| is_stored) {
             waiter.send(()).ok();
         }

@@ -282,6 +282,29 @@ async fn with_keys_alone_each_change_has_its_author_and_no_query_writes() {
 }
 
 #[tokio::test]
+async fn with_keys_alone_an_ingester_waits_for_a_peer_that_stops_with_it_and_still_serves() {
+    let keys = KeyFile::new();
+    let root = keys.add_with("shop", "admin", &["--name", "root"]);
+    let mut bed = Bed::start(["query", "all"].map(|it| keys.node(it))).await;
+    let root = client(&bed, 0, &root);
+    // A node that a balancer watches serves for a while after the signal.
+    for _ in 0..2 {
+        assert_eq!(status(root.get("/ready")).await, 200);
+    }
+    let ask = async {
+        let readiness = async || status(root.get("/ready")).await;
+        eventually("it is leaving", readiness, |it| *it == 503).await;
+        // By then an ingester that did not wait would have gone.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        assert_eq!(status(save(&root, "refused")).await, 403);
+    };
+    let stop = join_all(bed.cluster.nodes.iter_mut().map(|it| it.terminate()));
+    tokio::join!(stop, ask);
+    bed.cluster.start_stopped().await.unwrap();
+    await_events(&root, "attributes['status_code'] = '403'", 1).await;
+}
+
+#[tokio::test]
 async fn a_change_is_recorded_though_its_node_is_killed_before_it_can_store_the_event() {
     let (mut bed, [ann, _, root], _keys) = audited(&["query,catalog", "ingest"]).await;
     let written_ahead = async |bed: &Bed| {
