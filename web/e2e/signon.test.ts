@@ -212,6 +212,17 @@ test("`stratum login` serves the other commands, and an administrator learns who
   const askers = () => stratum("audit", "tenant:shop", "--asked-for", "user_4821").then(({ stdout }) => stdout, String);
   await expect.poll(askers).toContain("user:developer@example.com POST /api/v1/search ?");
 
+  const following = stratum("audit", "tenant:shop", "--asked-for", "user_4821", "--follow");
+  following.catch(() => {});
+  onTestFinished(() => void following.child.kill());
+  let followed = "";
+  following.child.stdout!.on("data", (text) => (followed += text));
+  await expect.poll(() => followed).toContain("user:developer@example.com");
+  await stratum("search", "service:payments paid");
+  await stratum("search", "service:cart user_4821");
+  await expect.poll(() => followed).toContain("service:cart ?");
+  expect(followed).not.toContain("service:payments");
+
   const page = await signIn("operator");
   await page.getByTitle("Your account").click();
   await page.getByRole("button", { name: "Audit trail" }).click();

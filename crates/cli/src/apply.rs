@@ -50,30 +50,20 @@ pub async fn run(args: Args) -> Result<()> {
     let (documents, mistakes) = read_all(&args.files);
     mistakes.iter().for_each(|it| say!("{it}"));
     let client = &args.connection.open()?;
-    let saves = stream::iter(&documents).map(
-        |Document {
-             file,
-             kind,
-             name,
-             json,
-         }| async move {
-            let escaped = String::from_iter(name.bytes().map(|it| format!("%{it:02X}")));
-            let saved = client
-                .put(&format!("/api/v1/saved/{kind}/{escaped}"), json)
-                .await;
-            saved.map_err(|failure| match failure {
-                Failure::Mistake(why) => {
-                    Failure::Mistake(format!("{}: {kind}/{name}: {why}", file.display()))
-                }
-                other => other,
-            })
-        },
-    );
-    let (mut saves, mut refused) = (saves.buffered(REQUESTS_IN_FLIGHT_MAX), 0);
-    while let Some(saved) = saves.next().await {
+    let saves = stream::iter(&documents).map(|document| async move {
+        let escaped = String::from_iter(document.name.bytes().map(|it| format!("%{it:02X}")));
+        let path = format!("/api/v1/saved/{}/{escaped}", document.kind);
+        (document, client.put(&path, &document.json).await)
+    });
+    let mut saves = saves.buffered(REQUESTS_IN_FLIGHT_MAX);
+    let (mut refused, mut is_any_denied) = (0, false);
+    while let Some((document, saved)) = saves.next().await {
+        is_any_denied |= matches!(saved, Err(Failure::Denied(_)));
         match saved {
-            Err(Failure::Mistake(why)) => {
-                say!("{why}");
+            // Someone who is limited to some services is denied just the documents of others.
+            Err(Failure::Mistake(why) | Failure::Denied(why)) => {
+                let (file, kind, name) = (document.file.display(), document.kind, &document.name);
+                say!("{file}: {kind}/{name}: {why}");
                 refused += 1;
             }
             other => other?,
@@ -83,12 +73,12 @@ pub async fn run(args: Args) -> Result<()> {
         "{} saved",
         counted(documents.len() as u64 - refused, "document")
     );
-    match refused + mistakes.len() as u64 {
-        0 => Ok(()),
-        refused => Err(Failure::Mistake(format!(
-            "{} refused",
-            counted(refused, "document")
-        ))),
+    let refused = refused + mistakes.len() as u64;
+    let summary = format!("{} refused", counted(refused, "document"));
+    match (refused, is_any_denied) {
+        (0, _) => Ok(()),
+        (_, true) => Err(Failure::Denied(summary)),
+        (_, false) => Err(Failure::Mistake(summary)),
     }
 }
 

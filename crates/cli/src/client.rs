@@ -189,11 +189,18 @@ impl Client {
         )
     }
 
-    /// For a setting, which the node repeats once it holds.
-    pub async fn put(&self, path: &str, body: &Value) -> Result<()> {
+    /// For a setting or a document, which the node repeats once it holds. For someone who is limited
+    /// to some services, it adds those to a document that names none.
+    pub async fn put(&self, path: &str, document: &Value) -> Result<()> {
         let request = self.request(Method::PUT, path, TIMEOUT_DEFAULT);
-        let answer: Value = self.decode(&self.send(request.json(body), "").await?)?;
-        match answer == *body {
+        let saved: Value = self.decode(&self.send(request.json(document), "").await?)?;
+        let mut expected = document.clone();
+        if let (Some(members), Some(services)) = (expected.as_object_mut(), saved.get("services"))
+            && document["services"].is_null()
+        {
+            members.insert("services".to_owned(), services.clone());
+        }
+        match saved == expected {
             true => Ok(()),
             false => Err(self.not_stratum("it did not confirm the change")),
         }

@@ -154,9 +154,8 @@ pub async fn run(mut args: Args) -> Result<()> {
             ));
         }
         // The range is where a pasted line that is no valid query has a row to show for itself.
-        let (query, signal, from) = (&args.scope.query, &request["signal"], &request["from"]);
-        let tail =
-            json!({ "query": query, "signal": signal, "from": from, "after": last.snapshot });
+        let mut tail = args.scope.request();
+        (tail["after"], tail["timeout_ms"]) = (json!(last.snapshot), Value::Null);
         return follow(&client, &args, tail).await;
     }
     if count == 0 && !has_trace {

@@ -6,7 +6,7 @@ use stratum_lab::client::Client;
 
 use super::{KeyFile, client, status};
 use crate::{
-    bed::{Bed, eventually, status_of},
+    bed::{BINARY, Bed, eventually, status_of},
     records::*,
     search::line,
 };
@@ -305,4 +305,37 @@ async fn a_saved_thing_is_seen_and_changed_by_those_whose_services_cover_it() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn apply_saves_every_document_that_is_theirs_to_save() {
+    let (keys, folder) = (KeyFile::new(), tempfile::tempdir().unwrap());
+    let team = keys.add_with("shop", "read,edit", &["--services", "cart"]);
+    let anyone = keys.add("shop", "read,edit");
+    let bed = Bed::start([keys.node("all")]).await;
+    let (anyone, search) = (client(&bed, 0, &anyone), json!({ "query": "level:error" }));
+    let path = |number| format!("/api/v1/saved/searches/s{number}");
+    assert_eq!(status(anyone.put(&path(0)).json(&search)).await, 200);
+    let apply = async |numbers: std::ops::Range<u32>| {
+        let named =
+            serde_json::Map::from_iter(numbers.map(|it| (format!("s{it}"), search.clone())));
+        let file = folder.path().join("team.json");
+        std::fs::write(&file, json!({ "searches": named }).to_string()).unwrap();
+        let url = format!("http://{}", bed.cluster.nodes[0].http());
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(["apply", "--url", &url, "--key", &team]);
+        let output = command.arg(file).env("no_proxy", "127.0.0.1").output();
+        let output = output.await.unwrap();
+        (
+            output.status.code(),
+            String::from_utf8(output.stderr).unwrap(),
+        )
+    };
+    let (code, said) = apply(0..40).await;
+    assert_eq!(code, Some(4), "{said}");
+    assert!(said.contains("searches/s0: this name is taken"), "{said}");
+    for number in 1..40 {
+        assert_eq!(status(anyone.get(&path(number))).await, 200, "{number}");
+    }
+    assert_eq!(apply(1..40).await, (Some(0), "39 documents saved\n".into()));
 }
