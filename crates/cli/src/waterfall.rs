@@ -1,14 +1,11 @@
 //! A trace's spans as a tree, each beside a bar that shows when it ran.
 
-use std::{
-    collections::HashSet,
-    io::{self, Write},
-};
+use std::io::{self, Write};
 
 use chrono::DateTime;
 use console::{Alignment, Style, measure_text_width, pad_str, style};
 use itertools::Itertools;
-use stratum_model::Nanos;
+use stratum_model::{Nanos, TreeNode, tree_order};
 
 use crate::output::{self, counted, inert};
 
@@ -112,44 +109,16 @@ fn label(depth: usize, span: &Span) -> String {
     }
 }
 
-/// Every span once, with its depth, even where parents are missing, repeated or in a circle.
-///
-/// Zipkin's libraries give a call's client span and its server span one id. The client is then the
-/// server's parent, and the server is the parent of the spans that name the id.
+/// Every span once, with its depth.
 fn in_tree_order<'s, 't>(spans: &'s [Span<'t>]) -> Vec<(usize, &'s Span<'t>)> {
-    let key_of = |span: &Span<'t>| (span.id, span.is_server);
-    let keys: HashSet<_> = spans.iter().map(key_of).collect();
-    let parent_of = |span: &Span<'t>| {
-        let client = span.is_server.then_some((span.id, false));
-        let named = span.parent.into_iter();
-        let named = named.flat_map(|id| [(id, true), (id, false)]);
-        client.into_iter().chain(named).find(|it| keys.contains(it))
-    };
-    let by_start = (0..spans.len())
-        .sorted_by_key(|&index| spans[index].start)
-        .collect_vec();
-    let mut children = by_start
-        .iter()
-        .copied()
-        .into_group_map_by(|&index| parent_of(&spans[index]));
-    let roots = children.remove(&None).unwrap_or_default();
-    let (mut order, mut is_placed) = (Vec::new(), vec![false; spans.len()]);
-    let mut stack = roots
-        .into_iter()
-        .chain(by_start)
-        .rev()
-        .map(|index| (0, index))
-        .collect_vec();
-    while let Some((depth, index)) = stack.pop() {
-        if !std::mem::replace(&mut is_placed[index], true) {
-            order.push((depth, &spans[index]));
-            let below = children
-                .remove(&Some(key_of(&spans[index])))
-                .unwrap_or_default();
-            stack.extend(below.into_iter().rev().map(|child| (depth + 1, child)));
-        }
-    }
-    order
+    let nodes = spans.iter().map(|span| TreeNode {
+        id: span.id,
+        parent: span.parent,
+        is_server: span.is_server,
+        start: span.start,
+    });
+    let order = tree_order(&nodes.collect_vec()).into_iter();
+    order.map(|(depth, at)| (depth, &spans[at])).collect()
 }
 
 #[cfg(test)]

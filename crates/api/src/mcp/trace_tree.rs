@@ -1,10 +1,8 @@
 //! A trace as a list that reads like a waterfall.
 
-use std::collections::HashSet;
-
 use itertools::Itertools;
 use serde::Serialize;
-use stratum_model::{Nanos, SpanStatus, StoredSpan, attribute};
+use stratum_model::{Nanos, SpanKind, SpanStatus, TreeNode, attribute, tree_order};
 use stratum_query::{Answer, Trace, service_of};
 use stratum_search::format_time;
 
@@ -32,7 +30,14 @@ pub fn of(found: &Answer<Vec<Trace>>) -> Tree<'_> {
     let spans = found.value.first().map_or(&[][..], |trace| &trace.spans);
     let start = spans.first().map(|(_, span)| span.start);
     let millis = |nanos: Nanos| (nanos / 1000) as f64 / 1000.0;
-    let lines = depth_first(spans).into_iter().map(|(index, depth)| {
+    let nodes = spans.iter().map(|(_, span)| TreeNode {
+        id: span.span_id,
+        parent: span.parent_span_id,
+        is_server: span.kind == SpanKind::Server,
+        start: span.start,
+    });
+    let order = tree_order(&nodes.collect_vec());
+    let lines = order.into_iter().map(|(depth, index)| {
         let (origin, span) = &spans[index];
         let exceptions = span.events.iter().flat_map(|event| {
             let parts = ["exception.type", "exception.message"].into_iter();
@@ -55,23 +60,4 @@ pub fn of(found: &Answer<Vec<Trace>>) -> Tree<'_> {
         spans: lines.collect(),
         stale: found.stale,
     }
-}
-
-/// Each span's index, once, with its depth. Spans whose parents form a cycle come last.
-fn depth_first(spans: &[StoredSpan]) -> Vec<(usize, usize)> {
-    let ids: HashSet<_> = spans.iter().map(|(_, span)| span.span_id).collect();
-    let parent = |index: &usize| spans[*index].1.parent_span_id.filter(|it| ids.contains(it));
-    let mut children = (0..spans.len()).into_group_map_by(parent);
-    let roots = children.remove(&None).unwrap_or_default();
-    let tops = roots.into_iter().chain(0..spans.len());
-    let mut stack = Vec::from_iter(tops.rev().map(|index| (index, 0)));
-    let (mut order, mut is_listed) = (Vec::new(), vec![false; spans.len()]);
-    while let Some((index, depth)) = stack.pop() {
-        if !std::mem::replace(&mut is_listed[index], true) {
-            order.push((index, depth));
-            let below = children.remove(&Some(spans[index].1.span_id));
-            stack.extend(below.into_iter().flatten().rev().map(|it| (it, depth + 1)));
-        }
-    }
-    order
 }

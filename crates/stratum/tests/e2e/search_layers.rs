@@ -494,6 +494,18 @@ async fn a_client_and_a_server_span_with_one_id_are_one_call() {
     }
     let expected = json!([["api", "api", 10], ["api", "db", 10], ["web", "api", 10]]);
     assert_eq!(calls(&bed, false).await, expected);
+
+    let params = json!({ "name": "trace", "arguments": { "trace_id": trace_id(1) } });
+    let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": params });
+    let reply = bed.client(0).post("/mcp").json(&call).send().await.unwrap();
+    let reply: Value = reply.json().await.unwrap();
+    let text = reply["result"]["content"][0]["text"].as_str().unwrap();
+    let tree: Value = serde_json::from_str(text).unwrap();
+    let spans = tree["spans"].as_array().unwrap().iter();
+    assert_eq!(
+        Value::from_iter(spans.map(|it| json!([it["depth"], it["service"]]))),
+        json!([[0, "web"], [1, "api"], [2, "api"], [3, "db"]])
+    );
 }
 
 #[tokio::test]
