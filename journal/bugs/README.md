@@ -94,6 +94,15 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed |
 | [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | partly fixed |
 | [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | open |
+| [TP1](TP1-an-ingester-leaves-a-serving-peer.md) | With keys alone, an ingester does not wait for a stopping peer that still serves | fixed; caused by a fix |
+| [TR1](TR1-apply-fails-under-a-limited-key.md) | Under a limited key, `stratum apply` fails after 16 documents | fixed |
+| [TR2](TR2-a-followed-audit-ignores-the-value.md) | `stratum audit --asked-for VALUE --follow` prints everybody's requests | fixed |
+| [TR3](TR3-mcp-draws-zipkins-spans-wrongly.md) | MCP gives a wrong tree where a client and a server span share an id | fixed |
+| [TR4](TR4-the-sidebar-counts-a-lines-own-service.md) | After `parse json`, the sidebar counts a line's own `service`, and a click finds nothing | fixed |
+| [TP6](TP6-a-repair-of-the-keys-goes-unseen.md) | After reads of the keys have hung, a repair goes unseen for minutes | fixed; caused by a fix |
+| [TR8](TR8-the-page-reads-a-path-and-a-division-as-a-regex.md) | A search with a path and a division cannot be run in the web UI | fixed |
+| [TR9](TR9-a-header-sorts-lengths-as-text.md) | A click on a table's header sorts `900ms` above `30s` | fixed |
+| [TR10](TR10-a-rules-page-draws-another-measure.md) | Where `fields` chooses a rule's measure, its page draws another | fixed |
 | [CV33](CV33-other-engines-count-merged-files-twice.md) | Another engine that reads all of `data/` counts merged files twice | proved impossible |
 | [FW1](FW1-a-failed-write-stores-a-file-again.md) | A full disk makes the follower store a file again and again | fixed |
 | [FW2](FW2-a-new-key-skips-rotated-files.md) | A follower with a new key skips what was rotated under the old one | fixed |

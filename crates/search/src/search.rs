@@ -529,10 +529,14 @@ impl Search {
             })) => value,
             _ => field.to_owned(),
         };
-        // Where parsed fields hide nothing, a map's key is what a filter would test.
+        // Where parsed fields hide nothing, a map's key or a column is what a filter would test.
         let stored = field::Names::new(self.signal);
-        let names = match stored.field(&name) {
-            Field::Attribute(_) | Field::Resource(_) if self.qualifies_parsed => &stored,
+        let names = match (stored.field(&name), self.pipeline.names.field(&name)) {
+            (Field::Attribute(_) | Field::Resource(_), _) | (_, Field::Shadowed(..))
+                if self.qualifies_parsed =>
+            {
+                &stored
+            }
             _ => &self.pipeline.names,
         };
         let value = match names.value(&name) {

@@ -4,7 +4,7 @@ import { useQuery } from "@tanstack/react-query";
 import { pause } from "../api/request";
 import type { AlertRule } from "../api/saved";
 import * as api from "../api/search";
-import { byTime } from "../records/steps";
+import { byTime, leadingMeasure } from "../records/steps";
 import type { Limits } from "../table/chart";
 import { ResultChart } from "../table/ResultChart";
 import { Caveats } from "../ui/Cost";
@@ -24,7 +24,7 @@ export function RuleChart({ rule }: { rule: AlertRule }) {
     <>
       <h3>The last {WINDOWS} windows</h3>
       <div className="pane rule-chart">
-        <Measure scope={scope} limits={rule} />
+        <Measure scope={scope} measure={leadingMeasure(rule.query)} limits={rule} />
       </div>
       {rule.every !== rule.window && (
         <p className="muted rule-note">
@@ -35,11 +35,11 @@ export function RuleChart({ rule }: { rule: AlertRule }) {
   );
 }
 
-function Measure({ scope, limits }: { scope: api.Scope; limits: Limits }) {
+function Measure({ scope, measure, limits }: { scope: api.Scope; measure: number; limits: Limits }) {
   const { data, error } = useQuery({
     queryKey: ["rule-chart", scope],
     queryFn: ({ signal }) => pause(TYPING_PAUSE_MS).then(() => api.table(scope, signal)),
-    select: firstMeasure,
+    select: (table) => onlyMeasure(table, measure),
   });
   // The preview below says what is wrong with the rule itself.
   if (error) return <p className="muted">This search could not be drawn.</p>;
@@ -54,9 +54,9 @@ function Measure({ scope, limits }: { scope: api.Scope; limits: Limits }) {
 }
 
 /** A rule judges no other. */
-function firstMeasure(table: api.StatsTable): api.StatsTable {
+function onlyMeasure(table: api.StatsTable, measure: number): api.StatsTable {
   const groups = table.roles?.filter((role) => role === "group" || role === "time").length ?? 0;
-  const cut = <T,>(all: T[]) => all.slice(0, groups + 1);
+  const cut = <T,>(all: T[]) => all.filter((_, at) => at < groups || at === groups + measure);
   return {
     ...table,
     columns: cut(table.columns),

@@ -20,4 +20,8 @@ test.each([
   ["| stats count(), p95(duration)", false],
   ["| stats p95(duration) / 1000000", false],
   ["| stats p95(took_ms)", false],
+  ["| stats count(), p99(duration) by service | where count>100 | fields service, p99", true],
+  ["| stats count(), p99(duration) as slow | fields slow, count", true],
+  ["| stats p99(took_ms), p99(duration) | fields p99(duration)", true],
+  ["| stats p99(duration), count() by service | fields service, count", false],
 ])("whether %s judges a duration", (query, does) => expect(judgesDuration({ signal: "spans", query })).toBe(does));

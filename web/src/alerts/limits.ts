@@ -1,14 +1,14 @@
 // A rule's limits as people type and read them. One on a span's duration is stored in nanoseconds.
 
 import type { Searching } from "../api/saved";
-import { statsOf } from "../records/steps";
+import { leadingMeasure, statsOf } from "../records/steps";
 import { exactDuration, unitNanos } from "../time/format";
 
 const OF_DURATION = /^(min|max|sum|avg|p[\d.]+)\(\s*("?)duration(_ns)?\2\s*\)(\s+as\s.*)?$/i;
 
 /** Read from the search's text, since the list of rules runs none of them. */
 export const judgesDuration = ({ signal, query }: Searching) =>
-  signal === "spans" && OF_DURATION.test(statsOf(query)?.measures[0] ?? "");
+  signal === "spans" && OF_DURATION.test(statsOf(query)?.measures[leadingMeasure(query)] ?? "");
 
 export const spellLimit = (limit: number, isDuration: boolean) => (isDuration ? exactDuration(limit) : String(limit));
 

@@ -8,13 +8,24 @@ const QUOTED = /^"(?:\\.|[^"\\])*"?/;
 const PLAIN_NAME = /^[\p{L}_@][\p{L}\p{N}_@./-]*$/u;
 const KEYWORD = /^(OR|AND|NOT)$/;
 
+/** The server's rule, in `leaves_its_filter`: a regular expression ends within the filter that it starts in. */
+function regexAt(text: string, depth: number): string | undefined {
+  const found = REGEX.exec(text)?.[0];
+  if (!found || /[^\\]\|\s*stats[\s(].*(\w\(|\bcount\s)/s.test(found)) return undefined;
+  const beginsAsPath = !/[\\^$[(|+]|\.\*/.test(found.split(/[\s)]/)[0]!);
+  let open = 0;
+  const brackets = found.replace(/\\.|\[(?:\\.|[^\]\\])+\]/g, "").match(/[()]/g) ?? [];
+  const closesItsFilter = brackets.some((it) => (open += it === "(" ? 1 : -1) < 0);
+  return depth > 0 && beginsAsPath && closesItsFilter ? undefined : found;
+}
+
 /** Cuts at the outermost characters that `isCut`. Quotes, brackets and regular expressions stay whole. */
 function split(query: string, isCut: (at: number) => boolean): string[] {
   const parts = [""];
   for (let at = 0, depth = 0; at < query.length;) {
     const rest = query.slice(at);
     const mayBeRegex = /^$|[\s:(-]/.test(query[at - 1] ?? "");
-    const piece = (QUOTED.exec(rest) ?? (mayBeRegex ? REGEX.exec(rest) : null))?.[0] ?? rest[0]!;
+    const piece = QUOTED.exec(rest)?.[0] ?? (mayBeRegex ? regexAt(rest, depth) : undefined) ?? rest[0]!;
     depth += Number(piece === "(") - Number(piece === ")");
     if (depth <= 0 && isCut(at)) parts.push("");
     else parts[parts.length - 1] += piece;

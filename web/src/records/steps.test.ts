@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { draftAt, splitSteps } from "./query";
-import { byTime, readStats, rowsQuery, unordered, withAllGroups, writeSort, writeStats } from "./steps";
+import { byTime, readStats, rowsQuery, statsOf, unordered, withAllGroups, writeSort, writeStats } from "./steps";
 
 test("a pipe starts a step where the server says that it does", () => {
   expect(splitSteps('a|b "c | limit" /d | sort/|stats count() | lim')).toEqual([
@@ -12,6 +12,13 @@ test("a pipe starts a step where the server says that it does", () => {
   expect(rowsQuery("a | fields b | where c")).toBe("a | where c");
   expect(withAllGroups("a | fields b | stats count() | limit 1")).toBe("a | fields b | stats count()");
   expect(withAllGroups("a | stats count() by b | where count>1 | limit 1")).toBe("a | stats count() by b");
+});
+
+test("a path's slash and a division's make no regular expression", () => {
+  expect(rowsQuery("route:/pay | stats 100 * count_if(level:error) / count() as percent")).toBe("route:/pay");
+  expect(statsOf("| stats count_if(route:/pay) / count() by time()")?.groups).toEqual(["time()"]);
+  expect(statsOf(String.raw`| stats count_if(body:/a \) by [)] (b)/) by host`)?.groups).toEqual(["host"]);
+  expect(splitSteps("/health|stats /")).toEqual(["/health|stats /"]);
 });
 
 test.each(["10:00:01 | WARN  | main |\tslow", "10:00:01 call(a, failed", '10:00:01 said "hello'])(

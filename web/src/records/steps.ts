@@ -1,6 +1,6 @@
 // Reads and writes the steps of a search's text, for the controls that stand for them.
 
-import { joinSteps, splitList, splitSteps, splitTerms } from "./query";
+import { joinSteps, splitList, splitSteps, splitTerms, unquote } from "./query";
 
 export const keyword = (step: string) => /^\w*/.exec(step)![0];
 const isTableStep = (step: string, index: number) => index > 0 && ["stats", "fields"].includes(keyword(step));
@@ -31,6 +31,19 @@ export function statsOf(query: string) {
   const by = found < 0 ? words.length : found;
   const list = (start: number, end?: number) => splitList(words.slice(start, end).join(" "));
   return { before: parts.slice(0, at), measures: list(0, by), groups: list(by + 1), after: parts.slice(at + 1) };
+}
+
+/** Which of the measures of its `stats` the query's table has first. A `fields` step may choose it. */
+export function leadingMeasure(query: string): number {
+  const { measures = [], after = [] } = statsOf(query) ?? {};
+  const bare = (name: string) => unquote(name).replace(/\s/g, "");
+  const namesOf = (measure: string) => {
+    const [, formula = measure, alias] = /^(.*)\sas\s+("(?:\\.|[^"\\])*"|[^\s()]+)$/is.exec(measure) ?? [];
+    return [alias ?? /^([\w.]+)\([^()]*\)$/.exec(formula)?.[1] ?? formula, formula].map(bare);
+  };
+  const fields = splitList(after.findLast((step) => keyword(step) === "fields")?.slice("fields".length) ?? "");
+  const places = fields.map((field) => measures.findIndex((it) => namesOf(it).includes(bare(field))));
+  return places.find((place) => place >= 0) ?? 0;
 }
 
 export const statsStep = (measures: string[], groups: string[]) =>

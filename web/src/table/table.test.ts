@@ -30,6 +30,7 @@ test.each<[string, unknown[]]>([
   ["text", ["-3", "-2", "0.25", "0.5", "10"]],
   ["text", ["DEBUG", "INFO", "WARN", "ERROR"]],
   ["text", ["api", "Web-2", "web-10"]],
+  ["text", ["5", "2000", "-1s", "250us", "900ms", "1 s", "1.5s", "30s", "1m30s", "1h", "abc", "timeout"]],
 ])("a column of %s sorts as %j, with what is missing last", (type, cells) => {
   const table = { columns: ["c"], types: [type], rows: [null, ...cells.toReversed()].map((cell) => [cell]) };
   expect(sortedBy(table, "c").rows.flat()).toEqual([...cells, null]);

@@ -1,6 +1,7 @@
 // A result as text and as CSV.
 
 import type { Table } from "../api/sql";
+import { lengthNanos } from "../time/format";
 
 export const isNumeric = (type?: string) => type === "integer" || type === "float" || type === "decimal";
 
@@ -20,6 +21,16 @@ function compareNumbers(a: unknown, b: unknown): number {
   return Number(a) - Number(b) || (a === b ? 0 : Number(scaled(a) - scaled(b)));
 }
 
+/** An attribute is text, even if it holds a number or a length of time. As in a `sort` step, those come first. */
+function compareTexts(a: unknown, b: unknown): number {
+  const [one, other] = [cellText(a), cellText(b)];
+  const rank = (text: string) => (/^-?\d+(\.\d+)?$/.test(text) ? 0 : lengthNanos(text) === undefined ? 2 : 1);
+  const own = rank(one);
+  if (own !== rank(other)) return own - rank(other);
+  if (own === 1) return lengthNanos(one)! - lengthNanos(other)!;
+  return own === 0 ? compareNumbers(one, other) : TEXTS.compare(one, other);
+}
+
 /** By the column that `order` names, descending if a `-` comes before its name. Missing values come last. */
 export function sortedBy<T extends Table>(table: T, order: string): T {
   const descends = !table.columns.includes(order) && order.startsWith("-");
@@ -32,10 +43,7 @@ export function sortedBy<T extends Table>(table: T, order: string): T {
     ? compareNumbers
     : present.every((row) => LEVELS.includes(row[at] as string))
       ? (a: unknown, b: unknown) => LEVELS.indexOf(a as string) - LEVELS.indexOf(b as string)
-      : // An attribute is text, even if it holds numbers.
-        present.every((row) => /^-?\d+(\.\d+)?$/.test(cellText(row[at])))
-        ? compareNumbers
-        : (a: unknown, b: unknown) => TEXTS.compare(cellText(a), cellText(b));
+      : compareTexts;
   present.sort((a, b) => (descends ? -1 : 1) * compare(a[at], b[at]));
   return { ...table, rows: present.concat(table.rows.filter(isMissing)) };
 }

@@ -89,6 +89,14 @@ export function unitNanos(unit: string): number | undefined {
   return shown === "ns" ? 1 : DURATION_UNITS.find(([name]) => name === shown)?.[1];
 }
 
+/** Undefined unless all of the text is a length of time, such as `1.5s` or `1m 30s`. */
+export function lengthNanos(text: string): number | undefined {
+  if (!/^-?(\d+(\.\d+)? ?\p{L}+ ?)+$/u.test(text)) return undefined;
+  const parts = [...text.matchAll(/([\d.]+) ?(\p{L}+)/gu)];
+  const nanos = parts.reduce((sum, [, count, unit]) => sum + +count! * (unitNanos(unit!) ?? NaN), 0);
+  return Number.isNaN(nanos) ? undefined : text.startsWith("-") ? -nanos : nanos;
+}
+
 /** Of a saved length such as `1m 30s`. 0 if the text has none. */
 export const lengthMs = (length = "") =>
   [...length.matchAll(/([\d.]+)\s*(ms|[smhd])/g)].reduce(

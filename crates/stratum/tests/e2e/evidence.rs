@@ -337,13 +337,18 @@ async fn assert_patterns_find_their_rows(pasted: &str) {
 #[tokio::test]
 async fn the_sidebars_values_after_a_parse_are_those_that_its_filters_find() {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
-    let body = r#"{"attributes":{"user":"bob"}}"#;
+    let body = r#"{"attributes":{"user":"bob"},"service":"cart"}"#;
     bed.store(&logs_of("web", [line(start, "", body, &[("user", "eve")])]))
         .await;
-    for (qualifies, value) in [(true, "eve"), (false, "bob")] {
+    for (field, qualifies, value) in [
+        ("attributes.user", true, "eve"),
+        ("attributes.user", false, "bob"),
+        ("service", true, "web"),
+        ("service", false, "cart"),
+    ] {
         let mut request = during(start, 0, 1);
         request["query"] = json!("| parse json");
-        request["field"] = json!("attributes.user");
+        request["field"] = json!(field);
         request["qualify_parsed"] = json!(qualifies);
         let listed = ask(&bed, "/values", request).await["values"].take();
         assert_eq!(listed, json!([{ "value": value, "count": 1 }]));
