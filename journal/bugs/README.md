@@ -402,7 +402,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TN2](TN2-a-retry-without-its-observed-time.md) | Under a rule, a log that comes again without its observed time is doubled or undoes a purge | fixed; caused by a fix |
 | [TN3](TN3-fresh-writes-wait-for-a-retrys-search.md) | Under a rule, fresh writes wait for the reads of a retry in their batch | partly fixed; caused by a fix |
 | [TN4](TN4-registrars-of-one-node-refuse-a-large-request.md) | A node with several registrars refuses one large request for ever | open |
-| [TN5](TN5-a-late-retry-matches-dropped-rows.md) | After the id window, a retry is acknowledged against rows that a rule has dropped | open |
+| [TN5](TN5-a-late-retry-matches-dropped-rows.md) | After the id window, a retry is acknowledged against rows that a rule has dropped | fixed |
 | [TN6](TN6-a-cut-off-ingester-undoes-a-purge.md) | An ingester that is briefly cut off stores purged logs again | fixed |
 | [TI2](TI2-an-older-leader-strips-the-mark-of-holes.md) | A leader of 0.2 strips a receipt's mark of holes | fixed |
 | [TI3](TI3-a-resend-moves-a-shared-receipt.md) | After one resend under a rule, a request's other logs are acknowledged though they are gone | open |

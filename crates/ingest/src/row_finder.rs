@@ -22,8 +22,9 @@
 //! A purge lists *tombstones* for its rows before it removes any. Step 1 names those with the files, and
 //! each counts as a stored row. Otherwise a retry would bring the row back, and double its neighbours.
 //! A piece of a retry may be too small to be recognised even so. A second search seeks its logs among tombstones alone.
-//! Rows that a retention rule has dropped are turned away sooner, as too old (`intake`), or stored
-//! again (`dropped_rows`).
+//!
+//! A row that a retention rule has dropped does not count, though its file may still have it. Its retry is turned
+//! away sooner, as too old (`intake`), unless it has another level or no time (`dropped_rows`).
 
 mod reader;
 mod wanted;
@@ -124,7 +125,22 @@ impl RowFinder {
         let versions = std::iter::zip(&*requests, &*late).filter(|it| !it.1.is_empty());
         let versions = versions.map(|it| it.0.identity.newest_version_to_read(known));
         if let stored_by @ Some(_) = versions.max() {
-            verdicts = search(stored_by).find_late_rows(&late, requests).await;
+            verdicts = match self.floors_over(&late, tenant, signal).await {
+                Ok(dropped) => {
+                    let search = Search {
+                        dropped,
+                        ..search(stored_by)
+                    };
+                    search.find_late_rows(&late, requests).await
+                }
+                Err(error) => {
+                    let verdict = |it: &LateRows| match it.is_empty() {
+                        true => Ok(()),
+                        false => Err(WriteError::unavailable(&error)),
+                    };
+                    late.iter().map(verdict).collect()
+                }
+            };
         }
         let logs = Vec::from_iter(
             requests
@@ -135,6 +151,20 @@ impl RowFinder {
             .note_in_slices(&logs, requests, &mut verdicts)
             .await;
         verdicts
+    }
+
+    /// What rules have dropped, unless no row of these services and times can be among that.
+    async fn floors_over(
+        &self,
+        late: &[LateRows],
+        tenant: &Tenant,
+        signal: Signal,
+    ) -> stratum_catalog::Result<Arc<[Expiry]>> {
+        let hidden = self.catalog.hidden_by_rules(tenant, signal)?;
+        match late.iter().any(|it| it.may_be_under(&hidden)) {
+            true => Ok(self.catalog.dropped_by_rules(tenant, signal).await?.into()),
+            false => Ok(Arc::default()),
+        }
     }
 
     /// Those of some `rows` of a request that have a tombstone, or a stored equal which is not among the `dropped`.

@@ -235,6 +235,15 @@ impl Expiry {
     pub fn covers(&self, service: &str, level: Option<&str>, time: Nanos) -> bool {
         time < self.before && self.selector.matches(service, level)
     }
+
+    /// Whether it covers the logs of any level, or those without one.
+    pub fn covers_a_level(&self, service: &str, time: Nanos) -> bool {
+        let mut levels = crate::Level::ALL
+            .iter()
+            .map(|it| Some(it.name()))
+            .chain([None]);
+        time < self.before && levels.any(|level| self.selector.matches(service, level))
+    }
 }
 
 #[cfg(test)]

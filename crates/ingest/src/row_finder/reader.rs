@@ -21,7 +21,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
 use stratum_format::{Column, Fixed, Footer, GroupReader, Severities};
-use stratum_model::{Entry, Expiry, Extent, Kind, Nanos, ObjectName};
+use stratum_model::{ClassId, Entry, Expiry, Extent, Kind, Nanos, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::sync::Semaphore;
 
@@ -52,8 +52,8 @@ enum Part {
     /// Of all the rows of a row group, sorted.
     Keys(usize),
     /// Of the rows of a [`Hit`]. With these, a search that takes too long gets further at each try.
-    /// The times stand for the floors below which rows are passed over.
-    Fingerprints(usize, Vec<Key>, Vec<Nanos>),
+    /// The classes and times are the floors below which rows are passed over.
+    Fingerprints(usize, Vec<Key>, Vec<(ClassId, Nanos)>),
     Blocks(usize),
     /// Of one block.
     Tombstones(usize),
@@ -113,11 +113,12 @@ impl Reader {
             return self.fingerprints_of_tombstones(hit).await.map(Arc::new);
         }
         let (footer, keys) = (self.footer(file).await?, hit.keys.clone());
-        let part = Part::Fingerprints(
-            group,
-            keys.clone(),
-            dropped.iter().map(|it| it.before).collect(),
-        );
+        // Floors keep rising, which must not spoil the cache for files that they have passed or not reached.
+        let times = file.times.hull();
+        let floors = dropped.iter().filter(|it| it.before > times.min);
+        let floors =
+            floors.map(|it| (it.selector.id(), it.before.min(times.max.saturating_add(1))));
+        let part = Part::Fingerprints(group, keys.clone(), floors.collect());
         let dropped = dropped.clone();
         let load = move |footer: &Footer, reader: GroupReader| {
             let (file, signal) = (footer.object(), footer.signal());

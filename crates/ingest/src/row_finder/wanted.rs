@@ -7,8 +7,8 @@ use stratum_catalog::RowRange;
 use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known};
 use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
 use stratum_model::{
-    Delivery, Entry, Log, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE, Value,
-    Version, attribute, checksum,
+    Delivery, Entry, Expiry, Log, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE,
+    Value, Version, attribute, checksum,
 };
 
 use crate::{intake::Request, times::Times};
@@ -139,6 +139,16 @@ impl LateRows {
                 .copied()
                 .collect(),
         }
+    }
+
+    /// Whether a stored equal of any of them may lie under these `expiries`, at whatever level.
+    pub fn may_be_under(&self, expiries: &[Expiry]) -> bool {
+        !expiries.is_empty()
+            && self.iter().any(|(number, row)| {
+                let time = self.time(number, row);
+                (self.services(row))
+                    .any(|service| expiries.iter().any(|it| it.covers_a_level(service, time)))
+            })
     }
 
     pub fn len(&self) -> usize {

@@ -7,7 +7,7 @@ use stratum_lab::s3::Family;
 
 use super::{call, run};
 use crate::access::KeyFile;
-use crate::bed::{Bed, eventually, forgetful_node};
+use crate::bed::{Bed, eventually, forgetful_node, metric};
 use crate::records::{DAY, logs_of, now, resource_logs, span, spans_of};
 use crate::search::line;
 
@@ -282,6 +282,28 @@ async fn a_rule_doubles_no_log_of_another_level_that_comes_again_without_its_obs
     for (level, uid) in [("INFO", "a"), ("DEBUG", "b"), ("DEBUG", "d")].repeat(2) {
         bed.store(&logs_of("ci", [log(0, level, uid)])).await;
         assert_eq!(bodies(&bed).await, "a, b, d");
+    }
+}
+
+#[tokio::test]
+async fn after_the_id_window_a_dropped_row_that_is_still_in_its_file_cancels_no_retry() {
+    let bed = Bed::start([forgetful_node("all").flag("id-window", "0s")]).await;
+    let (time, uid) = (now() - 2_000_000_000, [("log.record.uid", "a")]);
+    let ahead = line(time + 120_000_000_000, "DEBUG", "b", &[]);
+    bed.store(&logs_of("ci", [line(time, "DEBUG", "a", &uid), ahead]))
+        .await;
+    assert!(send(&bed, "ci", "DEBUG", 5).await);
+    let rule = json!({ "query": "level:debug", "retention": "1s" });
+    set(&bed, &json!({ "retention": "30d", "rules": [rule] })).await;
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("a floor is set", status, |it| it["rows"] != 3).await;
+    set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
+    let ids = async || metric(&bed, "stratum_catalog_ids{kind=\"record\"}").await;
+    eventually("only the ids of a pair are left", ids, |it| *it == 2).await;
+    for _ in 0..2 {
+        bed.store(&logs_of("ci", [line(time, "INFO", "a", &uid)]))
+            .await;
+        assert_eq!(bed.count("logs WHERE body = 'a'").await, 1);
     }
 }
 
