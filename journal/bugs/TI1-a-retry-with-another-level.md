@@ -1,19 +1,38 @@
 # TI1: Under a rule, a retry with another level is judged by the wrong rule
 
-- **State:** partly fixed. The fix of the loss was tried and undone
-- **Test:** `removal::rules::a_rule_doubles_no_log_of_another_level_that_comes_again_without_its_observed_time` for the double, `known_issue_a_retry_with_another_level_is_judged_by_its_stored_row` for the loss
+- **State:** fixed, but for logs without a time that release 0.2 stored
+- **Test:** `removal::rules::a_retry_with_another_level_is_judged_by_its_stored_row`, and the model `dropped_rows::tests::an_acknowledged_log_is_live_exactly_once_or_purged` in `stratum-dedup`; open: `known_issue_a_receipt_of_release_0_2_does_not_tell_its_level`
 - **Caused by a fix:** ID2, for the double
 
 Found by independent testing, under the rule `level:debug=20s`. Logs with uids that were stored as INFO and resent as DEBUG were doubled. Those stored as DEBUG, dropped, and resent as INFO were acknowledged and not stored, on 0.2 too.
 
-**Cause.** Whether a stored row had been dropped was worked out from the retry's level, which a name does not cover.
+**Cause.** A receipt did not say how its row is stored. So whether that row had been dropped was worked out from the retry's level and service, which a name need not cover.
 
-**Fix.** If a record's name is stored, and by its own level a rule has dropped it, its row is sought (`ingest/src/dropped_rows.rs`). A row below a floor does not count, though its file may still have it. A tombstone does.
-If one is found, the record is left out.
+**Tried and undone.** The row was sought under a floor of any level, and the record stored again if none was found. But it was sought at a time that the receipt only seemed to give. That doubled retries whose level had not changed, and undid purges: [TN1](TN1-a-recovered-receipt-hides-its-row.md), [TN2](TN2-a-retry-without-its-observed-time.md).
 
-**Cost.** Such a retry reads rows, and the other requests of its batch wait for that.
+**Fix.** Receipts now say it (`dedup/src/stored_as.rs`). Only a try that stores a row describes it, and a file keeps the descriptions for a recovery.
 
-**Tried and undone.** To cure the loss, the row was sought under a floor of any level, and the record stored again if none was found. But a search can miss a live row. That doubled retries whose level had not changed, and undid purges: [TN1](TN1-a-recovered-receipt-hides-its-row.md), [TN2](TN2-a-retry-without-its-observed-time.md).
+| the record | what shows that its copy was dropped |
+|---|---|
+| A uid without a time, a line, an `_id` | Its receipt has the row's time and level. No data file is read |
+| A line or an `_id` that comes under another service | The receipt has a checksum of the service. The footers of that time give its name, or show that it has no row there |
+| A uid with a time | Its id has no receipt, but covers the time and the service. So its row is there or nowhere, which is what [the id window](../id-window.md) rests on too |
+| A log without a name or a time | [TI3](TI3-a-resend-moves-a-shared-receipt.md) |
 
-**What is left.** The loss. A sound cure needs evidence of the drop, such as the stored level beside the id.
-Where the search misses, the retry's own level still decides. So an INFO log that is resent as DEBUG can be doubled, or return from a purge, if a recovery has widened its receipt, or if it is a line of a file or a document that is stored under another service or body. That is read from the code, and has no test.
+A tombstone spares any of them. A uid with a time gets a *mark* when it is stored again, an id whose revision lets only one of two such tries commit.
+
+A byte for the level beside each id without a receipt was turned down. After the window the rows must answer anyway, so it would have been a second rule for the first twelve hours.
+
+**What the model found** in the first version of this fix, all before it was committed:
+
+- Two requests of one batch both stored a dropped log. That one was in ID2's fix too.
+- After a recovery, the receipt of a try that had left a line out outranked that of the try which stored it again.
+- The id of a place expired before its row, if a try without holes had stored that again.
+
+It passes 100,000 seeds, and fails at once if receipts describe nothing. It models the searches. The real ones are in `tests::dropped_rows` of `stratum-ingest`, and in the end-to-end test, which failed as a known issue before the fix.
+
+**Cost.** A receipt takes 56 bytes of memory in place of 48, and about 3 more in the bucket if it describes a row. A retry of logs with a uid and a time reads their rows if a rule has dropped any level at that time, and asks about ids twice.
+
+**What is left.** A receipt of release 0.2, or one that passed through its leader, describes nothing. The retry's own level then decides as before, and a search can only spare the log. So a log with a name and no time that 0.2 stored as DEBUG is still left out if it comes again as INFO after the drop.
+Its receipt may have been widened by a recovery, so only a read of all the service's rows could tell. That was not built. It ends when those ids expire.
+A log without a name is taken to have the level that it had, though another release's parser may find another in its text.

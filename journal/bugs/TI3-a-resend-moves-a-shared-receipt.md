@@ -1,17 +1,25 @@
 # TI3: After one resend under a rule, a request's other logs are acknowledged though they are gone
 
-- **State:** open
-- **Test:** `dropped_rows::tests::known_issue_a_resend_moves_the_stored_times_of_all_its_logs` in `stratum-dedup`
+- **State:** fixed
+- **Test:** `removal::rules::each_resend_stores_the_logs_that_have_been_dropped_since_the_last`, and the model in [TI1](TI1-a-retry-with-another-level.md)
 
 Found by independent testing. A request with a key has debug and info logs without times or uids, and each level has its own rule. A resend rightly stores the dropped debug logs again.
-A later one, after the info logs were dropped too, gets a plain 200 and does not store them. It is what is left of ID2.
+A later one, after the info logs were dropped too, got a plain 200 and did not store them. It is what was left of ID2. The store's own retention had the same fault, once a resend had made a request's id outlast its first rows.
 
-**Cause.** Such logs share the receipt of their request, block or pair. The first resend moves its `newest_row`, which is then taken for the time of every log under it.
+**Cause.** Such logs share the receipt of their request, block or pair. The first resend moves its `newest_row`, which was then taken for the time of every log under it.
 
-**No fix was built.** These were thought out:
+**Fix.** A shared receipt now has a *stamp*, before which none of those logs was stored. A regrouped try passes the stamps that it was told on to its new receipts.
+A log that is stored again gets *marks*: ids of its own, whose receipts have its new time (`dedup/src/record_ids/marks.rs`). They are asked about only if a stamp lies below a floor, or if a try adds logs to a stored piece.
+If a log's own ids have expired while that of its request lasts, and no id is lost, it is stored again.
 
-| | why not |
+| turned down | why |
 |---|---|
-| Go by `oldest_row` | Every later retry would double the debug logs |
-| Work out from the rules which logs the last resend stored | It is wrong after two resends, or a change of the rules |
-| Give each log that is stored again an id of its own under every shared id, and leave the shared receipts alone | It would be exact. But each resend must ask twice, and a regrouped one makes new shared ids, whose receipts must then get the old times |
+| A time for each level in the receipt | Rules go by service too, and a request has many |
+| A mark by the log's content alone | Two equal logs of different requests would share it, and one would be lost |
+| Marks under each pair | Unrelated blocks have the same pair of such logs |
+
+**Cost.** Such a resend asks twice, and stores up to three ids for each log that it stores again.
+
+**Limits.** All are doubles of a log with neither a name nor any time, after it was stored again once: in a piece that shares no log with a uid or a fine time with the one that stored it, or in a request with over a million ids.
+
+The outside script failed before and holds now. The new end-to-end test was not run against the old code; the known issue that it replaces showed the same.

@@ -1,13 +1,11 @@
 # TN3: Under a rule, fresh writes wait for the reads of a retry in their batch
 
-- **State:** partly fixed
-- **Test:** none yet. An outside script showed it
+- **State:** fixed
+- **Test:** `tests::dropped_rows::a_fresh_write_does_not_wait_out_the_search_for_a_row_that_may_be_dropped` in `stratum-ingest`, which was not run against the old code
 - **Caused by a fix:** TI1
 
 Found by independent testing. Under the rule `level:debug=20s`, with reads that took 1.5 s, fresh writes took up to 8.6 s beside retries of INFO logs.
 
-**Cause.** [TI1](TI1-a-retry-with-another-level.md)'s search runs before a batch is divided into retries and new requests.
+**Cause.** [TI1](TI1-a-retry-with-another-level.md)'s search ran before a batch was divided into retries and new requests.
 
-**Fix.** Since [TN1](TN1-a-recovered-receipt-hides-its-row.md), only named records without a time whose own level a rule has dropped are sought. The slowest fresh write of that case now takes 0.43 s.
-
-**What is left.** A batch still waits for the search of those. It should run after the batch is divided.
+**Fix.** What goes by receipts and floors alone is still done for the whole batch. Every read is now part of the check of a retry's stored rows, for which others wait half a second at most, and whose memory is bounded.

@@ -11,4 +11,4 @@ Found by independent testing. Ten DEBUG logs with uids and stated times were dro
 
 **Cost.** One more call to the leader for a batch with late records that a rule may hide at some level.
 
-The test fails on the earlier code. The outside script failed before and holds now.
+The test was not run against the old code. The outside script failed before and holds now.

@@ -92,6 +92,7 @@ async fn flush(catalog: Catalog, store: Store, due: Nanos, records: i64) -> Resu
         let name = catalog.new_object(&Tenant::default(), Kind::Data)?;
         ask(&catalog, &ids).await;
         let selection = Selection {
+            found: Ids::default(),
             ids: ids.clone(),
             kept_rows: Vec::new(),
             equal_rows: Vec::new(),

@@ -28,6 +28,7 @@ pub(crate) enum Tag {
     HalfPair = 11,
     Place = 15,
     Count = 16,
+    Mark = 17,
     Line = 20,
     Key = 30,
 }

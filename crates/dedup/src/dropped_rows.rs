@@ -1,48 +1,106 @@
-//! Rows whose stored copies a retention rule has dropped.
+//! Rows whose stored copies have been dropped, though an id over them lasts.
 //!
-//! Ids last for the longest retention. The retry of a record that a shorter one has dropped is mostly
-//! refused as too old. But one that states no time is young again in each try, and must be stored again.
+//! Ids last for the longest retention, and for the youngest of their rows. The retry of a dropped record is mostly
+//! refused as too old. But one that states no time is young again in each try, and one that names itself may have
+//! another level or service. Those must be stored again.
 //!
-//! 1. [`Known::stored_times`] tells from the receipts by when such rows were stored.
-//! 2. The caller, who knows the rules, notes which of those are gone. A name covers no level, so it first seeks
-//!    the stored row of a record that has one.
-//! 3. The selection keeps them, and revises every receipt over them. So of two such tries only one commits.
+//! 1. Receipts say how each row is stored (`stored_as`, `copies`). [`Known::suspects`] holds that against the floors.
+//! 2. A suspect that has no receipt to itself takes *marks*, and the registrars are asked again (`record_ids::marks`).
+//! 3. The caller reads what each [`Doubt`] calls for. That can only spare a suspect.
+//! 4. The selection keeps the others. It revises their receipts or marks, so of two such tries only one commits.
+//!
+//! Invariant: a row is stored again only if a receipt puts its copy below a floor, or if that copy must have a
+//! time and a service at which there is none.
+
+mod copies;
 
 use std::ops::Range;
 
-use stratum_model::Nanos;
+use itertools::izip;
+use stratum_model::{Expiry, Nanos};
 
-use crate::{IdKind, Identity, Known, Receipt, Shape};
+pub(crate) use self::copies::StoredCopy;
+use crate::{Cutoff, Identity, Known, Receipt, RowClass};
+
+/// A row whose stored copy may have been dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Suspect {
+    pub row: u32,
+    /// Equal rows of one group need a stored copy each.
+    pub group: u32,
+    /// That of the copy.
+    pub time: Nanos,
+    pub doubt: Doubt,
+}
+
+/// What would spare a [`Suspect`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// Its tombstone, since a purged record stays purged.
+    Purged,
+    /// That, or an equal row above the floors. The level of its copy is unknown.
+    Stored,
+    /// The name of the other service under which it is stored, if no floor has passed it there.
+    Service(RowClass),
+}
 
 impl Known {
-    /// For each row that is stored under another time than it has now, the latest that this can be.
-    pub fn stored_times(&self, identity: &Identity) -> Vec<Option<Nanos>> {
-        let newest = |kind, id| Some(self.stored[kind].get(id)?.1?.newest_row);
-        let of_request = identity.request.and_then(|id| newest(IdKind::Request, id));
-        // By the row's own ids, and by those that it shares.
-        let mut times = vec![[None, of_request]; identity.rows.len()];
-        for part in identity.parts.iter().filter(|it| it.kind.has_receipts()) {
-            let is_shared = !matches!(part.shape, Shape::Named | Shape::Place { .. });
-            let (time, at) = (newest(part.kind, part.id), usize::from(is_shared));
-            (times[part.range()].iter_mut()).for_each(|it| it[at] = it[at].max(time));
+    /// In order. `rows` has the service and the level of each, and `floors` is what rules have dropped.
+    pub fn suspects<'a>(
+        &self,
+        identity: &Identity,
+        floors: &[Expiry],
+        rows: impl Iterator<Item = (&'a str, Option<&'a str>)>,
+    ) -> Vec<Suspect> {
+        if self.stored.is_empty() || floors.is_empty() && !identity.is_described() {
+            return Vec::new();
         }
-        let rows = std::iter::zip(times, &identity.rows);
-        rows.map(|([own, shared], row)| own.or(shared.filter(|_| row.is_stamped)))
-            .collect()
-    }
-
-    /// The rows whose names are stored, in order, each with the latest time that its stored row can have.
-    pub fn stored_names(&self, identity: &Identity) -> Vec<(u32, Nanos)> {
-        let named = identity.parts.iter().filter(|it| it.shape == Shape::Named);
-        let stored = named.filter_map(|part| {
-            let (_, receipt) = self.stored[part.kind].get(part.id)?;
-            let own_time = identity.rows[part.range().start].time;
-            Some((
-                part.rows.start,
-                receipt.map_or(own_time, |it| it.newest_row),
-            ))
+        let dropped_before = self.horizon.dropped_before;
+        let has_all_ids = self.horizon.lost == Cutoff::default() && dropped_before > 0;
+        let copies = identity.copies(|kind, id| self.stored[kind].get(id), has_all_ids);
+        let all = izip!(0.., &identity.rows, rows, copies);
+        let suspects = all.filter_map(|(number, row, (service, own_level), copy)| {
+            let (time, doubt) = match copy {
+                StoredCopy::Alike => return None,
+                StoredCopy::Expired => (Nanos::MIN, Doubt::Purged),
+                StoredCopy::Findable => {
+                    let may_be_dropped =
+                        floors.iter().any(|it| it.covers_a_level(service, row.time));
+                    may_be_dropped.then_some((row.time, Doubt::Stored))?
+                }
+                StoredCopy::At(copy) => {
+                    let (time, class) = (copy.time, copy.class);
+                    let level = if class.is_known() {
+                        class.level()
+                    } else {
+                        own_level
+                    };
+                    let is_expired = time < dropped_before;
+                    if !(is_expired || class.is_of(service)) {
+                        let may_be_dropped = floors.iter().any(|it| time < it.before);
+                        may_be_dropped.then_some((time, Doubt::Service(class)))?
+                    } else if !(is_expired
+                        || floors.iter().any(|it| it.covers(service, level, time)))
+                    {
+                        return None;
+                    } else if row.names_itself && row.is_findable {
+                        // A line may have come again under its program's uid alone.
+                        (row.time, Doubt::Stored)
+                    } else if row.names_itself && !class.is_known() {
+                        (time, Doubt::Stored)
+                    } else {
+                        (time, Doubt::Purged)
+                    }
+                }
+            };
+            Some(Suspect {
+                row: number,
+                group: identity.group_of(number as usize),
+                time,
+                doubt,
+            })
         });
-        Vec::from_iter(std::collections::BTreeMap::from_iter(stored))
+        suspects.collect()
     }
 }
 
@@ -50,6 +108,10 @@ impl Identity {
     /// Has these `rows`, which are in order, stored again whatever their ids say.
     pub fn set_dropped_rows(&mut self, rows: Vec<u32>) {
         self.dropped_rows = rows;
+    }
+
+    pub(crate) fn is_dropped(&self, row: u32) -> bool {
+        self.dropped_rows.binary_search(&row).is_ok()
     }
 
     /// What becomes of a `stored` receipt over these `rows`, once this try is stored too.
@@ -66,30 +128,4 @@ impl Identity {
 }
 
 #[cfg(test)]
-mod tests {
-    use stratum_model::{Log, Origin, Signal, Tenant};
-
-    use super::*;
-    use crate::{IdentityBuilder, Ids, Selection};
-
-    #[test]
-    #[should_panic(expected = "only the first was stored again")]
-    fn known_issue_a_resend_moves_the_stored_times_of_all_its_logs() {
-        let mut known = Known::default();
-        let mut send = |stamp, dropped| {
-            let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, Some(b"k"));
-            (0..2)
-                .for_each(|_| builder.add_log(&Origin::default(), &Log::default(), stamp, Ok(())));
-            let mut request = builder.finish().unwrap();
-            request.set_dropped_rows(dropped);
-            known.stored = Ids::clone(&Selection::of(&[&request], &known.stored).ids);
-            known.stored_times(&request)
-        };
-        assert_eq!(send(10, vec![]), [Some(10); 2]);
-        assert_eq!(
-            send(20, vec![0]),
-            [Some(20), Some(10)],
-            "only the first was stored again"
-        );
-    }
-}
+mod tests;

@@ -16,7 +16,10 @@ use itertools::{Itertools, izip};
 use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
-use crate::{IdKind, IdSet, Identity, Ids, Part, Receipt, Selection, Shape};
+use crate::{
+    IdKind, IdSet, Identity, Ids, Part, Receipt, Selection, Shape, StoredAs,
+    stored_as::StoredAsColumns,
+};
 
 mod columns;
 mod held_rows;
@@ -78,8 +81,10 @@ struct RequestIds {
     former_ranks: Vec<u32>,
     /// Whether it is known to have come under an idempotency key.
     has_key: bool,
+    /// For the receipt of each of `ids`, counted from the request's newest row.
+    stored_as: Option<StoredAsColumns>,
 }
-message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key });
+message!(RequestIds { 1 receipt, 2 rows, 3 kept, 4 ids, 5 refused, 6 details, 7 accepted, 8 legacy_ids, 9 ranks, 10 scattered_pairs, 11 twins, 12 surplus, 13 former_ids, 14 former_ranks, 15 has_key, 16 stored_as });
 
 impl FileIds {
     /// For the file of the rows that `selection` keeps of `requests`.
@@ -119,18 +124,22 @@ impl FileIds {
             let has_details = request.parts.iter().any(needs_details)
                 || (request.request.is_some() && has_both_times);
             let details = has_details.then(|| request.rows.clone());
+            let parts = Vec::from_iter(request.request.into_iter().map(whole).chain(parts));
+            let stored_as = parts
+                .iter()
+                .take_while(|_| request.is_described())
+                .map(|part| {
+                    let item = (selection.ids[part.kind].get(part.id))
+                        .or_else(|| selection.found[part.kind].get(part.id));
+                    let said = item.and_then(|it| it.1).unwrap_or_default();
+                    (said.notes.stored_as, receipt.newest_row)
+                });
             RequestIds {
                 receipt,
                 rows,
                 kept: kept.clone().unwrap_or_default(),
-                ids: Parts(
-                    request
-                        .request
-                        .into_iter()
-                        .map(whole)
-                        .chain(parts)
-                        .collect(),
-                ),
+                stored_as: StoredAsColumns::of(stored_as.collect_vec().into_iter()),
+                ids: Parts(parts),
                 refused: request.refused.clone(),
                 details: Rows(details.unwrap_or_default()),
                 accepted: (!request.refused.is_empty())
@@ -155,10 +164,11 @@ impl FileIds {
             let revised = items.filter(|(_, receipt)| receipt.notes.revision > 0);
             revised.map(|(id, receipt)| (id, Some(receipt))).collect()
         });
-        // Release 0.2 would work out the receipts of blocks without their holes.
+        // Release 0.2 would work out the receipts of blocks without their holes. The ids of counts could make up
+        // for as many that were stored already.
         let adds_all = selection.ids.len() == count
             && revised.is_empty()
-            && !requests.iter().any(|it| it.has_holes);
+            && !(requests.iter()).any(|it| it.has_holes || it.parts.iter().any(Part::is_count));
         let requests = izip!(requests, &selection.kept_rows, &selection.equal_rows);
         Self {
             added: (!adds_all).then(|| Ids::clone(&selection.ids)),
@@ -186,17 +196,28 @@ impl FileIds {
     pub fn to_ids_beside(&self, stored: &Ids) -> Ids {
         let mut ids = Ids::from_fn(|wanted| {
             let parts = self.requests.iter().flat_map(|request| {
-                let parts = request.strong_ids().filter(move |part| part.kind == wanted);
-                parts.map(move |part| (request, part))
+                let parts = std::iter::zip(request.strong_ids(), request.stored_as());
+                let parts = parts.filter(move |it| it.0.kind == wanted);
+                parts.map(move |(part, stored_as)| (request, part, stored_as))
             });
             // The file may have several tries itself. Each widens the receipt, as in its commit.
             let mut receipts = HashMap::new();
-            let items = parts.map(|(request, part)| {
-                let (id, own) = (part.id, request.receipt_of(part));
-                let widen = |own| {
+            let items = parts.map(|(request, part, stored_as)| {
+                let (id, mut own) = (part.id, request.receipt_of(part));
+                // This try may have left the record out. Its own time would make the receipt look newer than it is.
+                if let Some(own) = own
+                    .as_mut()
+                    .filter(|_| part.is_of_one_record() && stored_as.is_known())
+                {
+                    (own.oldest_row, own.newest_row) = (stored_as.time, stored_as.time);
+                }
+                let widen = |own: Receipt| {
                     let before = receipts.get(&id).copied();
                     let before = before.or_else(|| stored[wanted].get(id)?.1);
-                    let united = before.map_or(own, |it| it.united(own, &request.accepted()));
+                    let united = before.map_or(own.stored_as(stored_as), |it: Receipt| {
+                        let stored_as = it.notes.stored_as.or_else(stored_as);
+                        it.united(own, &request.accepted()).stored_as(stored_as)
+                    });
                     receipts.insert(id, united);
                     united
                 };
@@ -213,8 +234,14 @@ impl FileIds {
         self.revised = Ids::default();
         for request in &mut self.requests {
             let kept = &request.kept;
+            let is_own = |part: &Part| kept.is_empty() || !kept[part.range()].contains(&false);
+            let own = std::iter::zip(&request.ids.0, request.stored_as()).filter(|it| is_own(it.0));
+            let own = own
+                .map(|it| (it.1, request.receipt.newest_row))
+                .collect_vec();
+            request.stored_as = StoredAsColumns::of(own.into_iter());
             for ids in [&mut request.ids, &mut request.former_ids] {
-                (ids.0).retain(|part| kept.is_empty() || !kept[part.range()].contains(&false));
+                ids.0.retain(is_own);
             }
         }
     }
@@ -314,6 +341,16 @@ impl RequestIds {
     /// Those by which its rows can be repeats.
     fn strong_ids(&self) -> impl Iterator<Item = &Part> + Clone {
         self.ids.0.iter().chain(&self.former_ids.0)
+    }
+
+    /// For each of those, and without an end.
+    fn stored_as(&self) -> impl Iterator<Item = StoredAs> {
+        let times = std::iter::repeat(self.receipt.newest_row);
+        let said = self
+            .stored_as
+            .iter()
+            .flat_map(move |it| it.iter(times.clone()));
+        said.chain(std::iter::repeat(StoredAs::default()))
     }
 
     fn all_ids(&self) -> impl Iterator<Item = &Part> {

@@ -37,8 +37,10 @@ mod record_ids;
 mod selection;
 mod set;
 mod shard;
+mod stored_as;
 mod stored_rows;
 
+pub use dropped_rows::{Doubt, Suspect};
 pub use equal_rows::{BlockTimes, EqualRows, Fingerprint, Fingerprinter, Gap};
 pub use evidence::are_certain;
 pub use file_ids::{FileIds, HeldRows, LatestStamps};
@@ -58,4 +60,5 @@ pub use record_ids::{
 pub use selection::{Known, Selection};
 pub use set::{IdSet, Ids, Item};
 pub use shard::Shard;
+pub use stored_as::{RowClass, StoredAs};
 pub use stored_rows::StoredRowIds;

@@ -53,9 +53,11 @@ impl Identity {
                         || rows[other].is_stamped
                         || rows[other].names_itself)
             };
-            let follows_a_refusal = |row: usize| self.refused.binary_search(&(row as u32)).is_ok();
-            is_shown_new[at] &= !([at.wrapping_sub(1), at + 1].into_iter().any(may_be_stored)
-                || [at, at + 1].into_iter().any(follows_a_refusal));
+            is_shown_new[at] &= ![at.wrapping_sub(1), at + 1].into_iter().any(may_be_stored);
+        }
+        // The pairs on either side of a refused record are not those of a try that accepted it.
+        for next in self.refused.iter().map(|&it| it as usize) {
+            is_shown_new[next.saturating_sub(1)..rows.len().min(next + 1)].fill(false);
         }
         let logs = (0..rows.len()).filter(|&at| {
             !(is_shown_new[at] || rows[at].names_itself || rows[at].is_stamped)

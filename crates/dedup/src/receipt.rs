@@ -15,7 +15,7 @@ use std::{cmp::Reverse, ops::RangeInclusive};
 use stratum_model::{Nanos, TimeRange};
 use stratum_wire::{convert, message};
 
-use crate::evidence::Row;
+use crate::{StoredAs, evidence::Row};
 
 /// Which of the records under an id are stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,6 +41,8 @@ pub struct Notes {
     /// Records between the oldest row and the newest may have been refused, so it covers only `earlier`.
     /// Each other stored record has an id of its own.
     pub has_holes: bool,
+    /// Only under the ids of records whose stored time may differ between tries.
+    pub stored_as: StoredAs,
 }
 
 impl Default for Notes {
@@ -50,6 +52,7 @@ impl Default for Notes {
             equal_rows: 0,
             earlier: TimeRange::EMPTY,
             has_holes: false,
+            stored_as: StoredAs::default(),
         }
     }
 }
@@ -63,20 +66,23 @@ struct StoredNotes {
     /// With [`HAS_HOLES`].
     equal_rows: u32,
     earlier: Option<TimeRange>,
+    stored_as: Option<StoredAs>,
 }
-message!(StoredNotes { 5 revision, 6 equal_rows, 7 earlier });
+message!(StoredNotes { 5 revision, 6 equal_rows, 7 earlier, 8 stored_as });
 convert!(
     Notes as StoredNotes,
     |notes| StoredNotes {
         revision: notes.revision,
         equal_rows: notes.equal_rows | if notes.has_holes { HAS_HOLES } else { 0 },
         earlier: Some(notes.earlier).filter(|it| !it.is_empty()),
+        stored_as: Some(notes.stored_as).filter(|it| it.is_known()),
     },
     |stored| Ok(Notes {
         revision: stored.revision,
         equal_rows: stored.equal_rows & !HAS_HOLES,
         earlier: stored.earlier.unwrap_or(TimeRange::EMPTY),
         has_holes: stored.equal_rows & HAS_HOLES != 0,
+        stored_as: stored.stored_as.unwrap_or_default(),
     })
 );
 
@@ -94,6 +100,11 @@ impl Receipt {
     /// The same, of a try that may have had holes.
     pub(crate) fn with_holes(mut self, has_holes: bool) -> Self {
         self.notes.has_holes = has_holes;
+        self
+    }
+
+    pub(crate) fn stored_as(mut self, stored_as: StoredAs) -> Self {
+        self.notes.stored_as = stored_as;
         self
     }
 
@@ -171,6 +182,7 @@ impl Receipt {
             self.notes.revision,
             self.notes.has_holes,
             (earlier.max, Reverse(earlier.min)),
+            self.notes.stored_as,
         )
     }
 }

@@ -14,6 +14,7 @@
 //! 6. Of two neighbours whose times are far apart, one try may refuse one and the next accept both. So
 //!    each has an id for its *half* of the pair, whatever becomes of the other.
 //! 7. A repeated log that states no time has ids that count its copies (`counts`).
+//! 8. A record that is stored again after it was dropped may get ids that say so (`marks`).
 //!
 //! A record or a pair that occurs again in its block gets another id each time. So a stored one
 //! cancels only one of them, and a line that is meant twice is kept twice. Under a key, records that name
@@ -32,7 +33,7 @@ use stratum_model::{
 };
 
 use crate::{
-    Id, IdKind, Item, Receipt,
+    Id, IdKind, Item, Receipt, RowClass,
     digest::{Hasher, SERVICE_KEY, Tag, is_blank},
     equal_rows::EqualRow,
     evidence::{Row, has_certain_times, has_identity, is_certain, shows_ticks},
@@ -44,6 +45,7 @@ mod deliveries;
 mod former;
 mod holes;
 mod keyed;
+mod marks;
 mod pairs;
 
 pub(crate) const UID_KEY: &str = "log.record.uid";
@@ -108,6 +110,12 @@ pub struct Identity {
     pub(crate) has_holes: bool,
     /// See [`Self::set_dropped_rows`].
     pub(crate) dropped_rows: Vec<u32>,
+    /// Empty unless it is a retry that may need them.
+    pub(crate) marks: Vec<marks::Mark>,
+    /// The times that were stamped on its logs as they arrived.
+    pub(crate) arrivals: Range<Nanos>,
+    /// Of each row. Empty unless any has a name that covers no time.
+    pub(crate) classes: Vec<RowClass>,
 }
 
 /// Rows that have an id. Parts overlap: a row can be in its block and in two pairs.
@@ -161,6 +169,10 @@ impl Part {
         matches!(self.shape, Shape::Block { .. } | Shape::Sorted)
     }
 
+    pub(crate) fn is_of_one_record(&self) -> bool {
+        matches!(self.shape, Shape::Named | Shape::Place { .. })
+    }
+
     pub(crate) fn is_count(&self) -> bool {
         matches!(self.shape, Shape::Count { .. })
     }
@@ -186,6 +198,14 @@ impl Identity {
     /// The number of the row's block, among those that have rows.
     pub(crate) fn block_of(&self, row: usize) -> usize {
         self.block_ends.partition_point(|&end| end as usize <= row)
+    }
+
+    /// Equal records cancel each other only if this differs, as with [`Part::group`].
+    pub(crate) fn group_of(&self, row: usize) -> u32 {
+        match self.has_idempotency_key {
+            true => 0,
+            false => self.block_of(row) as u32,
+        }
     }
 
     /// Those of `twins` that lie in the same block as the row.
@@ -243,6 +263,8 @@ impl Identity {
             + capacity_bytes(&self.twins)
             + capacity_bytes(&self.repeats)
             + capacity_bytes(&self.dropped_rows)
+            + capacity_bytes(&self.marks)
+            + capacity_bytes(&self.classes)
     }
 }
 
@@ -417,6 +439,9 @@ impl IdentityBuilder {
                 accepted: Nanos::MIN..=Nanos::MAX,
                 has_holes: false,
                 dropped_rows: Vec::new(),
+                marks: Vec::new(),
+                arrivals: 0..0,
+                classes: Vec::new(),
             },
         }
     }

@@ -20,6 +20,7 @@ use crate::{
 
 mod added;
 mod by_rows;
+mod restoring;
 
 use added::AddedCopies;
 
@@ -63,6 +64,8 @@ impl Known {
 #[derive(Debug)]
 pub struct Selection {
     pub ids: Arc<Ids>,
+    /// The other ids of its requests whose receipts say how their rows are stored.
+    pub found: Ids,
     /// For each request, whether to keep each of its rows. `None` keeps them all.
     pub kept_rows: Vec<Option<Vec<bool>>>,
     /// For each request, how many rows are left out on evidence that is not certain. The sender must
@@ -88,6 +91,7 @@ impl Selection {
         }
         let all = Self {
             ids: with_families(distinct_ids(requests)?, requests),
+            found: Ids::default(),
             kept_rows: vec![None; requests.len()],
             equal_rows: vec![0; requests.len()],
         };
@@ -99,12 +103,14 @@ impl Selection {
         let mut batch = Batch {
             stored,
             seen: AHashMap::new(),
+            restored: AHashMap::new(),
             added: AddedCopies::of_logs_repeated_in(requests),
         };
         let (kept_rows, equal_rows) = (requests.iter().enumerate())
             .map(|(number, request)| batch.add(number, request))
             .unzip();
         Self {
+            found: batch.found(),
             ids: with_families(batch.into_ids(), requests),
             kept_rows,
             equal_rows,
@@ -116,9 +122,12 @@ impl Selection {
 /// never makes a commit too large.
 fn with_families(mut ids: Ids, requests: &[&Identity]) -> Arc<Ids> {
     let parts = requests.iter().flat_map(|it| &it.parts);
+    let marks = requests.iter().flat_map(|it| &it.marks).map(|it| it.id);
+    let marks = marks.filter(|&id| ids[IdKind::Block].contains(id));
     let lasting = parts.clone().filter(|it| !it.is_short_lived);
+    let lasting = lasting.map(|it| it.id).chain(marks);
     let are_few = 2 * lasting.clone().count() < parts.count();
-    ids.lasting = are_few.then(|| IdSet::from_ids(lasting.map(|it| it.id)));
+    ids.lasting = are_few.then(|| IdSet::from_ids(lasting));
     Arc::new(ids)
 }
 
@@ -225,6 +234,8 @@ fn claim_counted_names(request: &Identity, ledger: &mut Ledger) {
 struct Batch<'a> {
     stored: &'a Ids,
     seen: AHashMap<(IdKind, Id), Seen>,
+    /// The own ids and the marks of the dropped rows that it stores again, and where.
+    restored: AHashMap<(IdKind, Id), Place>,
     added: AddedCopies,
 }
 
@@ -246,6 +257,7 @@ impl Batch<'_> {
     fn add(&mut self, number: usize, request: &Identity) -> (Option<Vec<bool>>, u32) {
         let rows = &request.rows;
         let mut ledger = Ledger::new(rows.len(), &request.twins);
+        let before = self.before(request);
         // Equal blocks have one id, which cannot tell whose copy of such a record is stored. Its own id does.
         let repeats = request.repeats.iter().map(|it| it.1 as usize);
         let repeated_names = AHashSet::from_iter(repeats.filter(|&at| rows[at].names_itself));
@@ -298,8 +310,11 @@ impl Batch<'_> {
             by_rows::claim(request, &known_pairs, &mut ledger);
         }
         request.claim_purged_logs(&mut ledger);
-        (request.dropped_rows.iter()).for_each(|&row| ledger.revoke(row as usize));
+        self.claim_marked_places(request, &mut ledger);
+        self.revoke_dropped_rows((number, request), &before, &mut ledger);
         let fates = self.added.settle(request, ledger, earlier, &counts);
+        self.describe(request, before, &fates);
+        self.add_marks(number, request, &fates);
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);

@@ -19,7 +19,7 @@ use stratum_wire::{Error, convert, message};
 
 use self::run_filter::RunFilter;
 pub(crate) use self::union::Union;
-use crate::{Id, IdKind, Notes, Receipt};
+use crate::{Id, IdKind, Notes, Receipt, StoredAs, stored_as::StoredAsColumns};
 
 /// An id, with its receipt if its kind has them.
 pub type Item = (Id, Option<Receipt>);
@@ -336,6 +336,8 @@ struct Columns {
     row_spans: Vec<i64>,
     /// Only those that say something, each with its position.
     notes: Vec<(usize, Notes)>,
+    /// That part of the notes, since every line of a file has it.
+    stored_as: Option<StoredAsColumns>,
 }
 message!(Columns {
     1 time_steps,
@@ -345,6 +347,7 @@ message!(Columns {
     5 notes,
     6 lower_hashes,
     7 row_spans,
+    8 stored_as,
 });
 
 /// The upper and the lower halves of `hashes`, little-endian.
@@ -369,7 +372,9 @@ convert!(IdSet as Columns, |set| set.into(), |columns| columns
 
 impl From<&IdSet> for Columns {
     fn from(set: &IdSet) -> Self {
-        let notes = set.receipts.iter().map(|it| it.notes).enumerate();
+        let notes = (set.receipts.iter()).map(|it| it.stored_as(StoredAs::default()).notes);
+        let notes = notes.enumerate();
+        let stored_as = (set.receipts.iter()).map(|it| (it.notes.stored_as, it.newest_row));
         let span = |receipt: &Receipt| receipt.newest_row.wrapping_sub(receipt.oldest_row);
         let [upper_hashes, lower_hashes] = split_hashes(set.hashes.iter().copied());
         Self {
@@ -382,6 +387,7 @@ impl From<&IdSet> for Columns {
             newest_row_steps: steps(set.receipts.iter().map(|receipt| receipt.newest_row)),
             row_spans: set.receipts.iter().map(span).collect(),
             notes: notes.filter(|it| it.1 != Notes::default()).collect(),
+            stored_as: StoredAsColumns::of(stored_as),
         }
     }
 }
@@ -414,6 +420,10 @@ impl TryFrom<Columns> for IdSet {
         };
         for (at, notes) in columns.notes {
             set.receipts.get_mut(at).ok_or(MALFORMED)?.notes = notes;
+        }
+        if let Some(stored_as) = columns.stored_as {
+            let all = stored_as.iter(sums(&columns.newest_row_steps));
+            zip(&mut set.receipts, all).for_each(|(receipt, it)| receipt.notes.stored_as = it);
         }
         let is_sound = set.times.len() == set.ends.len()
             && end as usize == set.len()

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use stratum_model::{Log, Nanos, Origin, Signal, Span, Tenant, Value};
 
 use crate::{
-    Id, IdentityBuilder, Ids, Shape,
+    Id, IdentityBuilder, Ids, RowClass, Shape,
     digest::Hasher,
     record_ids::{line, value_of},
 };
@@ -19,7 +19,8 @@ pub struct StoredRowIds {
     tenant: Tenant,
     signal: Signal,
     builder: IdentityBuilder,
-    records: usize,
+    /// Of each record in the builder.
+    classes: Vec<RowClass>,
     sets: Vec<Ids>,
 }
 
@@ -32,7 +33,7 @@ impl StoredRowIds {
             tenant: tenant.clone(),
             signal,
             builder: IdentityBuilder::new(tenant, signal, None),
-            records: 0,
+            classes: Vec::new(),
             sets: Vec::new(),
         }
     }
@@ -44,12 +45,12 @@ impl StoredRowIds {
 
     pub fn add_span(&mut self, origin: &Origin, span: &Span) {
         (self.builder).add_span(origin, span, span.start, Ok(()));
-        self.end_record();
+        self.end_record(RowClass::default());
     }
 
     /// `log` is as it is stored. That does not tell whether it stated its time or was given one, so it
     /// gets the id of either case that is possible, and that of a line of a file.
-    pub fn add_log(&mut self, origin: &Origin, mut log: Log) {
+    pub fn add_log(&mut self, origin: &Origin, mut log: Log, class: RowClass) {
         let time: Nanos = log.time;
         let may_be_given = log.observed_time.is_none_or(|it| it == time);
         for sent in [Some(time), may_be_given.then_some(0)]
@@ -58,12 +59,12 @@ impl StoredRowIds {
         {
             log.time = sent;
             (self.builder).add_log(origin, &log, time, Ok(()));
-            self.end_record();
+            self.end_record(class);
         }
         log.time = time;
         (log.attributes).push((line::KEY.into(), Value::Array(vec![Value::Empty])));
         (self.builder).add_log(origin, &log, time, Ok(()));
-        self.end_record();
+        self.end_record(class);
     }
 
     pub fn finish(mut self) -> Vec<Ids> {
@@ -71,10 +72,10 @@ impl StoredRowIds {
         self.sets
     }
 
-    fn end_record(&mut self) {
+    fn end_record(&mut self, class: RowClass) {
         self.builder.end_block().expect("a set is small");
-        self.records += 1;
-        if self.records.is_multiple_of(RECORDS_PER_SET) {
+        self.classes.push(class);
+        if self.classes.len() == RECORDS_PER_SET {
             self.end_set();
         }
     }
@@ -82,13 +83,14 @@ impl StoredRowIds {
     fn end_set(&mut self) {
         let next = IdentityBuilder::new(&self.tenant, self.signal, None);
         let identity = std::mem::replace(&mut self.builder, next).finish();
-        let identity = identity.expect("a set is small");
+        let mut identity = identity.expect("a set is small");
+        identity.note_rows(0..0, std::mem::take(&mut self.classes).into_iter());
         // A block may have had a record several times, and each occurrence has an id of its own.
         let mut hasher = Hasher::new(&self.tenant, self.signal, None);
         let mut occurrences = AHashMap::new();
         let named = identity.parts.iter().filter(|it| it.shape == Shape::Named);
         let named = named.unique_by(|it| (it.id, it.rows.start)).map(|part| {
-            let (Id { time, hash }, receipt) = part.item(&identity.rows);
+            let (Id { time, hash }, receipt) = identity.item(part);
             let hash = hasher.occurrence(hash, occurrences.entry(hash).or_default());
             (part.kind, (Id { time, hash }, receipt))
         });

@@ -1,68 +1,102 @@
-//! Finds the rows of a batch whose stored copies a retention rule has dropped, so that they are stored again.
+//! Finds the rows of a batch whose stored copies have been dropped, so that they are stored again.
+//!
+//! [`suspect`] goes by receipts and floors alone, and is for the whole batch. [`settle`] may read, so it is part of
+//! the check of a retry's stored rows, which other requests do not wait out.
 
 use std::sync::Arc;
 
-use itertools::izip;
-use stratum_catalog::Revision;
-use stratum_dedup::Known;
+use stratum_catalog::{Catalog, Revision};
+use stratum_dedup::{Doubt, Known, Suspect};
 use stratum_format::Rows;
 use stratum_model::{Expiry, Tenant};
 
-use crate::{
-    WriteError,
-    flush::{Flusher, Member},
-    intake::Request,
-};
+use crate::{WriteError, flush::Member, intake::Request, row_finder::RowFinder};
 
-/// Notes them in each of the `members`. One for which that fails must be refused. The leader is asked only if a
-/// rule may hide such a copy.
-pub(crate) async fn note(
-    flusher: &Flusher,
-    tenant: &Tenant,
-    (known, history): (&Known, Option<Revision>),
-    members: &mut [Member],
-) -> stratum_catalog::Result<Vec<Result<(), WriteError>>> {
-    let (catalog, signal) = (&flusher.catalog, members[0].request.signal);
-    let hidden = match known.stored.is_empty() {
-        true => Vec::new(),
-        false => catalog.hidden_by_rules(tenant, signal)?,
-    };
-    let is_spared = |it: &Member| rows_under(&hidden, known, &it.request).is_empty();
-    if hidden.is_empty() || members.iter().all(is_spared) {
-        return Ok(vec![Ok(()); members.len()]);
-    }
-    let dropped = &Arc::<[_]>::from(catalog.dropped_by_rules(tenant, signal).await?);
-    let searches = members
-        .iter_mut()
-        .map(|it| note_in(flusher, tenant, (known, history), dropped, &mut it.request));
-    Ok(futures::future::join_all(Vec::from_iter(searches)).await)
+/// Some rows of a request, in order.
+pub(crate) struct Suspects {
+    rows: Vec<Suspect>,
+    floors: Arc<[Expiry]>,
 }
 
-/// The search can only spare a row. One that it misses may be stored at another time, so that proves nothing.
-async fn note_in(
-    flusher: &Flusher,
+/// Notes them in each of the `members`. Returns whether any has gained ids, and so must be asked about again.
+/// The leader is asked only if a rule may hide a stored copy.
+pub(crate) async fn suspect(
+    catalog: &Catalog,
+    tenant: &Tenant,
+    known: &Known,
+    members: &mut [Member],
+) -> stratum_catalog::Result<bool> {
+    if known.stored.is_empty() {
+        return Ok(false);
+    }
+    let suspects = |request: &Request, floors: &[Expiry]| {
+        let rows = request.parts.iter().flat_map(Rows::iter);
+        let rows = rows.map(|row| (row.service(), row.severity().name()));
+        known.suspects(&request.identity, floors, rows)
+    };
+    let signal = members[0].request.signal;
+    let hidden = catalog.hidden_by_rules(tenant, signal)?;
+    let is_spared = |it: &Member| suspects(&it.request, &hidden).is_empty();
+    let floors: Arc<[_]> = match hidden.is_empty() || members.iter().all(is_spared) {
+        true => Arc::default(),
+        false => catalog.dropped_by_rules(tenant, signal).await?.into(),
+    };
+    let mut has_gained = false;
+    for Member { request, .. } in members {
+        let (rows, floors) = (suspects(request, &floors), floors.clone());
+        has_gained |= request.identity.heed_marks(&rows, &known.stored);
+        request.suspects = (!rows.is_empty()).then_some(Suspects { rows, floors });
+    }
+    Ok(has_gained)
+}
+
+/// Has a `request` store those of its suspects again that nothing spares. If this fails, it must be refused.
+pub(crate) async fn settle(
+    finder: &RowFinder,
     tenant: &Tenant,
     (known, history): (&Known, Option<Revision>),
-    dropped: &Arc<[Expiry]>,
     request: &mut Request,
 ) -> Result<(), WriteError> {
-    let mut rows = rows_under(dropped, known, request);
-    let mut names = known.stored_names(&request.identity);
-    names.retain(|it| rows.binary_search(&it.0).is_ok());
-    let spared = (flusher.row_finder).spared_by(dropped, tenant, history, request, &names);
-    let spared = spared.await?;
-    rows.retain(|it| spared.binary_search(it).is_err());
-    request.identity.set_dropped_rows(rows);
+    let Some(Suspects { rows, floors }) = &request.suspects else {
+        return Ok(());
+    };
+    let (mut rows, horizon) = (rows.clone(), known.horizon);
+    let sought = |rows: &[Suspect], test: &dyn Fn(&Suspect) -> bool| {
+        let rows = rows.iter().filter(|it| it.time >= horizon.dropped_before);
+        Vec::from_iter(rows.filter(|it| test(it)).copied())
+    };
+    let mut spared = Vec::new();
+    for doubt in [Doubt::Purged, Doubt::Stored] {
+        let may_match = |it: &Suspect| doubt == Doubt::Stored || it.time < horizon.purged_before;
+        let sought = sought(&rows, &|it| it.doubt == doubt && may_match(it));
+        let among = (doubt == Doubt::Stored).then_some(floors);
+        spared.extend(
+            finder
+                .spared(tenant, history, request, &sought, among)
+                .await?,
+        );
+    }
+    let elsewhere = sought(&rows, &|it| matches!(it.doubt, Doubt::Service(_)));
+    let services = finder.services_at(tenant, request.signal, history, &elsewhere);
+    let services = services.await?;
+    let mut names = std::collections::BTreeMap::new();
+    for suspect in elsewhere {
+        let Doubt::Service(class) = suspect.doubt else {
+            continue;
+        };
+        let find = || services.iter().find(|it| class.is_of(it));
+        let is_kept =
+            |name: &String| !(floors.iter()).any(|it| it.covers(name, class.level(), suspect.time));
+        spared.extend(
+            names
+                .entry(class)
+                .or_insert_with(find)
+                .is_some_and(is_kept)
+                .then_some(suspect.row),
+        );
+    }
+    spared.sort_unstable();
+    rows.retain(|it| spared.binary_search(&it.row).is_err());
+    (request.identity).set_dropped_rows(rows.iter().map(|it| it.row).collect());
     Ok(())
-}
-
-/// If their stored copies have their services and levels.
-fn rows_under(expiries: &[Expiry], known: &Known, request: &Request) -> Vec<u32> {
-    let rows = request.parts.iter().flat_map(Rows::iter);
-    let rows = izip!(0.., rows, known.stored_times(&request.identity));
-    let expired = rows.filter_map(|(number, row, stored)| {
-        let (service, level, time) = (row.service(), row.severity().name(), stored?);
-        (expiries.iter().any(|it| it.covers(service, level, time))).then_some(number)
-    });
-    expired.collect()
 }

@@ -190,13 +190,16 @@ impl Flusher {
 
     /// Answers each member, or puts it into a later group.
     async fn round(&self, object: ObjectName, flush: &mut Flush, mut members: Vec<Member>) {
-        (members.iter_mut()).for_each(|it| it.request.identity.forget_equal_rows());
-        (members.iter_mut()).for_each(|it| it.request.identity.set_dropped_rows(Vec::new()));
+        for Member { request, .. } in &mut members {
+            request.identity.forget_equal_rows();
+            request.identity.set_dropped_rows(Vec::new());
+            request.suspects = None;
+        }
         let all = select(&members, &Ids::default());
-        let question = match Identity::former_ids(&identities(&members)) {
-            Some(former) => Arc::new(all.ids.merged(&former)),
-            None => all.ids.clone(),
-        };
+        let further =
+            [Identity::former_ids, Identity::marks_of].map(|it| it(&identities(&members)));
+        let further = further.into_iter().flatten();
+        let question = further.fold(all.ids.clone(), |ids, more| Arc::new(ids.merged(&more)));
         let (history, asked) = (self.catalog.history(), Instant::now());
         let answer = self
             .catalog
@@ -217,13 +220,13 @@ impl Flusher {
         if heed_holes(&mut members, &known.stored, &all.ids) {
             return flush.groups.push(members);
         }
-        let noted = dropped_rows::note(self, &object.tenant, (&known, history), &mut members);
-        let Ok(verdicts) = noted.await else {
-            flush.groups.push(members);
-            return sleep(ASK_PAUSE).await;
-        };
-        if verdicts.iter().any(Result::is_err) {
-            return flush.groups.push(refuse_unsound(members, verdicts));
+        match dropped_rows::suspect(&self.catalog, &object.tenant, &known, &mut members).await {
+            Ok(false) => {}
+            Ok(true) => return flush.groups.push(members),
+            Err(_) => {
+                flush.groups.push(members);
+                return sleep(ASK_PAUSE).await;
+            }
         }
         let is_late = |it: &Member| known.calls_for_a_search(&it.request.identity);
         if known.is_empty() && !members.iter().any(is_late) {
@@ -233,8 +236,9 @@ impl Flusher {
         // Others could take the same ids again and again.
         let respects_holds = flush.started.elapsed() < 2 * HOLD_LIFETIME_MAX;
         let (mut retries, mut waiting, mut new) = (Vec::new(), Vec::new(), Vec::new());
+        let is_retry = |it: &Member| known.receipt(&it.request.identity).is_some();
         for member in members {
-            if known.receipt(&member.request.identity).is_some() {
+            if is_retry(&member) && member.request.suspects.is_none() {
                 retries.push(member);
             } else if respects_holds && known.is_held(&member.request.identity) {
                 waiting.push(member);
@@ -246,20 +250,24 @@ impl Flusher {
             .groups
             .extend(Some(waiting).filter(|waiting| !waiting.is_empty()));
         let tenant = &object.tenant.clone();
+        let answer_retry = |member: Member| {
+            let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
+            Duplicates::all_of(&member.request.identity).count();
+            member.answer(Ok(ack));
+        };
         let answer_retries = async {
             let verdicts = self
                 .check_stored_rows(tenant, (&known, history), &mut retries)
                 .await;
-            for member in refuse_unsound(retries, verdicts) {
-                let ack = Ack::for_retry(&known, &member.request).expect("it has a receipt");
-                Duplicates::all_of(&member.request.identity).count();
-                member.answer(Ok(ack));
-            }
+            refuse_unsound(retries, verdicts)
+                .into_iter()
+                .for_each(answer_retry);
         };
         let store_new = async {
-            let members = self
+            let mut members = self
                 .retry_check(tenant, (&known, history), new, flush)
                 .await;
+            (members.extract_if(.., |it| is_retry(it))).for_each(answer_retry);
             if !members.is_empty() {
                 let selection = select(&members, &known.stored);
                 self.store((object, history), flush, members, selection)
@@ -310,8 +318,13 @@ impl Flusher {
         };
         let check = async {
             let mut requests = Vec::from_iter(members.iter_mut().map(|it| &mut it.request));
-            let found = (self.row_finder).find(tenant, history, known, &mut requests);
-            let mut verdicts = found.await;
+            let finder = &self.row_finder;
+            let settled = (requests.iter_mut())
+                .map(|it| dropped_rows::settle(finder, tenant, (known, history), it));
+            let settled = futures::future::join_all(Vec::from_iter(settled)).await;
+            let found = finder.find(tenant, history, known, &mut requests).await;
+            let mut verdicts =
+                Vec::from_iter(std::iter::zip(settled, found).map(|it| it.0.and(it.1)));
             let claims = std::iter::zip(&mut verdicts, &*members).filter(|it| it.0.is_ok());
             let claims = claims.filter_map(|it| Some((it.0, Claim::of(&it.1.request, known)?)));
             let (places, claims): (Vec<_>, _) = claims.unzip();
@@ -335,7 +348,9 @@ impl Flusher {
         mut members: Vec<Member>,
         flush: &mut Flush,
     ) -> Vec<Member> {
-        let needs_files = |it: &Member| known.may_repeat_rows(&it.request.identity);
+        let needs_files = |it: &Member| {
+            it.request.suspects.is_some() || known.may_repeat_rows(&it.request.identity)
+        };
         let are_others_waiting = !members.iter().all(needs_files);
         let check = self.check_stored_rows(tenant, (known, history), &mut members);
         let verdicts = match are_others_waiting {

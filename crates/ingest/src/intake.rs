@@ -2,7 +2,7 @@
 //! they come.
 
 use stratum_catalog::{Clock, ExpiredOnArrival};
-use stratum_dedup::{Identity, IdentityBuilder, TooManyIds};
+use stratum_dedup::{Identity, IdentityBuilder, RowClass, TooManyIds};
 use stratum_format::{Additions, Rows, RowsBuilder};
 use stratum_model::{
     Level, Log, MINUTE, Nanos, Origin, Rejection, Rejections, Signal, Span, Version,
@@ -11,6 +11,7 @@ use stratum_model::{
 use crate::{
     Reservation, WriteError,
     cpu_limit::CpuLimit,
+    dropped_rows::Suspects,
     shedding::Sender,
     urgency::{Pace, Urgency},
 };
@@ -88,6 +89,8 @@ pub(crate) struct Request {
     pub relies_on_rules: Option<Version>,
     /// Whether they went by a time. Their floors rest on none.
     pub has_time_of_rules: bool,
+    /// The rows that may have to be stored again, until that is settled.
+    pub suspects: Option<Suspects>,
     pub urgency: Urgency,
     pub memory: Reservation,
 }
@@ -342,7 +345,12 @@ impl Intake {
             pace,
             ..
         } = self;
-        let identity = identity.finish().map_err(too_many_ids)?;
+        let mut identity = identity.finish().map_err(too_many_ids)?;
+        let rows = parts.iter().flat_map(Rows::iter);
+        identity.note_rows(
+            clock.now..clock.now + unstamped_logs,
+            rows.map(|row| RowClass::of(row.service(), row.severity().name())),
+        );
         if let Some(mut deliveries) = identity.deliveries(random) {
             parts = Vec::from_iter(parts.into_iter().map(|it| it.delivered(&mut deliveries)));
         }
@@ -353,6 +361,7 @@ impl Intake {
         resize_blocking(&mut memory, bytes)?;
         let is_relied_on = unstamped_logs > 0 || rejections.count(Rejection::TooNew) > 0;
         Ok(Request {
+            suspects: None,
             urgency: pace.urgency(ended_blocks),
             signal,
             identity,

@@ -30,6 +30,7 @@ mod reader;
 mod wanted;
 
 use std::{
+    collections::{BTreeSet, HashMap},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -40,9 +41,9 @@ use std::{
 use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use stratum_catalog::{Catalog, Revision};
-use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon, Known};
-use stratum_model::{Entry, Expiry, Kind, Nanos, Signal, Tenant, Version};
+use stratum_catalog::{Catalog, Revision, RowRange};
+use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon, Known, Suspect};
+use stratum_model::{Entry, Expiry, Kind, Signal, Tenant, TimeRange, TimeRanges, Version};
 use stratum_store::{Store, StoreError};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -127,6 +128,9 @@ impl RowFinder {
         if let stored_by @ Some(_) = versions.max() {
             verdicts = match self.floors_over(&late, tenant, signal).await {
                 Ok(dropped) => {
+                    // A dropped row may have been stored again since, under the id of the first.
+                    let may_be_young = late.iter().any(|it| it.may_be_under(&dropped));
+                    let stored_by = stored_by.max(may_be_young.then_some(Version(u64::MAX)));
                     let search = Search {
                         dropped,
                         ..search(stored_by)
@@ -167,40 +171,80 @@ impl RowFinder {
         }
     }
 
-    /// Those of some `rows` of a request that have a tombstone, or a stored equal which is not among the `dropped`.
-    /// Each is sought at the time beside it. Both lists are in order.
-    pub async fn spared_by(
+    /// The rows of those `suspects` of a request that have a tombstone at their times. With `floors`, an equal row
+    /// above those counts too.
+    pub async fn spared(
         &self,
-        dropped: &Arc<[Expiry]>,
         tenant: &Tenant,
         history: Option<Revision>,
         request: &Request,
-        rows: &[(u32, Nanos)],
+        suspects: &[Suspect],
+        floors: Option<&Arc<[Expiry]>>,
     ) -> Result<Vec<u32>, WriteError> {
         let search = Search {
             finder: self,
             tenant,
             signal: request.signal,
             history,
-            stored_by: Some(Version(u64::MAX)),
+            stored_by: floors.map(|_| Version(u64::MAX)),
             horizon: IdHorizon::default(),
-            dropped: dropped.clone(),
+            dropped: floors.cloned().unwrap_or_default(),
         };
+        // The rows of release 0.1 do not show their key.
+        let may_lack_key = floors.is_some() && request.identity.delivery_of_purged_logs().is_some();
         let (deadline, mut spared) = (Instant::now() + TIMEOUT, Vec::new());
-        for slice in rows.chunks(SLICE_ROWS) {
-            let late: Arc<[_]> = Arc::new([LateRows::at_times(request, slice)]);
+        let mut occurrences = HashMap::new();
+        for slice in suspects.chunks(SLICE_ROWS) {
+            let own = || LateRows::at_times(request, slice);
+            let without_key = may_lack_key.then(|| own().without_delivery());
+            let late: Arc<[_]> = std::iter::once(own()).chain(without_key).collect();
             let (Found { own, mut equal }, unreadable) = search.equal_rows(&late, deadline).await?;
             if let Some((_, error)) = unreadable.first() {
                 return Err(refusal(&self.reader.store, "may have been", error));
             }
-            spared.extend(
-                own[0]
-                    .iter()
-                    .filter(|it| equal.count(it.1) > 0)
-                    .map(|it| it.0),
-            );
+            for &(row, fingerprint) in own.iter().flatten() {
+                let group = slice[slice.partition_point(|it| it.row < row)].group;
+                let count = occurrences.entry((fingerprint, group)).or_insert(0);
+                *count += 1;
+                spared.extend((*count <= equal.count(fingerprint)).then_some(row));
+            }
         }
         Ok(spared)
+    }
+
+    /// Every service that has a row or a tombstone at the time of any of the `suspects`, and perhaps others.
+    pub async fn services_at(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        history: Option<Revision>,
+        suspects: &[Suspect],
+    ) -> Result<BTreeSet<String>, WriteError> {
+        let mut services = BTreeSet::new();
+        if suspects.is_empty() {
+            return Ok(services);
+        }
+        let rows = RowRange {
+            tenant: tenant.clone(),
+            signal,
+            times: TimeRanges::covering(suspects.iter().map(|it| TimeRange::at(it.time))),
+            services: Vec::new(),
+            stored_by: Some(Version(u64::MAX)),
+        };
+        let files = self.catalog.files_overlapping(rows, history).await;
+        let files = files.map_err(WriteError::unavailable)?;
+        let reads = files
+            .iter()
+            .map(|it| (it, self.reader.services(it).boxed()));
+        let reads = read_all(reads.collect(), |it| services.extend(it));
+        let unreadable = timeout(TIMEOUT, reads).await;
+        match unreadable
+            .map_err(|_| WriteError::unavailable(SLOW))?
+            .first()
+        {
+            Some((_, error)) => Err(refusal(&self.reader.store, "may have been", error)),
+            None => Ok(services),
+        }
     }
 }
 

@@ -36,6 +36,7 @@ use crate::{
 
 mod admission;
 mod adoption;
+mod dropped_rows;
 mod equal_rows;
 mod flushes;
 mod late_retries;
@@ -113,12 +114,18 @@ impl Cluster {
     }
 
     fn member_at(&self, clock: Clock, times: &[Nanos]) -> (Member, PendingAnswer) {
+        self.decoded(clock, |intake| {
+            times
+                .iter()
+                .for_each(|&time| push(intake, "a", time).unwrap())
+        })
+    }
+
+    fn decoded(&self, clock: Clock, decode: impl FnOnce(&mut Intake)) -> (Member, PendingAnswer) {
         let identity = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
         let memory = Budget::new(16 << 20, 0).admit(&Tenant::default()).unwrap();
         let mut intake = Intake::new(Signal::Logs, clock, identity, memory);
-        for &time in times {
-            push(&mut intake, "a", time).unwrap();
-        }
+        decode(&mut intake);
         let request = intake.finish(0).unwrap();
         let (reply, promise) = Arc::<Copies>::default().enter(&request);
         (

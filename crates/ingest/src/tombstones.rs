@@ -1,7 +1,7 @@
 //! Makes the tombstones of rows that are to be purged. `row_finder` takes them for those rows, so a
 //! retry is left out just as if the rows were still stored.
 
-use stratum_dedup::{Fingerprint, Fingerprinter, IdKind, IdSet, StoredRowIds};
+use stratum_dedup::{Fingerprint, Fingerprinter, IdKind, IdSet, RowClass, StoredRowIds};
 use stratum_format::{Restored, Row, Rows, Tombstone, TombstoneWriter};
 use stratum_model::{Signal, Tenant};
 
@@ -33,9 +33,11 @@ pub fn identify(tenant: &Tenant, signal: Signal, row: Row) -> [u8; Tombstone::ID
 pub fn add_row_ids(ids: &mut StoredRowIds, row: Row) {
     match row.named(StoredRowIds::UID_KEY) {
         Some((origin, Restored::Span(span))) => ids.add_span(&origin, &span),
-        Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => {
-            ids.add_log(&origin, log)
-        }
+        Some((origin, Restored::Log(log))) if StoredRowIds::names_itself(&log) => ids.add_log(
+            &origin,
+            log,
+            RowClass::of(row.service(), row.severity().name()),
+        ),
         _ => {}
     }
 }

@@ -41,7 +41,7 @@ pub struct Claims {
 struct Queued {
     claim: Arc<Claim>,
     tenant: Tenant,
-    granted: Option<(Instant, Option<Admitted>)>,
+    granted: Option<(Instant, Option<Arc<Admitted>>)>,
 }
 
 pub struct Claim {
@@ -107,7 +107,7 @@ impl Claims {
     }
 
     /// Returns false if the `claim` has been released meanwhile. It keeps its `room` for as long as it lasts.
-    pub fn grant(&mut self, claim: &Arc<Claim>, room: Option<Admitted>, now: Instant) -> bool {
+    pub fn grant(&mut self, claim: &Arc<Claim>, room: Option<Arc<Admitted>>, now: Instant) -> bool {
         let Some(queued) = self.find(claim) else {
             return false;
         };

@@ -11,7 +11,7 @@ use super::{
     file_reads::FileReads,
     follow::{LeaderLink, MANIFEST_COPY_PATH},
     messages::{Assignment, Grant, Inquiry},
-    room::{Admitted, IdRoom},
+    room::IdRoom,
     service::{Registrar, new_index},
 };
 use crate::{leader::Context, protocol::Reply, watched::Watched};
@@ -109,14 +109,18 @@ impl Registrars {
     pub async fn answer(&self, inquiry: &Inquiry, is_local: bool) -> Reply {
         let started = self.hosted.wait(|hosted| {
             let registrar = hosted.running.iter().find(|it| it.grant == inquiry.to);
-            registrar.cloned().zip(hosted.room.clone())
+            Some((
+                registrar?.clone(),
+                hosted.room.clone()?,
+                hosted.running.len(),
+            ))
         });
-        let Ok((registrar, room)) = timeout(START_WAIT_MAX, started).await else {
+        let Ok((registrar, room, shards)) = timeout(START_WAIT_MAX, started).await else {
             return Reply::NotLeader;
         };
-        let mut admitted = None::<Admitted>;
+        let mut admitted = None;
         if !is_local {
-            admitted = room.admit_ids(&inquiry.tenant, &inquiry.ids, registrar.host.now());
+            admitted = room.admit_part(inquiry, shards, registrar.host.now());
             if admitted.is_none() {
                 return Reply::Overloaded;
             }

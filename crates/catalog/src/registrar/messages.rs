@@ -56,7 +56,7 @@ pub struct Inquiry {
 }
 message!(Inquiry { 1 to, 2 tenant, 3 ids, 4 question });
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Question {
     /// As [`Request::Hold`](crate::protocol::Request::Hold). The answer covers every commit up to `version`.
     Hold { holder: u64, version: Version },

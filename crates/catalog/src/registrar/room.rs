@@ -9,13 +9,23 @@
 //! A tenant that is refused for what others hold gets a *claim*. Those that would hold over half as much
 //! must then leave its room free too. The others share what it does not need, however many they are. So
 //! it is let in once the calls that were under way when it was made have ended.
+//!
+//! A question comes in a call for each shard, and needs all their answers at once. So the calls to the registrars of
+//! one node count as one, or they could keep each other out at every try.
 
-use std::{collections::HashMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    ops::RangeInclusive,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use stratum_dedup::Ids;
 use stratum_model::Tenant;
 use tokio::time::Instant;
+
+use super::messages::{Inquiry, Question};
 
 /// Each refusal renews a claim, and a caller comes again several times a second.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(2);
@@ -25,7 +35,11 @@ const BYTES: RangeInclusive<usize> = 32 << 20..=512 << 20;
 pub struct IdRoom {
     bytes_max: usize,
     used: Arc<Mutex<Used>>,
+    questions: Mutex<HashMap<Question, SharedRoom>>,
 }
+
+/// That of a question, with the shards whose calls have come.
+type SharedRoom = (Weak<Admitted>, Vec<usize>);
 
 #[derive(Default)]
 struct Used {
@@ -64,12 +78,30 @@ impl IdRoom {
         Self {
             bytes_max,
             used: Arc::default(),
+            questions: Mutex::default(),
         }
     }
 
     /// Lets a call with `ids` wait here, unless too many do.
     pub fn admit_ids(&self, tenant: &Tenant, ids: &Ids, now: Instant) -> Option<Admitted> {
         self.admit(tenant.clone(), ids.memory_bytes(), now)
+    }
+
+    /// The same, on a node that has so many `shards`. The first call of a question takes the room for all of them,
+    /// which have about as many ids each.
+    pub fn admit_part(&self, call: &Inquiry, shards: usize, now: Instant) -> Option<Arc<Admitted>> {
+        let mut questions = self.questions.lock();
+        questions.retain(|_, it| it.0.strong_count() > 0);
+        if let Some((room, come)) = questions.get_mut(&call.question)
+            && let Some(room) = room.upgrade().filter(|_| !come.contains(&call.to.shard))
+        {
+            come.push(call.to.shard);
+            return Some(room);
+        }
+        let bytes = call.ids.memory_bytes() * shards;
+        let room = Arc::new(self.admit(call.tenant.clone(), bytes, now)?);
+        questions.insert(call.question, (Arc::downgrade(&room), vec![call.to.shard]));
+        Some(room)
     }
 
     fn admit(&self, tenant: Tenant, bytes: usize, now: Instant) -> Option<Admitted> {
@@ -141,6 +173,32 @@ mod tests {
     use stratum_dedup::{Id, IdKind};
 
     use super::*;
+    use crate::registrar::Grant;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "any instant will do")]
+    fn the_parts_of_one_question_do_not_keep_each_other_out() {
+        let (room, now) = (IdRoom::new(300), Instant::now());
+        let admit = |holder, shard| {
+            let call = Inquiry {
+                to: Grant { shard, epoch: 1 },
+                tenant: Tenant::default(),
+                ids: Arc::default(),
+                question: Question::Hold {
+                    holder,
+                    version: stratum_model::Version(0),
+                },
+            };
+            assert!(call.ids.memory_bytes() > 100);
+            room.admit_part(&call, 3, now)
+        };
+        let first = admit(1, 0);
+        assert!(first.is_some() && admit(2, 0).is_none() && admit(1, 0).is_none());
+        let others = [admit(1, 1), admit(1, 2)];
+        assert!(others.iter().all(Option::is_some));
+        drop((first, others));
+        assert!(admit(2, 0).is_some());
+    }
 
     /// Only the sender's memory bounds a call. To refuse it would be to refuse it for good.
     #[test]

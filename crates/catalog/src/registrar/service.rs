@@ -95,7 +95,7 @@ impl Registrar {
     }
 
     /// `None` if it cannot tell just now.
-    pub async fn answer(&self, inquiry: &Inquiry, room: Option<Admitted>) -> Option<Reply> {
+    pub async fn answer(&self, inquiry: &Inquiry, room: Option<Arc<Admitted>>) -> Option<Reply> {
         let now = self.host.now();
         self.unanswered.lock().get_or_insert((now, now)).1 = now;
         let reply = match inquiry.question {
@@ -157,7 +157,7 @@ impl Registrar {
         &self,
         commit: OperationId,
         Inquiry { tenant, ids, .. }: &Inquiry,
-        room: Option<Admitted>,
+        room: Option<Arc<Admitted>>,
     ) -> Option<bool> {
         let take = async {
             // The leader could decide no commit that is named by a later version, so nothing would free its claim.

@@ -69,7 +69,7 @@ pub fn log(time: Nanos, text: u64, has_uid: bool) -> Log<'static> {
 pub fn ids_of(rows: Vec<Row>) -> Vec<Ids> {
     let mut ids = StoredRowIds::new(&Tenant::default(), Signal::Logs);
     for row in rows.iter().filter(|it| it.names_itself()) {
-        ids.add_log(&origin(), log(row.time, row.text, true));
+        ids.add_log(&origin(), log(row.time, row.text, true), Default::default());
     }
     ids.finish()
 }

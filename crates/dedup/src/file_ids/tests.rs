@@ -340,3 +340,12 @@ fn a_recovery_keeps_as_many_equal_lines_as_either_block_has() {
         }
     }
 }
+
+#[test]
+fn the_id_of_a_count_does_not_make_up_for_one_that_was_stored() {
+    let stored = Selection::of(&[&identity("uid@2")], &Ids::default()).ids;
+    let request = identity("a@1 x@0 x@0 | uid@2");
+    let selection = Selection::of(&[&request], &stored);
+    let file = FileIds::of(&[&request], &selection, None);
+    assert_eq!(file.into_added(), *selection.ids);
+}

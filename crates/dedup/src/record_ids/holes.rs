@@ -56,40 +56,57 @@ impl Identity {
 
     /// The receipt of the whole request, as it is first stored.
     pub(crate) fn receipt(&self) -> Receipt {
-        Receipt::of(&self.rows).with_holes(self.has_holes)
+        (Receipt::of(&self.rows).with_holes(self.has_holes))
+            .stored_as(self.describe(None, |row| self.as_sent(row)))
     }
 
     /// The id of one of its parts, as it is first stored.
     pub(crate) fn item(&self, part: &Part) -> Item {
         let (id, receipt) = part.item(&self.rows);
-        (
-            id,
-            receipt.map(|it| it.with_holes(self.has_holes && part.is_block())),
-        )
+        let complete = |it: Receipt| {
+            it.with_holes(self.has_holes && part.is_block())
+                .stored_as(self.describe(Some(part), |row| self.as_sent(row)))
+        };
+        (id, receipt.map(complete))
     }
 
     pub(super) fn add_places(&mut self) -> Result<(), TooManyIds> {
-        // Without it, no block has an id either.
-        let Some(request) = self.request else {
+        if self.request.is_none() {
             return Ok(());
-        };
+        }
         // What it hashes is keyed already.
         let mut hasher = Hasher::new(&Tenant::default(), Signal::Logs, None);
-        let mut needs_id = Vec::from_iter(self.rows.iter().map(|row| !row.names_itself));
         let mut places = Vec::new();
-        let mut add = |row: usize, (within, place): (Id, usize), group, is_certain| {
+        self.visit_places(|row, (within, place), group, is_certain| {
+            let hash = hasher.combine(Tag::Place, [within.hash, place as u128]);
+            let time = sent_time(&self.rows[row]);
+            let kind = time.map_or(IdKind::Block, |_| IdKind::Record);
+            places.push(Part {
+                kind,
+                id: id(kind, time, within.hash as u64, hash),
+                shape: Shape::Place { is_certain },
+                group,
+                rows: row as u32..row as u32 + 1,
+                is_short_lived: false,
+            });
+        });
+        if self.parts.len() + places.len() > PARTS_MAX {
+            return Err(TooManyIds);
+        }
+        self.parts.extend(places);
+        self.has_holes = true;
+        Ok(())
+    }
+
+    /// Visits each row that has no name, with its block or request and its place there, its group, and whether a
+    /// match would be certain.
+    pub(super) fn visit_places(&self, mut visit: impl FnMut(usize, (Id, usize), u32, bool)) {
+        // Without it, no block has an id either.
+        let Some(request) = self.request else { return };
+        let mut needs_id = Vec::from_iter(self.rows.iter().map(|row| !row.names_itself));
+        let mut add = |row: usize, place, group, is_certain| {
             if std::mem::take(&mut needs_id[row]) {
-                let hash = hasher.combine(Tag::Place, [within.hash, place as u128]);
-                let time = sent_time(&self.rows[row]);
-                let kind = time.map_or(IdKind::Block, |_| IdKind::Record);
-                places.push(Part {
-                    kind,
-                    id: id(kind, time, within.hash as u64, hash),
-                    shape: Shape::Place { is_certain },
-                    group,
-                    rows: row as u32..row as u32 + 1,
-                    is_short_lived: false,
-                });
+                visit(row, place, group, is_certain);
             }
         };
         let in_request = |row| row + self.refused.partition_point(|&it| it as usize <= row);
@@ -108,12 +125,6 @@ impl Identity {
         }
         let is_certain = self.is_certain(&self.rows);
         (0..self.rows.len()).for_each(|row| add(row, (request, in_request(row)), 0, is_certain));
-        if self.parts.len() + places.len() > PARTS_MAX {
-            return Err(TooManyIds);
-        }
-        self.parts.extend(places);
-        self.has_holes = true;
-        Ok(())
     }
 }
 

@@ -24,6 +24,7 @@ fn set_of(ids: &BTreeSet<Id>) -> IdSet {
         oldest_row: id.time / 2,
         newest_row: id.time,
         notes: Notes {
+            stored_as: StoredAs::at(id.time / 3),
             has_holes: id.time % 5 == 0,
             revision: id.hash as u32,
             equal_rows: (id.hash >> 64) as u32,

@@ -18,6 +18,7 @@ use std::{
 use bytes::Bytes;
 use foyer::{Cache, CacheBuilder};
 use futures::future::try_join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
 use stratum_format::{Column, Fixed, Footer, GroupReader, Severities};
@@ -100,6 +101,21 @@ impl Reader {
         let probes = Vec::from_iter(wanted.keys_by_group(file, footer).into_iter().map(probe));
         let hits: Result<Vec<_>> = try_join_all(probes).await;
         Ok(hits?.into_iter().flatten().collect())
+    }
+
+    /// Those of its rows, or of its tombstones.
+    pub async fn services(&self, file: &Arc<Entry>) -> Result<Vec<String>> {
+        if file.object.kind == Kind::Tombstones {
+            let footer = self.footer_of_tombstones(file).await?;
+            return Ok(footer
+                .blocks
+                .iter()
+                .map(|it| it.service.to_string())
+                .collect());
+        }
+        let footer = self.footer(file).await?;
+        let services = footer.segments(Severities(u16::MAX)).map(|it| it.1.service);
+        Ok(services.dedup().map(str::to_owned).collect())
     }
 
     /// But for the rows that rules have `dropped`, which a file may still have.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use stratum_catalog::RowRange;
-use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known};
+use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known, Suspect};
 use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
 use stratum_model::{
     Delivery, Entry, Expiry, Log, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE,
@@ -76,11 +76,21 @@ impl LateRows {
         }
     }
 
-    /// Each of the `rows` with the time at which to seek it.
-    pub fn at_times(request: &Request, rows: &[(u32, Nanos)]) -> Self {
+    /// Each at the time of its stored copy.
+    pub fn at_times(request: &Request, suspects: &[Suspect]) -> Self {
         Self {
-            times: rows.iter().copied().collect(),
-            ..Self::new(request.parts.clone(), rows.iter().map(|it| it.0).collect())
+            times: suspects.iter().map(|it| (it.row, it.time)).collect(),
+            ..Self::new(
+                request.parts.clone(),
+                suspects.iter().map(|it| it.row).collect(),
+            )
+        }
+    }
+
+    pub fn without_delivery(self) -> Self {
+        Self {
+            delivery: Some(None),
+            ..self
         }
     }
 

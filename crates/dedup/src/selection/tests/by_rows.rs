@@ -400,6 +400,20 @@ fn nor_a_span_that_release_0_2_stored_from_two_blocks() {
 }
 
 #[test]
+fn a_purged_log_between_refused_ones_stays_purged() {
+    for how in ["", "key:"] {
+        let model = Model::with(&format!("{how}{LIVE} f@1006"))
+            .purged(1001)
+            .purged(1003)
+            .purged(1005);
+        model.check(
+            &format!("{how}a@1001 !b@1002 c@1003 !d@1004 e@1005"),
+            "---3",
+        );
+    }
+}
+
+#[test]
 fn a_tombstone_stops_an_equal_log_unless_its_neighbours_show_that_it_is_new() {
     for how in ["", "key:"] {
         let model = Model::with(&format!("{how}a@1001 b@2000 c@3000 d@1004")).purged(2000);

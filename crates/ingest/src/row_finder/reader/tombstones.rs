@@ -47,7 +47,10 @@ impl Reader {
         Ok(found.map(|it| it.1).collect())
     }
 
-    async fn footer_of_tombstones(&self, file: &Arc<Entry>) -> Result<Arc<TombstoneFooter>> {
+    pub(super) async fn footer_of_tombstones(
+        &self,
+        file: &Arc<Entry>,
+    ) -> Result<Arc<TombstoneFooter>> {
         let entry = file.clone();
         let load = move |fetched: Vec<Bytes>| {
             let footer = TombstoneFooter::decode(&entry, &fetched[0])

@@ -288,29 +288,44 @@ async fn a_rule_doubles_no_log_of_another_level_that_comes_again_without_its_obs
 #[tokio::test]
 async fn after_the_id_window_a_dropped_row_that_is_still_in_its_file_cancels_no_retry() {
     let bed = Bed::start([forgetful_node("all").flag("id-window", "0s")]).await;
-    let (time, uid) = (now() - 2_000_000_000, [("log.record.uid", "a")]);
+    let time = now() - 2_000_000_000;
+    let logs = |level| {
+        ["1", "2", "3", "4", "5"].map(|uid| line(time, level, "a", &[("log.record.uid", uid)]))
+    };
     let ahead = line(time + 120_000_000_000, "DEBUG", "b", &[]);
-    bed.store(&logs_of("ci", [line(time, "DEBUG", "a", &uid), ahead]))
+    bed.store(&logs_of("ci", logs("DEBUG").into_iter().chain([ahead])))
         .await;
     assert!(send(&bed, "ci", "DEBUG", 5).await);
     let rule = json!({ "query": "level:debug", "retention": "1s" });
     set(&bed, &json!({ "retention": "30d", "rules": [rule] })).await;
     let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
-    eventually("a floor is set", status, |it| it["rows"] != 3).await;
+    eventually("a floor is set", status, |it| it["rows"] != 7).await;
     set(&bed, &json!({ "retention": "30d", "rules": [] })).await;
     let ids = async || metric(&bed, "stratum_catalog_ids{kind=\"record\"}").await;
     eventually("only the ids of a pair are left", ids, |it| *it == 2).await;
     for _ in 0..2 {
-        bed.store(&logs_of("ci", [line(time, "INFO", "a", &uid)]))
-            .await;
-        assert_eq!(bed.count("logs WHERE body = 'a'").await, 1);
+        bed.store(&logs_of("ci", logs("INFO"))).await;
+        assert_eq!(bed.count("logs WHERE body = 'a'").await, 5);
     }
 }
 
-/// It fails by leaving `b` and `c` out, and by no double of `a`.
 #[tokio::test]
-#[should_panic(expected = "left: String(\"a\")")]
-async fn known_issue_a_retry_with_another_level_is_judged_by_its_stored_row() {
+async fn each_resend_stores_the_logs_that_have_been_dropped_since_the_last() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    let logs = ["DEBUG", "INFO", "WARN"].map(|level| line(0, level, level, &[]));
+    let export = logs_of("ci", logs).with_key("one");
+    bed.store(&export).await;
+    for level in ["debug", "info"] {
+        drop_level(&bed, level, 2).await;
+        for _ in 0..2 {
+            bed.store(&export).await;
+            assert_eq!(bodies(&bed).await, "DEBUG, INFO, WARN");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_retry_with_another_level_is_judged_by_its_stored_row() {
     let (bed, time) = (Bed::start([forgetful_node("all")]).await, now());
     let export = |[kept, dropped]: [&str; 2]| {
         let logs = [(0, kept, "a"), (0, dropped, "b"), (time, dropped, "c")];

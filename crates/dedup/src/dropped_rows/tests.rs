@@ -1,0 +1,465 @@
+//! A model of a store under rules and purges, to which logs are sent again and again.
+//!
+//! Invariant: at its ack, each log that is not rejected is live exactly once, or has been purged.
+
+use itertools::Itertools;
+use stratum_model::{Log, MINUTE, Origin, Rejection, Selector, Signal, Tenant, Value};
+use stratum_wire::{decode, encode};
+
+use super::*;
+use crate::{
+    EqualRows, FileIds, Fingerprint, Fingerprinter, IdKind, IdSet, IdentityBuilder, Ids, Selection,
+    set::newest_row,
+};
+
+const START: Nanos = 1000 * MINUTE;
+const LEVELS: [Option<&str>; 3] = [Some("DEBUG"), Some("INFO"), None];
+const SERVICES: [&str; 2] = ["cart", "shop"];
+const BLOCKS: usize = 3;
+const BLOCK_LOGS: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    UidAndTime,
+    Uid,
+    UidAndObservedTime,
+    Line,
+    Bare,
+    TimeOnly,
+}
+
+/// How requests are made of the blocks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Cut {
+    /// Always of all. It has a key, so no block needs an identity.
+    Never,
+    BetweenBlocks,
+    /// Each block grows from a log with a uid, which is never refused.
+    Prefixes,
+    /// A log without a name may then come with new neighbours, and be doubled.
+    Anywhere,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Row {
+    log: usize,
+    service: &'static str,
+    level: Option<&'static str>,
+    time: Nanos,
+}
+
+struct Try {
+    identity: Identity,
+    rows: Vec<Row>,
+}
+
+struct Choices(u64);
+
+impl Choices {
+    fn below(&mut self, count: usize) -> usize {
+        self.0 = xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes());
+        self.0 as usize % count
+    }
+
+    fn of<T: Copy>(&mut self, all: &[T]) -> T {
+        all[self.below(all.len())]
+    }
+}
+
+struct Model {
+    choices: Choices,
+    cut: Cut,
+    has_key: bool,
+    /// Of each log, with the level that it has if it has no name.
+    kinds: Vec<(Kind, Option<&'static str>)>,
+    now: Nanos,
+    floors: Vec<Expiry>,
+    known: Known,
+    files: Vec<Vec<u8>>,
+    /// Dropped ones stay, as they do in their files.
+    rows: Vec<Row>,
+    tombstones: Vec<Row>,
+    history: Vec<String>,
+}
+
+impl Model {
+    fn new(cut: Cut, mut choices: Choices) -> Self {
+        use Kind::*;
+        let kind = |log| {
+            let kinds: &[_] = match cut {
+                Cut::Never => &[Bare, Bare, Bare, Bare, Bare, Uid, UidAndTime, TimeOnly],
+                _ if log % BLOCK_LOGS == 0 => &[Uid],
+                // Another observed time makes another block.
+                Cut::BetweenBlocks => &[Bare, Bare, Uid, UidAndTime, Line, TimeOnly],
+                Cut::Prefixes => &[Bare, Bare, Uid, UidAndObservedTime, Line],
+                _ => &[
+                    Bare,
+                    Bare,
+                    Uid,
+                    UidAndTime,
+                    UidAndObservedTime,
+                    Line,
+                    TimeOnly,
+                ],
+            };
+            (choices.of(kinds), choices.of(&LEVELS))
+        };
+        Self {
+            kinds: (0..BLOCKS * BLOCK_LOGS).map(kind).collect(),
+            has_key: cut == Cut::Never || choices.below(2) == 1,
+            cut,
+            choices,
+            now: START,
+            floors: Vec::new(),
+            known: Known::default(),
+            files: Vec::new(),
+            rows: Vec::new(),
+            tombstones: Vec::new(),
+            history: Vec::new(),
+        }
+    }
+
+    fn is_dropped(&self, row: &Row) -> bool {
+        row.time < self.known.horizon.dropped_before
+            || (self.floors.iter()).any(|it| it.covers(row.service, row.level, row.time))
+    }
+
+    fn live_rows(&self) -> impl Iterator<Item = &Row> {
+        self.rows.iter().filter(|it| !self.is_dropped(it))
+    }
+
+    fn has_name(&self, log: usize) -> bool {
+        !matches!(self.kinds[log].0, Kind::Bare | Kind::TimeOnly)
+    }
+
+    /// As it is sent now.
+    fn log(&self, number: usize) -> (Origin<'static>, Log<'static>) {
+        let (kind, name) = (self.kinds[number].0, format!("log {number}"));
+        let service = SERVICES[number / BLOCK_LOGS % 2];
+        let origin = Origin {
+            resource: vec![("service.name".into(), service.into())],
+            ..Origin::default()
+        };
+        if kind == Kind::Line {
+            return (origin, crate::named_line(name, 0));
+        }
+        let uid = ("log.record.uid".into(), Value::Text(name.clone().into()));
+        let has_time = matches!(kind, Kind::UidAndTime | Kind::TimeOnly);
+        let log = Log {
+            time: Nanos::from(has_time) * (START - 777 + number as Nanos),
+            observed_time: (kind == Kind::UidAndObservedTime).then_some(self.now - 333),
+            attributes: Vec::from_iter(self.has_name(number).then_some(uid)),
+            body: Value::Text(name.into()),
+            ..Log::default()
+        };
+        (origin, log)
+    }
+
+    fn any_try(&mut self) -> Try {
+        let key = self.has_key.then_some(&b"key"[..]);
+        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
+        let (mut rows, mut stamp) = (Vec::new(), self.now);
+        let blocks = match self.cut {
+            Cut::Never => usize::MAX,
+            _ => 1 + self.choices.below((1 << BLOCKS) - 1),
+        };
+        for block in (0..BLOCKS).filter(|it| blocks >> it & 1 == 1) {
+            let places = match self.cut {
+                Cut::Never | Cut::BetweenBlocks => 0..BLOCK_LOGS,
+                Cut::Prefixes => 0..BLOCK_LOGS - self.choices.below(BLOCK_LOGS),
+                Cut::Anywhere => self.choices.below(3)..BLOCK_LOGS - self.choices.below(3),
+            };
+            for number in places.map(|it| block * BLOCK_LOGS + it) {
+                let ((origin, log), (kind, level)) = (self.log(number), self.kinds[number]);
+                let stated = Some(log.time).filter(|it| *it != 0).or(log.observed_time);
+                let row = Row {
+                    log: number,
+                    service: match kind {
+                        Kind::Line => self.choices.of(&SERVICES),
+                        _ => SERVICES[block % 2],
+                    },
+                    level: if self.has_name(number) {
+                        self.choices.of(&LEVELS)
+                    } else {
+                        level
+                    },
+                    time: stated.unwrap_or(stamp),
+                };
+                stamp += Nanos::from(stated.is_none());
+                let verdict = if self.is_dropped(&row) {
+                    Err(Rejection::TooOld)
+                } else {
+                    Ok(())
+                };
+                builder.add_log(&origin, &log, row.time, verdict);
+                rows.extend(verdict.is_ok().then_some(row));
+            }
+            builder.end_block().unwrap();
+        }
+        let mut identity = builder.finish().unwrap();
+        let classes = rows.iter().map(|it| RowClass::of(it.service, it.level));
+        identity.note_rows(self.now..stamp, classes);
+        self.now += 1000;
+        Try { identity, rows }
+    }
+
+    /// As an ingester does it.
+    fn select(&self, batch: &mut [Try]) -> (Selection, Ids) {
+        let mut known = self.known.clone();
+        loop {
+            let identities = batch.iter().map(|it| &it.identity).collect_vec();
+            let all = Selection::of(&identities, &Ids::default()).ids;
+            let asked = all.merged(&Identity::marks_of(&identities).unwrap_or_default());
+            known.stored = Ids::from_fn(|kind| {
+                self.known.stored[kind].filtered(|it| {
+                    asked[kind].contains(it.0) && newest_row(it) >= known.horizon.dropped_before
+                })
+            });
+            let mut has_gained = false;
+            for Try { identity, rows } in &mut *batch {
+                has_gained |= identity.heed_holes(&known.stored).unwrap();
+                has_gained |= identity.heed_holes(&all).unwrap();
+                let classes = rows.iter().map(|it| (it.service, it.level));
+                let suspects = known.suspects(identity, &self.floors, classes);
+                has_gained |= identity.heed_marks(&suspects, &known.stored);
+                let dropped = suspects
+                    .iter()
+                    .filter(|it| !self.spares(it, rows[it.row as usize]));
+                identity.set_dropped_rows(dropped.map(|it| it.row).collect());
+            }
+            if !has_gained {
+                break;
+            }
+            (batch.iter_mut()).for_each(|it| it.identity.set_dropped_rows(Vec::new()));
+        }
+        batch
+            .iter_mut()
+            .for_each(|it| self.find_late_rows(it, &known));
+        let identities = batch.iter().map(|it| &it.identity).collect_vec();
+        (Selection::of(&identities, &known.stored), known.stored)
+    }
+
+    fn spares(&self, suspect: &Suspect, own: Row) -> bool {
+        let is_equal =
+            |it: &Row| (it.log, it.service, it.time) == (own.log, own.service, suspect.time);
+        let is_purged = self.tombstones.iter().any(is_equal);
+        suspect.time >= self.known.horizon.dropped_before
+            && match suspect.doubt {
+                Doubt::Purged => is_purged,
+                Doubt::Stored => is_purged || self.live_rows().any(is_equal),
+                Doubt::Service(class) => {
+                    let service = SERVICES.into_iter().find(|it| class.is_of(it)).unwrap();
+                    let (level, time) = (class.level(), suspect.time);
+                    !self.is_dropped(&Row {
+                        service,
+                        level,
+                        time,
+                        ..own
+                    })
+                }
+            }
+    }
+
+    fn fingerprint(&self, row: &Row) -> Fingerprint {
+        let (origin, log) = self.log(row.log);
+        Fingerprinter::new(&Tenant::default(), Signal::Logs).log(&origin, &log, None)
+    }
+
+    fn find_late_rows(&self, Try { identity, rows }: &mut Try, known: &Known) {
+        let late = identity.rows_to_find(known).into_iter();
+        let late = late.filter(|&it| self.kinds[rows[it as usize].log].0 == Kind::UidAndTime);
+        let own = late
+            .map(|it| (it, self.fingerprint(&rows[it as usize])))
+            .collect_vec();
+        let mut equal = EqualRows::of(own.iter().map(|it| it.1));
+        (self.live_rows()).for_each(|it| equal.add(self.fingerprint(it)));
+        (self.tombstones.iter()).for_each(|it| equal.add_purged(self.fingerprint(it)));
+        equal.note_in(identity, &own, known.horizon);
+    }
+
+    fn commit(&mut self, batch: &[Try], selection: &Selection) {
+        let identities = batch.iter().map(|it| &it.identity).collect_vec();
+        self.files
+            .push(encode(&FileIds::of(&identities, selection, None)));
+        let added = decode::<FileIds>(self.files.last().unwrap())
+            .unwrap()
+            .into_added();
+        self.known.stored = decode(&encode(&self.known.stored.merged(&added))).unwrap();
+        for (Try { rows, .. }, kept) in std::iter::zip(batch, &selection.kept_rows) {
+            let is_kept = |it: &(usize, &Row)| kept.as_ref().is_none_or(|kept| kept[it.0]);
+            self.rows
+                .extend(rows.iter().enumerate().filter(is_kept).map(|it| it.1));
+        }
+        for (Try { rows, .. }, kept) in std::iter::zip(batch, &selection.kept_rows) {
+            let rows = rows.iter().enumerate().map(|(at, it)| {
+                let sign = if kept.as_ref().is_none_or(|kept| kept[at]) {
+                    '+'
+                } else {
+                    '-'
+                };
+                format!("{sign}{}:{}/{}", it.log, it.service, it.level.unwrap_or(""))
+            });
+            self.history
+                .push(format!("by {}: {}", self.now, rows.format(" ")));
+        }
+        batch
+            .iter()
+            .flat_map(|it| &it.rows)
+            .for_each(|it| self.check(it.log));
+    }
+
+    fn check(&self, log: usize) {
+        let (kind, floor) = (self.kinds[log].0, self.known.horizon.dropped_before);
+        let live = self.live_rows().filter(|it| it.log == log).count();
+        let mut tombstones = self
+            .tombstones
+            .iter()
+            .filter(|it| it.log == log && it.time >= floor);
+        let story = || format!("{log} of {:?}\n{}", self.kinds, self.history.join("\n"));
+        assert!(
+            live > 0 || tombstones.clone().next().is_some(),
+            "lost: {}",
+            story()
+        );
+        // One is sought under the retry's service, at the time that receipts give. If either can be wrong, it may
+        // last only as long as its row would have.
+        let is_found = kind != Kind::Line && (self.has_name(log) || self.cut != Cut::Prefixes);
+        let purged = tombstones.any(|it| is_found || !self.is_dropped(it));
+        // What is left of a piece whose first pairs have expired may have no identity.
+        let may_be_unknown =
+            self.cut == Cut::Anywhere || self.cut == Cut::Prefixes && floor > START;
+        if self.has_name(log) || !may_be_unknown {
+            assert!(
+                live + usize::from(purged) <= 1,
+                "doubled or back: {}",
+                story()
+            );
+        }
+    }
+
+    /// One or two batches ask at once. The second commits only if no id of it has changed since.
+    fn send(&mut self) {
+        let count = 1 + self.choices.below(2);
+        let mut batches = Vec::from_iter((0..count).map(|_| {
+            let tries = (0..=self.choices.below(2)).map(|_| self.any_try());
+            tries.filter(|it| !it.rows.is_empty()).collect_vec()
+        }));
+        let selections = batches.iter_mut().map(|it| self.select(it)).collect_vec();
+        let before = self.known.stored.clone();
+        for (batch, (selection, _)) in std::iter::zip(&batches, selections) {
+            let has_changed = |(kind, id)| before[kind].get(id) != self.known.stored[kind].get(id);
+            if !selection.ids.iter().any(has_changed) {
+                self.commit(batch, &selection);
+            }
+        }
+    }
+
+    fn expire_short_lived_ids(&mut self) {
+        let mut builder = IdentityBuilder::new(
+            &Tenant::default(),
+            Signal::Logs,
+            self.has_key.then_some(&b"key"[..]),
+        );
+        for log in (0..self.kinds.len()).filter(|&it| self.kinds[it].0 == Kind::UidAndTime) {
+            let (origin, log) = self.log(log);
+            builder.add_log(&origin, &log, log.time, Ok(()));
+            builder.end_block().unwrap();
+        }
+        let gone = IdSet::from_ids(builder.finish().unwrap().parts.iter().map(|it| it.id));
+        let records = &mut self.known.stored[IdKind::Record];
+        *records = records.filtered(|it| !gone.contains(it.0));
+        self.history.push("the id window passed".into());
+        self.known.horizon.expired = Cutoff::through(None, Some(self.now));
+        self.known.horizon.expired_pairs = Some(Cutoff::default());
+    }
+
+    fn step(&mut self) {
+        self.now += MINUTE;
+        let before = self.now - MINUTE / 2 - self.choices.below(4) as Nanos * MINUTE;
+        match self.choices.below(12) {
+            0..6 => self.send(),
+            6 | 7 => {
+                let level = Selector::Level(self.choices.of(&["DEBUG", "INFO"]).into());
+                let service = Selector::Service(vec![self.choices.of(&SERVICES).into()]);
+                let selectors = [
+                    level.clone(),
+                    Selector::Not(level.clone().into()),
+                    service.clone(),
+                    Selector::And(vec![level, service]),
+                ];
+                let selector = selectors[self.choices.below(4)].clone();
+                self.history
+                    .push(format!("dropped {selector:?} before {before}"));
+                self.floors.push(Expiry { selector, before });
+            }
+            8 => {
+                let floor = &mut self.known.horizon.dropped_before;
+                *floor = (before - 2 * MINUTE).max(*floor);
+                self.history.push(format!("dropped all before {floor}"));
+            }
+            9 => {
+                let log = self.choices.below(self.kinds.len());
+                let live = self
+                    .live_rows()
+                    .filter(|it| it.log == log)
+                    .copied()
+                    .collect_vec();
+                self.rows.retain(|it| !live.contains(it));
+                self.history.push(format!("purged {live:?}"));
+                self.tombstones.extend(live);
+            }
+            10 => self.expire_short_lived_ids(),
+            // A recovery reads every file's ids again.
+            _ => {
+                self.history.push("recovered".into());
+                for file in &self.files {
+                    let ids = decode::<FileIds>(file).unwrap().to_ids();
+                    self.known.stored = self.known.stored.merged(&ids);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_acknowledged_log_is_live_exactly_once_or_purged() {
+    // `PROPTEST_CASES` asks for more.
+    for seed in 0..proptest::test_runner::Config::default().cases.max(4000) {
+        let cuts = [Cut::Never, Cut::BetweenBlocks, Cut::Prefixes, Cut::Anywhere];
+        let mut model = Model::new(cuts[seed as usize % 4], Choices(seed.into()));
+        model.history.push(format!(
+            "seed {seed}: {:?}, key: {}",
+            model.cut, model.has_key
+        ));
+        (0..4 + seed % 23).for_each(|_| model.step());
+    }
+}
+
+/// Release 0.2 has stored logs of that `kind`, a rule has dropped the DEBUG ones, and they come again at that `level`.
+fn suspects_under_older_receipts(kind: Kind, level: Option<&'static str>) -> Vec<Suspect> {
+    let mut model = Model::new(Cut::Never, Choices(0));
+    model.kinds.fill((kind, Some("DEBUG")));
+    let Try { mut identity, .. } = model.any_try();
+    let retry = model.any_try().identity;
+    (identity.arrivals, identity.classes) = (0..0, Vec::new());
+    model.known.stored = Ids::clone(&Selection::of(&[&identity], &Ids::default()).ids);
+    let (selector, before) = (Selector::Level("DEBUG".into()), START + MINUTE);
+    let rows = std::iter::repeat(("cart", level));
+    (model.known).suspects(&retry, &[Expiry { selector, before }], rows)
+}
+
+#[test]
+fn under_receipts_of_release_0_2_a_retry_is_judged_by_its_own_level() {
+    for (kind, doubt) in [(Kind::Bare, Doubt::Purged), (Kind::Uid, Doubt::Stored)] {
+        let suspects = suspects_under_older_receipts(kind, Some("DEBUG"));
+        assert_eq!(suspects.len(), BLOCKS * BLOCK_LOGS);
+        assert!(suspects.iter().all(|it| it.doubt == doubt));
+    }
+}
+
+#[test]
+#[should_panic(expected = "they pass for stored")]
+fn known_issue_a_receipt_of_release_0_2_does_not_tell_its_level() {
+    let suspects = suspects_under_older_receipts(Kind::Uid, Some("INFO"));
+    assert!(!suspects.is_empty(), "they pass for stored");
+}

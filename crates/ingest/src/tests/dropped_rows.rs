@@ -1,0 +1,111 @@
+//! Retries of rows that a rule may have dropped.
+
+use stratum_model::{RetentionPolicy, RetentionRule, Selector};
+
+use super::*;
+
+/// Lines of files, from five days ago.
+impl Cluster {
+    fn lines(&self, service: &'static str, lines: &[(&str, i32)]) -> (Member, PendingAnswer) {
+        let logs = lines.iter().map(|&(name, severity_number)| Log {
+            severity_number,
+            ..stratum_dedup::named_line(name.into(), self.now - 5 * DAY)
+        });
+        self.member_of(service, logs)
+    }
+
+    fn member_of(
+        &self,
+        service: &'static str,
+        logs: impl IntoIterator<Item = Log<'static>>,
+    ) -> (Member, PendingAnswer) {
+        let origin = Origin {
+            resource: vec![("service.name".into(), service.into())],
+            ..Origin::default()
+        };
+        self.decoded(self.catalog.clock().unwrap(), |intake| {
+            (logs.into_iter()).for_each(|mut log| intake.push_log(&origin, &mut log).unwrap())
+        })
+    }
+
+    async fn known_rows(&self, (member, answer): (Member, PendingAnswer)) -> u32 {
+        self.flusher().flush(&Tenant::default(), vec![member]).await;
+        answer.wait().await.unwrap().known_rows()
+    }
+
+    async fn drop_after_a_day(&self, selector: Selector) {
+        let rule = RetentionRule {
+            tenant: None,
+            signal: None,
+            query: String::new(),
+            selector,
+            retention: Duration::from_hours(24),
+        };
+        let (default, rules) = (Duration::from_hours(720), vec![rule]);
+        (self
+            .catalog
+            .set_retention_policy(RetentionPolicy { default, rules })
+            .await)
+            .unwrap();
+        let tenant = Tenant::default();
+        while (self.catalog.dropped_by_rules(&tenant, Signal::Logs).await)
+            .unwrap()
+            .is_empty()
+        {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+    }
+}
+
+async fn with_a_short_grace() -> Cluster {
+    Cluster::with(Settings {
+        grace: Duration::from_secs(1),
+        ..Settings::default()
+    })
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_is_judged_by_the_service_under_which_it_is_stored() {
+    let cluster = with_a_short_grace().await;
+    for (service, name) in [("dev-cart", "a"), ("cart", "b")] {
+        cluster
+            .known_rows(cluster.lines(service, &[(name, 9)]))
+            .await;
+    }
+    (cluster.drop_after_a_day(Selector::Service(vec!["dev-".into(), String::new()]))).await;
+    for (name, known) in [("a", 0), ("b", 1), ("a", 1)] {
+        assert_eq!(
+            cluster
+                .known_rows(cluster.lines("shop", &[(name, 9)]))
+                .await,
+            known,
+            "{name}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_write_does_not_wait_out_the_search_for_a_row_that_may_be_dropped() {
+    let cluster = with_a_short_grace().await;
+    let log = || Log {
+        time: cluster.now - 5 * DAY,
+        severity_number: 9,
+        attributes: vec![("log.record.uid".into(), "u".into())],
+        ..Log::default()
+    };
+    cluster.known_rows(cluster.member_of("cart", [log()])).await;
+    cluster.known_rows(cluster.lines("cart", &[("a", 5)])).await;
+    (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
+    let read = Duration::from_secs(2);
+    cluster
+        .bucket
+        .fail_under(Some(("", Fault::DelayRead(read))));
+    let ((retry, retry_answer), (fresh, fresh_answer)) =
+        (cluster.member_of("cart", [log()]), cluster.member());
+    let (flusher, tenant) = (cluster.flusher(), Tenant::default());
+    let fresh_answer = tokio::time::timeout(read, fresh_answer.wait());
+    let (_, fresh_answer) = tokio::join!(flusher.flush(&tenant, vec![retry, fresh]), fresh_answer);
+    fresh_answer.expect("it waits for no read").unwrap();
+    assert_eq!(retry_answer.wait().await.unwrap().known_rows(), 1);
+}
