@@ -20,7 +20,7 @@ Of three ranges the oldest is forgotten. Its rows expired more than a retention 
 16 more bytes for the id of every request and block in the leader's memory.
 
 ## Limits
-With a `--grace` that is longer than the retention and a day, three tries that far apart, a longer retention and a fourth try could still double the first one's logs.
+With a `--grace` that is longer than the retention and a day, three tries that far apart, a longer retention and a fourth try could still double the first one's logs. That became [KN36](KN36-a-receipt-forgets-its-third-range.md).
 
 ## Review
 A second engineer found the new test stricter than the known issue, and retried requests across steps of the clock, recoveries and a raised retention on real nodes. Each record was there once, but so it was on 831e09a: only the unit test reaches a second range.

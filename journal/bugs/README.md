@@ -173,7 +173,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN19](KN19-a-lost-file-is-not-put-back.md) | A lost file is not put back from its sound local copy | fixed |
 | [KN20](KN20-an-empty-page-passes-for-an-upload.md) | A gateway's empty 200 passes for an upload | fixed |
 | [KN21](KN21-bind-mounts-are-not-guarded.md) | The guards of a folder miss bind mounts | fixed |
-| [KN22](KN22-uids-of-kubernetes-logs-across-releases.md) | A retry across releases doubles Kubernetes logs with uids | partly fixed |
+| [KN22](KN22-uids-of-kubernetes-logs-across-releases.md) | A retry across releases doubles Kubernetes logs with uids | fixed |
 | [KN23](FI3-a-mirrored-or-copied-file-is-stored-again.md) | A reload stores untimed text again that was copied, packed or touched, so as to lose none | proved impossible |
 | [KN24](../following.md) | The follower stores untimed text again that was copied or packed while it was down | proved impossible |
 | [KN25](KN25-a-repeated-log-without-a-time.md) | A repeated log without any time is doubled by a cut retry | fixed |
@@ -186,8 +186,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN32](KN32-a-recovery-doubles-a-killed-ingesters-upload.md) | A recovery doubles the last upload of an ingester that was killed | partly fixed |
 | [KN33](KN33-keep-all-can-double-records.md) | `recover --keep-all` can double many records, with exit code 3 | open |
 | [KN34](N-an-old-recover-misreads-parsed-rows.md) | Its `recover` forgets the retries of parsed logs | of release 0.1 |
-| [KN35](../feature-level.md) | A retry of what a release of format 3 stored is doubled | open |
-| [KN36](N-a-receipt-has-one-range.md) | A grace that is longer than the retention, and a raised retention, can double a much retried request | open |
+| [KN35](KN35-retries-of-format-3.md) | A retry of what a release of format 3 stored is doubled | open |
+| [KN36](KN36-a-receipt-forgets-its-third-range.md) | A grace that is longer than the retention, and a raised retention, can double a much retried request | fixed |
 | [KN37](KN37-extract-divides-as-an-integer.md) | A field of `extract` divides as an integer after a subquery | fixed |
 | [KN38](KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | partly fixed |
 | [KN39](KN39-a-negated-list-with-slashes.md) | `-region:eu/us` excludes nothing, and says nothing | fixed |
@@ -404,12 +404,13 @@ A row without a file of its own links to where it was first described. Where suc
 | [TN4](TN4-registrars-of-one-node-refuse-a-large-request.md) | A node with several registrars refuses one large request for ever | fixed |
 | [TP2](TP2-a-recovery-moves-the-time-of-a-dropped-log.md) | After a recovery, a resend of logs that a rule has dropped is acknowledged and not stored | fixed |
 | [TQ2](TQ2-purged-logs-return-between-refused-ones.md) | Purged logs come back in a cut retry if a rule rejects their neighbours | fixed |
+| [TQ7](TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | open |
 | [N](N-counts-make-up-for-stored-ids.md) | A file can name other ids than its commit added | fixed; caused by a fix |
 | [TN5](TN5-a-late-retry-matches-dropped-rows.md) | After the id window, a retry is acknowledged against rows that a rule has dropped | fixed |
 | [TN6](TN6-a-cut-off-ingester-undoes-a-purge.md) | An ingester that is briefly cut off stores purged logs again | fixed |
 | [TI2](TI2-an-older-leader-strips-the-mark-of-holes.md) | A leader of 0.2 strips a receipt's mark of holes | fixed |
 | [TI3](TI3-a-resend-moves-a-shared-receipt.md) | After one resend under a rule, a request's other logs are acknowledged though they are gone | fixed |
-| [TI5](TI5-an-older-block-under-a-key-is-doubled.md) | A whole block whose ids 0.2 has deleted is doubled if it has a key | partly fixed; caused by a fix |
+| [TI5](TI5-an-older-block-under-a-key-is-doubled.md) | A whole block whose ids 0.2 has deleted is doubled if it has a key | fixed; the rest is impossible; caused by a fix |
 | [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | fixed; caused by a fix |
 | [TK3](TK3-a-link-names-no-tenant.md) | A link names no tenant, and shows another's rows | fixed |
 | [TK4](TK4-an-open-page-lacks-a-new-rule.md) | The Alerts page, left open, never shows a rule that was saved since | fixed |

@@ -1,14 +1,17 @@
 # TI5: A whole block whose ids 0.2 has deleted is doubled if it has a key
 
-- **State:** partly fixed
-- **Test:** `selection::tests::by_rows::a_long_run_of_coarse_times_is_certain_under_its_key`; open: `known_issue_a_block_among_the_rows_of_another_of_its_key_is_not`
+- **State:** fixed as it was found. The rest is proved impossible
+- **Test:** `selection::tests::by_rows::a_long_run_of_coarse_times_is_certain_under_its_key` and `so_is_one_among_the_rows_of_another_resource`; the rest: `known_issue_a_block_among_the_rows_of_another_of_its_key_is_not`
 - **Caused by a fix:** KN3
 
 Found by independent testing. Release 0.2 stores a request with a key and two blocks of 50 logs with times in milliseconds, and deletes their ids. After the upgrade each block comes alone under that key, and is stored again.
 
 **Cause.** A row that came under a key has a hash of that key, and none of its block. Only certain times counted as a certain match of such rows.
 
-**Fix.** Under a key, 16 different times are certain too, if no other row of that key lies between them. The test was not run against the old code.
+**Fix.** Under a key, 16 different times are certain too, if no other row of that key and resource lies between them. A block has one resource, so the rows of another were never its neighbours.
+The tests were not run against the old code. The outside script failed before and holds now.
 
-**What is left** includes the case as it was found, whose blocks have the same times. Their rows look like those of one block, of which a new request under a reused key equals every other log. So doubt keeps the record.
-To count only the rows of the block's own resource as lying between would tell most such cases apart. That needs `BlockTimes` to read resources, and was not built.
+**Cost.** For such a retry whole rows are read, in place of two columns.
+
+**What is left** is two blocks of one resource and key whose times take turns. Take one request with the blocks `a c` and `b d`, and another with the one block `a b c d`. They leave the same rows, and 0.2 has deleted the ids that differ.
+Under that key, `a c` is then a retry of the first, and new beside the second. So doubt keeps the record.

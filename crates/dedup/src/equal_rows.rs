@@ -18,11 +18,11 @@ mod gaps;
 
 use ahash::AHashSet;
 use itertools::Itertools;
-use stratum_model::{Delivery, Log, Origin, Signal, Span, Tenant, Version};
+use stratum_model::{Delivery, Log, Nanos, Origin, Signal, Span, Tenant, Version};
 
 pub use self::gaps::{BlockTimes, Gap};
 use crate::{
-    IdHorizon, Identity, Ids, Known, Part, Shape,
+    IdHorizon, IdKind, Identity, Ids, Known, Part, Shape,
     digest::{Hasher, Tag},
     ledger::Ledger,
     purged_logs::PurgedLog,
@@ -40,6 +40,8 @@ pub struct Fingerprint {
     /// As in [`Delivery::Block`].
     pub(crate) block: Option<u32>,
     is_time_observed: bool,
+    /// Only under a key, for [`BlockTimes::block_of`]. No tombstone keeps it.
+    pub(crate) resource: u32,
 }
 
 impl Fingerprint {
@@ -70,6 +72,7 @@ impl Fingerprint {
         Self {
             hash: u128::from_le_bytes(hash),
             is_name: flags & 1 != 0,
+            resource: 0,
             is_time_observed: flags & 4 != 0,
             block: (flags & 2 != 0).then_some(u32::from_le_bytes([a, b, c, d])),
         }
@@ -87,7 +90,16 @@ impl Fingerprinter {
     pub fn log(&mut self, origin: &Origin, log: &Log, delivery: Option<Delivery>) -> Fingerprint {
         let uid = value_of(&log.attributes, UID_KEY);
         let (hash, _) = OriginHashes::default().log(&mut self.0, origin, log, uid);
-        self.finish(hash, uid.is_some(), delivery)
+        let has_key = matches!(delivery, Some(Delivery::Key(_)));
+        Fingerprint {
+            resource: if has_key { self.resource(origin) } else { 0 },
+            ..self.finish(hash, uid.is_some(), delivery)
+        }
+    }
+
+    /// Enough of its hash to tell those of one request apart.
+    pub fn resource(&mut self, origin: &Origin) -> u32 {
+        self.0.resource(origin) as u32
     }
 
     pub fn span(
@@ -115,6 +127,7 @@ impl Fingerprinter {
             is_name,
             block,
             is_time_observed: false,
+            resource: 0,
         }
     }
 }
@@ -198,15 +211,12 @@ impl EqualRows {
     ) {
         self.sort();
         let late = request.late_rows(horizon);
-        let key = request
-            .key_hash
-            .map(Delivery::Key)
-            .and_then(BlockTimes::block_of);
+        let key = request.key_hash.map(Delivery::Key);
         for &(row, own) in own {
-            let may_lack_any_id = request.rows[row as usize].time < horizon.lost.before;
+            let may_lack_any_id = request.rows[row as usize].time < request.lost_before(horizon);
             let mut copies = self.copies_of(own);
             // Rows of format 4 do not say that their time was observed. Their ids last, unless they are lost.
-            if copies.is_empty() && may_lack_any_id {
+            if copies.is_empty() && (may_lack_any_id || request.has_timeless_former_id(row)) {
                 copies = self.copies_of(own.with_time_observed(false));
             }
             let (Some(last), stored) = (copies.last(), copies.len() as u32) else {
@@ -227,7 +237,9 @@ impl EqualRows {
                 hash: last.hash as u64,
                 is_name: own.is_name,
                 stored,
-                stored_block: own_block.or(last.block).or(key),
+                stored_block: own_block
+                    .or(last.block)
+                    .or_else(|| BlockTimes::block_of(key?, own.resource)),
                 is_of_same_block: own_block.is_some(),
                 follows_last: None,
                 fills_its_times: false,
@@ -309,6 +321,23 @@ impl Identity {
         self.purged_logs = Vec::new();
     }
 
+    /// Must follow each answer about its ids, which has these `stored` ones.
+    pub fn heed_forgotten_rows(&mut self, stored: &Ids) {
+        let blocks = self
+            .parts
+            .iter()
+            .filter(|it| it.is_block())
+            .map(|it| (it.kind, it.id));
+        let ids = blocks.chain(self.request.map(|id| (IdKind::Request, id)));
+        let times = ids.filter_map(|(kind, id)| stored[kind].get(id)?.1?.forgotten_before());
+        self.forgotten_before = times.max().unwrap_or(Nanos::MIN);
+    }
+
+    /// Rows before this time may have lost any of their ids.
+    fn lost_before(&self, horizon: IdHorizon) -> Nanos {
+        horizon.lost.before.max(self.forgotten_before)
+    }
+
     /// The rows for which the `known` ids do not suffice, in order.
     pub fn rows_to_find(&self, known: &Known) -> Vec<u32> {
         let mut rows = self.rows_to_locate(&known.stored);
@@ -383,8 +412,8 @@ impl Identity {
 
     /// The rows that may be stored under ids which a look-up with this `horizon` has missed, in order.
     pub fn late_rows(&self, horizon: IdHorizon) -> Vec<u32> {
-        let IdHorizon { expired, lost, .. } = horizon;
-        let before = expired.join(lost).before;
+        let (expired, lost_before) = (horizon.expired, self.lost_before(horizon));
+        let before = expired.before.max(lost_before);
         let has_ids = self.request.is_some() || !self.parts.is_empty();
         if !has_ids || self.rows.iter().all(|row| row.time >= before) {
             return Vec::new();
@@ -400,7 +429,7 @@ impl Identity {
                 false => horizon.expired_pairs(),
             };
             (row.time < expired.before && row.is_findable && *has_parts)
-                || (row.time < lost.before && !row.is_stamped)
+                || (row.time < lost_before && !row.is_stamped)
         });
         wanted.map(|((at, _), _)| at).collect()
     }
@@ -421,6 +450,7 @@ impl Identity {
     pub fn newest_version_to_read(&self, known: &Known) -> Version {
         match self.twins.is_empty()
             && self.repeats.is_empty()
+            && self.forgotten_before == Nanos::MIN
             && self.rows_to_locate(&known.stored).is_empty()
         {
             true => known.horizon.expired.join(known.horizon.lost).version,

@@ -130,6 +130,14 @@ impl Receipt {
         (row.is_stamped && !self.notes.has_holes) || row.times_of_tries().into_iter().any(is_stored)
     }
 
+    /// Rows before this time may be stored though it does not cover them, since it has had a third range.
+    pub(crate) fn forgotten_before(&self) -> Option<Nanos> {
+        let Notes {
+            revision, earlier, ..
+        } = self.notes;
+        (revision >= 2 && !earlier.is_empty()).then_some(earlier.min)
+    }
+
     /// Whether it covers every row that `other` does.
     pub(crate) fn takes_in(&self, other: &Self) -> bool {
         let mut ranges = other
@@ -139,8 +147,8 @@ impl Receipt {
     }
 
     /// What this and `new` cover, if the try of `new` refused no record within `accepted`. A range stays
-    /// apart if a record that both tries refused may lie between them. Of three, the oldest is forgotten:
-    /// its rows expired over a retention before the newest were stored.
+    /// apart if a record that both tries refused may lie between them. Of three, the oldest is forgotten,
+    /// and rows must answer for it.
     pub(crate) fn united(self, new: Self, accepted: &RangeInclusive<Nanos>) -> Self {
         if self.notes.has_holes || new.notes.has_holes {
             let times = self.times().hull(new.times());

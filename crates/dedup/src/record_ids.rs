@@ -108,6 +108,8 @@ pub struct Identity {
     pub(crate) accepted: RangeInclusive<Nanos>,
     /// Whether this try or an earlier one has holes, so that every row has an id of its own.
     pub(crate) has_holes: bool,
+    /// A stored receipt of it may have forgotten a range of rows before this time, so those are sought.
+    pub(crate) forgotten_before: Nanos,
     /// See [`Self::set_dropped_rows`].
     pub(crate) dropped_rows: Vec<u32>,
     /// Empty unless it is a retry that may need them.
@@ -438,6 +440,7 @@ impl IdentityBuilder {
                 repeats: Vec::new(),
                 accepted: Nanos::MIN..=Nanos::MAX,
                 has_holes: false,
+                forgotten_before: Nanos::MIN,
                 dropped_rows: Vec::new(),
                 marks: Vec::new(),
                 arrivals: 0..0,
@@ -497,7 +500,7 @@ impl IdentityBuilder {
             !row.is_stamped
         };
         row.is_findable = has_time && (block.states_service || row.names_itself);
-        if let Some(uid) = uid.filter(|_| has_time && !block.states_service && verdict.is_ok()) {
+        if let Some(uid) = uid.filter(|_| !block.states_service && verdict.is_ok()) {
             self.add_former_id(origin, log, uid, hash);
         }
         let record = Record {

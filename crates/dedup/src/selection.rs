@@ -180,7 +180,14 @@ fn claim_pieces(request: &Identity, known: &[&Part], counts: &[(u32, u32)], ledg
         let first = known.get(known.partition_point(|it| it.range().start < run.start))?;
         run.contains(&first.range().start).then_some(first.group)
     };
-    let runs = Vec::from_iter(runs_of(pairs.clone(), &request.scattered_pairs));
+    // Which occurrence of a pair is the stored one does not matter if every copy of its logs has come in a piece.
+    let of_logs = request.twins.chunk_by(|a, b| a.0 == b.0);
+    let whole =
+        of_logs.filter(|it| count_of(&request.copies_in_pieces, it[0].0) as usize >= it.len());
+    let whole = AHashSet::from_iter(whole.flatten().map(|it| it.1));
+    let mut scattered = request.scattered_pairs.clone();
+    scattered.retain(|it| !(whole.contains(&it.0) && whole.contains(&(it.0 + 1))));
+    let runs = Vec::from_iter(runs_of(pairs.clone(), &scattered));
     let go_together =
         |a: &_, b: &_| group_of_halves(a).is_some_and(|it| group_of_halves(b) == Some(it));
     let mut verdicts = vec![Fate::Kept; rows.len()];

@@ -217,6 +217,7 @@ impl Flusher {
                 .wait_for_purged_ids(&object.tenant, &known, flush, members)
                 .await;
         }
+        (members.iter_mut()).for_each(|it| it.request.identity.heed_forgotten_rows(&known.stored));
         if heed_holes(&mut members, &known.stored, &all.ids) {
             return flush.groups.push(members);
         }

@@ -204,7 +204,9 @@ impl RowFinder {
             }
             for &(row, fingerprint) in own.iter().flatten() {
                 let group = slice[slice.partition_point(|it| it.row < row)].group;
-                let count = occurrences.entry((fingerprint, group)).or_insert(0);
+                let count = occurrences
+                    .entry((fingerprint.to_bytes(), group))
+                    .or_insert(0);
                 *count += 1;
                 spared.extend((*count <= equal.count(fingerprint)).then_some(row));
             }
@@ -435,15 +437,23 @@ impl Search<'_> {
     ) -> Result<Option<(BlockTimes, Unreadable)>, WriteError> {
         let gaps = || requests.iter().map(|it| it.identity.gaps_to_check());
         let (reader, wanted) = (&self.finder.reader, &Wanted::of_gaps(late, gaps()));
+        let has_key = |it: &&mut Request| it.identity.delivery_of_purged_logs().is_some();
+        let has_keys =
+            (requests.iter()).any(|it| has_key(it) && it.identity.gaps_to_check().next().is_some());
         let rows_to_read = &AtomicUsize::new(0);
         let read = |mut files: Vec<Arc<Entry>>| {
             files.retain(|it| it.object.kind == Kind::Data);
             rows_to_read.store(0, Ordering::Relaxed);
             let read = async move {
                 let found = Mutex::new(BlockTimes::of(gaps().flatten()));
-                let reads = files
-                    .iter()
-                    .map(|it| (it, reader.blocks(it, wanted, &found, rows_to_read).boxed()));
+                let reads = files.iter().map(|it| {
+                    (
+                        it,
+                        reader
+                            .blocks((it, has_keys), wanted, &found, rows_to_read)
+                            .boxed(),
+                    )
+                });
                 let unreadable = read_all(reads.collect(), drop).await;
                 Ok((found.into_inner(), unreadable))
             };

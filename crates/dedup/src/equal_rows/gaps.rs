@@ -38,11 +38,12 @@ impl BlockTimes {
         }
     }
 
-    /// A row that came under a key does not tell its block, so all those of the key count as one.
-    pub fn block_of(delivery: Delivery) -> Option<u32> {
+    /// A row that came under a key does not tell its block, so all those of the key and of one `resource` count as
+    /// one. That is as [`Fingerprinter::resource`](crate::Fingerprinter::resource) gives it.
+    pub fn block_of(delivery: Delivery, resource: u32) -> Option<u32> {
         match delivery {
             Delivery::Block(block) => Some(block),
-            Delivery::Key(key) => Some(key as u32),
+            Delivery::Key(key) => Some(key as u32 ^ resource),
             Delivery::Request(_) => None,
         }
     }

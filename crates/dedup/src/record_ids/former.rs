@@ -4,11 +4,11 @@
 //! one is stored, equal rows decide.
 
 use ahash::AHashMap;
-use stratum_model::{Log, Origin, Value};
+use stratum_model::{Log, Nanos, Origin, Value};
 
-use super::{Identity, IdentityBuilder, PARTS_MAX};
+use super::{Identity, IdentityBuilder, PARTS_MAX, first_bytes, id};
 use crate::{
-    Id, IdKind, IdSet, Ids,
+    Id, IdKind, Ids, Item, Receipt,
     ledger::{Fate, Ledger},
 };
 
@@ -20,15 +20,29 @@ pub(crate) struct FormerId {
     name: u64,
 }
 
+impl FormerId {
+    fn kind(&self) -> IdKind {
+        match self.id.is_timeless() {
+            true => IdKind::Block,
+            false => IdKind::Record,
+        }
+    }
+
+    fn among(&self, stored: &Ids) -> Option<Item> {
+        stored[self.kind()].get(self.id)
+    }
+}
+
 impl IdentityBuilder {
-    /// For the next row, which states its time, and has this `uid` and `name`.
+    /// For the next row, which has this `uid` and `name`.
     pub(super) fn add_former_id(&mut self, origin: &Origin, log: &Log, uid: &Value, name: u128) {
         let stated = self.hasher.service(origin);
         if self.block.origin.service != Some(stated) {
             let hash = self.hasher.log_with_uid(stated, uid, log);
+            let time = (log.time != 0).then_some(log.time);
             self.identity.former_ids.push(FormerId {
                 row: self.accepted_records,
-                id: Id::new(IdKind::Record, log.time, hash),
+                id: id(IdKind::Record, time, first_bytes(uid), hash),
                 name: name as u64,
             });
         }
@@ -38,17 +52,28 @@ impl IdentityBuilder {
 impl Identity {
     /// What to ask about beside the ids of these `requests`, if there are any and they fit in one call.
     pub fn former_ids(requests: &[&Self]) -> Option<Ids> {
-        let mut ids = Ids::default();
-        let all = requests.iter().flat_map(|it| &it.former_ids);
-        ids[IdKind::Record] = IdSet::from_ids(all.map(|it| it.id));
+        let ids = Ids::from_fn(|kind| {
+            let all = requests.iter().flat_map(|it| &it.former_ids);
+            let item = |it: &FormerId| (it.id, kind.has_receipts().then(Receipt::default));
+            all.filter(|it| it.kind() == kind).map(item).collect()
+        });
         let own: usize = requests.iter().map(|it| it.parts.len()).sum();
         (!ids.is_empty() && own + ids.len() <= PARTS_MAX).then_some(ids)
     }
 
     pub(crate) fn rows_under_former_ids(&self, stored: &Ids) -> impl Iterator<Item = u32> {
         let all = self.former_ids.iter();
-        all.filter(|it| stored[IdKind::Record].contains(it.id))
-            .map(|it| it.row)
+        all.filter(|it| it.among(stored).is_some()).map(|it| it.row)
+    }
+
+    /// Those of them that state no time, each with that of its receipt, at which it is to be sought.
+    pub fn times_under_former_ids(&self, stored: &Ids) -> impl Iterator<Item = (u32, Nanos)> {
+        (self.former_ids.iter()).filter_map(|it| Some((it.row, it.among(stored)?.1?.newest_row)))
+    }
+
+    pub(crate) fn has_timeless_former_id(&self, row: u32) -> bool {
+        let place = self.former_ids.binary_search_by_key(&row, |it| it.row);
+        place.is_ok_and(|at| self.former_ids[at].id.is_timeless())
     }
 
     /// Each equal row stands for the id of one occurrence.
@@ -97,9 +122,29 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it has no former id")]
-    fn known_issue_one_that_states_no_time_is_not_asked_about() {
-        let request = decode(builder(), "uid@0", &[("k8s.deployment.name", "cart")]).0;
-        Identity::former_ids(&[&request]).expect("it has no former id");
+    fn one_that_states_no_time_is_sought_at_that_of_its_receipt() {
+        let without_a_service = decode(builder(), "uid@0", &[]).0;
+        let known = Known {
+            stored: Ids::clone(&Selection::of(&[&without_a_service], &Ids::default()).ids),
+            ..Known::default()
+        };
+        let (mut request, [rows, _]) =
+            decode(builder(), "uid@0", &[("k8s.deployment.name", "cart")]);
+        assert!(
+            Identity::former_ids(&[&request])
+                .unwrap()
+                .intersects(&known.stored)
+        );
+        assert_eq!(request.rows_to_find(&known), [0]);
+        assert!(request.times_under_former_ids(&known.stored).eq([(0, 500)]));
+        // As it is sought, since the stored try may have had an observed time.
+        let own = rows[0].with_time_observed(true);
+        let mut equal = EqualRows::of([own].into_iter());
+        equal.add(rows[0]);
+        equal.note_in(&mut request, &[(0, own)], known.horizon);
+        assert_eq!(
+            Selection::of(&[&request], &known.stored).kept_rows,
+            [Some(vec![false])]
+        );
     }
 }

@@ -380,18 +380,6 @@ fn two_tries_are_both_known_though_a_record_between_them_was_refused() {
 }
 
 #[test]
-#[should_panic(expected = "++-+-")]
-fn known_issue_the_oldest_of_three_tries_far_apart_is_forgotten() {
-    let tries = [
-        "a@1 b@2! c@3! d@4! e@5!",
-        "!a@1 !b@2 c@3 d@4! e@5!",
-        "!a@1 !b@2 !c@3 !d@4 e@5",
-        "a@1 b@2 c@3 d@4 e@5",
-    ];
-    check(&tries, &["+", "+", "+", "-+-+-3"]);
-}
-
-#[test]
 fn a_batch_is_kept_whole_only_where_taking_its_requests_in_turn_would_keep_it() {
     let texts = [
         "a@1 b@2 c@3",

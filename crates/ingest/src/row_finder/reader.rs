@@ -9,6 +9,7 @@ mod tombstones;
 
 use std::{
     any::Any,
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -18,11 +19,11 @@ use std::{
 use bytes::Bytes;
 use foyer::{Cache, CacheBuilder};
 use futures::future::try_join_all;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use parking_lot::Mutex;
 use stratum_dedup::{BlockTimes, Fingerprint, Fingerprinter};
 use stratum_format::{Column, Fixed, Footer, GroupReader, Severities};
-use stratum_model::{ClassId, Entry, Expiry, Extent, Kind, Nanos, ObjectName};
+use stratum_model::{ClassId, Delivery, Entry, Expiry, Extent, Kind, Nanos, ObjectName};
 use stratum_store::{Reads, Store, StoreError};
 use tokio::sync::Semaphore;
 
@@ -55,7 +56,8 @@ enum Part {
     /// Of the rows of a [`Hit`]. With these, a search that takes too long gets further at each try.
     /// The classes and times are the floors below which rows are passed over.
     Fingerprints(usize, Vec<Key>, Vec<(ClassId, Nanos)>),
-    Blocks(usize),
+    /// With whether the rows that came under a key are among them.
+    Blocks(usize, bool),
     /// Of one block.
     Tombstones(usize),
 }
@@ -161,17 +163,17 @@ impl Reader {
     }
 
     /// Adds to what is `found` the rows of the row groups that overlap what is `wanted`. It first adds their
-    /// number to `rows_to_read`.
+    /// number to `rows_to_read`. Only `with_keys` does it read whole rows, for the resources of those under a key.
     pub async fn blocks(
         &self,
-        file: &Arc<Entry>,
+        (file, with_keys): (&Arc<Entry>, bool),
         wanted: &Wanted,
         found: &Mutex<BlockTimes>,
         rows_to_read: &AtomicUsize,
     ) -> Result<()> {
         let footer = &self.footer(file).await?;
         let add = |group| async move {
-            let blocks = self.blocks_of_group(footer, group).await?;
+            let blocks = self.blocks_of_group(footer, group, with_keys).await?;
             let mut found = found.lock();
             (blocks.iter()).for_each(|&(block, time)| found.add(block, time));
             Ok(())
@@ -189,18 +191,61 @@ impl Reader {
         rows * size_of::<(u32, Nanos)>() <= self.cache.capacity() / 4
     }
 
-    async fn blocks_of_group(&self, footer: &Arc<Footer>, group: usize) -> Result<Blocks> {
-        let load = |footer: &Footer, reader: GroupReader| {
-            let unreadable = |error| unreadable(footer.object(), error);
+    async fn blocks_of_group(
+        &self,
+        footer: &Arc<Footer>,
+        group: usize,
+        with_keys: bool,
+    ) -> Result<Blocks> {
+        let load = move |footer: &Footer, reader: GroupReader| {
+            let (file, signal) = (footer.object(), footer.signal());
+            let unreadable = |error| unreadable(file, error);
             let deliveries = reader.row_deliveries().map_err(unreadable)?;
-            let rows = std::iter::zip(deliveries, reader.row_times().map_err(unreadable)?);
-            let blocks =
-                rows.filter_map(|(delivery, time)| Some((BlockTimes::block_of(delivery?)?, time)));
-            let blocks = Vec::from_iter(blocks);
+            let has_key = Vec::from_iter(
+                deliveries
+                    .iter()
+                    .map(|it| matches!(it, Some(Delivery::Key(_)))),
+            );
+            let rows = izip!(
+                deliveries,
+                reader.row_times().map_err(unreadable)?,
+                &has_key
+            );
+            let blocks = (rows.filter(|it| !it.2)).filter_map(|(delivery, time, _)| {
+                Some((BlockTimes::block_of(delivery?, 0)?, time))
+            });
+            let mut blocks = Vec::from_iter(blocks);
+            if with_keys && has_key.contains(&true) {
+                let rows = reader.into_rows(signal, &has_key).map_err(unreadable)?;
+                let (mut fingerprinter, mut resources) =
+                    (Fingerprinter::new(&file.tenant, signal), HashMap::new());
+                for row in rows.iter() {
+                    let resource = resources.entry((row.service(), row.resource_identity()));
+                    let resource =
+                        resource.or_insert_with(|| Some(fingerprinter.resource(&row.restore()?.0)));
+                    let block = row
+                        .delivery()
+                        .zip(*resource)
+                        .and_then(|it| BlockTimes::block_of(it.0, it.1));
+                    blocks.push((
+                        block.ok_or_else(|| StoreError::Damaged(file.clone()))?,
+                        row.time(),
+                    ));
+                }
+            }
             Ok((blocks.capacity() * size_of::<(u32, Nanos)>(), blocks))
         };
-        let columns = [Fixed::Time, Fixed::Types].map(Column::Fixed);
-        (self.cached_of_group(footer, (group, &columns), Part::Blocks(group), load)).await
+        let columns = match with_keys {
+            true => Footer::all_columns(footer.signal()),
+            false => [Fixed::Time, Fixed::Types].map(Column::Fixed).into(),
+        };
+        (self.cached_of_group(
+            footer,
+            (group, &columns),
+            Part::Blocks(group, with_keys),
+            load,
+        ))
+        .await
     }
 
     async fn footer(&self, file: &Arc<Entry>) -> Result<Arc<Footer>> {

@@ -62,7 +62,10 @@ pub(super) struct LateRows {
 
 impl LateRows {
     pub fn of(request: &Request, known: &Known) -> Self {
-        Self::new(request.parts.clone(), request.identity.rows_to_find(known))
+        Self {
+            times: (request.identity.times_under_former_ids(&known.stored)).collect(),
+            ..Self::new(request.parts.clone(), request.identity.rows_to_find(known))
+        }
     }
 
     pub fn that_may_be_purged(request: &Request, known: &Known) -> Self {

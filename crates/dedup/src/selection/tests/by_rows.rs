@@ -81,6 +81,7 @@ impl Model {
             horizon: self.horizon,
             ..Known::default()
         };
+        identity.heed_forgotten_rows(&known.stored);
         let late = identity.rows_to_find(&known).into_iter();
         let late = late.map(|at| (at, rows[at as usize])).collect_vec();
         let mut equal = EqualRows::of(late.iter().map(|it| it.1));
@@ -100,10 +101,8 @@ impl Model {
         let mut equal = EqualRows::of(logs.iter().map(|it| it.1));
         tombstones.iter().for_each(|it| equal.add_purged(it.1.1));
         equal.note_purged_in(&mut identity, &logs);
-        let key = identity
-            .key_hash
-            .map(Delivery::Key)
-            .and_then(BlockTimes::block_of);
+        let key = identity.key_hash.map(Delivery::Key);
+        let key = |row: Fingerprint| BlockTimes::block_of(key?, row.resource);
         let rows = std::iter::zip(rows, identity.rows.iter().map(|it| it.time)).collect_vec();
 
         let stored = known.stored;
@@ -119,7 +118,7 @@ impl Model {
         self.version.0 += 1;
         self.rows.extend(
             kept.into_iter()
-                .map(|it| (self.version, it.1.0, it.1.1, key)),
+                .map(|it| (self.version, it.1.0, it.1.1, key(it.1.0))),
         );
         (marks, left_out.into_iter().map(|it| it.1.0.hash).collect())
     }
@@ -180,6 +179,15 @@ fn a_long_run_of_coarse_times_is_certain_under_its_key() {
     model.check(&format!("key:{first}"), &"-".repeat(20));
 }
 
+#[test]
+fn so_is_one_among_the_rows_of_another_resource() {
+    let first = lines(MILLISECOND, 2 * MILLISECOND, 20);
+    let second = (1..=20).map(|it| format!("instance@{}", 2 * it * MILLISECOND));
+    let model = Model::with(&format!("key:{first} | {}", second.format(" "))).without_pairs();
+    model.check(&format!("key:{first}"), &"-".repeat(20));
+}
+
+/// Its rows are also those of one block, of which a new request under a reused key equals every other log.
 #[test]
 #[should_panic(expected = "++++++++++++++++++++")]
 fn known_issue_a_block_among_the_rows_of_another_of_its_key_is_not() {
@@ -343,10 +351,58 @@ fn a_cut_retry_doubles_no_repeated_log_that_has_no_time() {
 }
 
 #[test]
-#[should_panic(expected = "a@1 b@2 c@3 a@1 b@2")]
-fn known_issue_a_block_that_came_in_pieces_doubles_no_pair_that_it_repeats() {
+fn a_block_that_came_in_pieces_doubles_no_pair_that_it_repeats() {
     let model = Model::with("a@1 b@2 | c@3 a@1 | b@2 d@4");
     model.check("a@1 b@2 c@3 a@1 b@2 d@4", "------6");
+}
+
+#[test]
+#[should_panic(expected = "++++")]
+fn known_issue_a_pair_that_is_stored_less_often_than_its_block_has_it_is_not_doubled() {
+    Model::with("a@1 b@2").check("a@1 b@2 a@1 b@2", "--++2");
+}
+
+#[test]
+#[should_panic(expected = "++--")]
+fn known_issue_a_log_whose_only_neighbour_in_a_piece_was_refused_is_known() {
+    let model = Model::with("a@1001 b@1002 !c@1003 d@1004 e@1005");
+    model.check("b@1002 c@1003 d@1004 e@1005", "-+--3");
+}
+
+/// Every block of up to six logs of three kinds, in every two or three pieces.
+#[test]
+fn a_block_that_came_in_pieces_then_lacks_no_log() {
+    let text = |logs: &[Nanos]| logs.iter().map(|time| format!("a@{time}")).join(" ");
+    let blocks =
+        (4..=6).flat_map(|count| std::iter::repeat_n(1001..1004, count).multi_cartesian_product());
+    for block in blocks {
+        for ends in (1..3).flat_map(|cuts| (2..block.len() - 1).combinations(cuts)) {
+            let (mut model, ends) = (
+                Model::default(),
+                [0].into_iter().chain(ends).chain([block.len()]),
+            );
+            for (start, end) in ends.tuple_windows().chain([(0, block.len())]) {
+                model.send(&text(&block[start..end]));
+            }
+            let stored = model.rows.iter().map(|it| it.2).counts();
+            assert!(
+                (block.iter().counts())
+                    .into_iter()
+                    .all(|it| stored[it.0] >= it.1),
+                "{block:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn rows_answer_for_the_oldest_of_three_tries_far_apart() {
+    for (how, marks) in [("", "-+-+-3"), ("key:", "-+-+-")] {
+        let mut model = Model::with(&format!("{how}a@1 b@2! c@3! d@4! e@5!"));
+        model.send(&format!("{how}!a@1 !b@2 c@3 d@4! e@5!"));
+        model.send(&format!("{how}!a@1 !b@2 !c@3 !d@4 e@5"));
+        model.check(&format!("{how}a@1 b@2 c@3 d@4 e@5"), marks);
+    }
 }
 
 /// The same late request is a piece of the one block, and new beside the other.

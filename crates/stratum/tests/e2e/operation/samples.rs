@@ -229,6 +229,16 @@ async fn every_sample_can_be_read_and_carried_on() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "they are doubled")]
+async fn known_issue_a_retry_of_what_format_3_stored_is_left_out() {
+    let mut bed = restore(&read_sample(&samples().join("format-3.json.zst"))).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let before = bed.count("spans").await;
+    bed.store(&exports(0)[1]).await;
+    assert_eq!(bed.count("spans").await, before, "they are doubled");
+}
+
+#[tokio::test]
 async fn a_retry_that_is_regrouped_across_an_upgrade_is_stored_once() {
     let mut bed = restore(&read_sample(&samples().join("format-4.json.zst"))).await;
     bed.cluster.start_stopped().await.unwrap();
