@@ -1,5 +1,7 @@
 use proptest::prelude::*;
-use stratum_model::{EntityRef, SpanId, SpanKind, TraceId};
+use stratum_model::{
+    EntityRef, Log, Origin, Rejection, Signal, Span, SpanId, SpanKind, Tenant, TraceId,
+};
 
 use super::*;
 use crate::{Fingerprint, Fingerprinter};

@@ -1,0 +1,406 @@
+//! Gives a request its ids, a record at a time, as it is decoded.
+
+use std::ops::Range;
+
+use stratum_model::{Log, Nanos, Origin, Rejection, Signal, Span, Tenant};
+
+use super::{
+    Block, INSTANCE_KEY, Identity, PARTS_MAX, Part, Record, Shape, TooManyIds, UID_KEY,
+    capacity_bytes, id, keyed, line, pairs, sent_time, value_of,
+};
+use crate::{
+    IdKind,
+    digest::{Hasher, Tag},
+    evidence::{Row, has_certain_times, has_identity, is_certain, shows_ticks},
+};
+
+/// The ids of so large a block take about 16 MiB.
+const WAITING_ABOVE_ROWS: usize = if cfg!(test) { 2 } else { 1 << 18 };
+
+/// Works out an [`Identity`] from a request's records, in the order in which they were sent.
+pub struct IdentityBuilder {
+    pub(super) hasher: Hasher,
+    /// Of the blocks that have ended.
+    block_hashes: Vec<u128>,
+    newest: Option<Nanos>,
+    pub(super) accepted_records: u32,
+    /// Of one that vouches for the rest of its request.
+    has_block_with_identity: bool,
+    all_name_themselves: bool,
+    /// Whether a record was refused for a time that only a parser found in it.
+    pub(super) refused_a_parsed_time: bool,
+    pub(super) block: Block,
+    /// A very large block and all after it, which get their ids only once the request's bytes are freed.
+    waiting: Vec<Block>,
+    /// Of those, in all.
+    waiting_bytes: usize,
+    /// `None` without a key.
+    pub(super) keyed: Option<keyed::Records>,
+    pub(super) identity: Identity,
+}
+
+impl IdentityBuilder {
+    pub fn new(tenant: &Tenant, signal: Signal, idempotency_key: Option<&[u8]>) -> Self {
+        let mut hasher = Hasher::new(tenant, signal, idempotency_key);
+        let has_idempotency_key = idempotency_key.is_some();
+        let key_hash = has_idempotency_key.then(|| hasher.combine(Tag::Key, []) as u64);
+        Self {
+            hasher,
+            block_hashes: Vec::new(),
+            newest: None,
+            accepted_records: 0,
+            has_block_with_identity: false,
+            all_name_themselves: true,
+            refused_a_parsed_time: false,
+            block: Block::default(),
+            waiting: Vec::new(),
+            waiting_bytes: 0,
+            keyed: has_idempotency_key.then(keyed::Records::default),
+            identity: Identity {
+                request: None,
+                parts: Vec::new(),
+                doubtful_rows: 0,
+                equal_rows: Vec::new(),
+                counted_rows: Vec::new(),
+                copies_in_pieces: Vec::new(),
+                purged_logs: Vec::new(),
+                former_ids: Vec::new(),
+                requires_certainty: false,
+                has_idempotency_key,
+                key_hash,
+                weak_blocks: Vec::new(),
+                rows: Vec::new(),
+                block_ends: Vec::new(),
+                record_hashes: Vec::new(),
+                refused: Vec::new(),
+                ranks: Vec::new(),
+                scattered_pairs: Vec::new(),
+                twins: Vec::new(),
+                repeats: Vec::new(),
+                accepted: Nanos::MIN..=Nanos::MAX,
+                has_holes: false,
+                forgotten_before: Nanos::MIN,
+                dropped_rows: Vec::new(),
+                marks: Vec::new(),
+                arrivals: 0..0,
+                classes: Vec::new(),
+            },
+        }
+    }
+
+    /// From now on the logs of a block that do not name themselves have an identity only by their own certain
+    /// times, and its pieces have none. A named record says nothing of the others: such a sender may repeat it on
+    /// purpose, beside new events.
+    pub fn require_certainty(&mut self) {
+        self.identity.requires_certainty = true;
+    }
+
+    /// Says of the last log that a parser has made its row, which cannot give back what was sent.
+    pub fn note_rewritten(&mut self) {
+        if let Some(row) = self.block.rows.last_mut() {
+            row.is_findable = false;
+        }
+    }
+
+    /// Must come before a record whose scope is not that of the last one.
+    pub fn change_scope(&mut self) {
+        self.block.origin.scope = None;
+    }
+
+    /// `log.time` is as it was sent: 0 if the log states none. `time` is that of its row.
+    pub fn add_log(
+        &mut self,
+        origin: &Origin,
+        log: &Log,
+        time: Nanos,
+        verdict: Result<(), Rejection>,
+    ) {
+        self.block.note_service(origin);
+        if let Some(line) = line::Line::of(log) {
+            return self.add_line(origin, &line, time, verdict);
+        }
+        let Self { hasher, block, .. } = self;
+        if block.rows.is_empty() {
+            block.names_instance = value_of(&origin.resource, INSTANCE_KEY).is_some();
+        }
+        let uid = value_of(&log.attributes, UID_KEY);
+        let mut row = Row {
+            time,
+            clock: log.observed_time.unwrap_or(log.time).max(0),
+            is_stamped: log.time == 0 && log.observed_time.is_none(),
+            names_itself: uid.is_some(),
+            names_instance: block.names_instance,
+            ..Row::default()
+        };
+        let (hash, neighbourhood) = block.origin.log(hasher, origin, log, uid);
+        let has_time = if uid.is_some() {
+            log.time != 0
+        } else {
+            !row.is_stamped
+        };
+        row.is_findable = has_time && (block.states_service || row.names_itself);
+        if let Some(uid) = uid.filter(|_| !block.states_service && verdict.is_ok()) {
+            self.add_former_id(origin, log, uid, hash);
+        }
+        let record = Record {
+            hash,
+            neighbourhood,
+            has_time,
+            is_accepted: verdict.is_ok(),
+        };
+        self.add(row, record, verdict);
+    }
+
+    /// `time` is that of its row.
+    pub fn add_span(
+        &mut self,
+        origin: &Origin,
+        span: &Span,
+        time: Nanos,
+        verdict: Result<(), Rejection>,
+    ) {
+        let Self { hasher, block, .. } = self;
+        block.note_service(origin);
+        let service = block.origin.service(hasher, origin);
+        let row = Row {
+            time,
+            clock: span.start.max(0),
+            is_findable: block.states_service,
+            names_itself: true,
+            may_change_service: !block.states_service,
+            ..Row::default()
+        };
+        let record = Record {
+            hash: hasher.span(service, span),
+            neighbourhood: 0,
+            has_time: true,
+            is_accepted: verdict.is_ok(),
+        };
+        self.add(row, record, verdict);
+    }
+
+    /// The next record begins another block, and may have another resource. A request that never
+    /// calls this is one block.
+    pub fn end_block(&mut self) -> Result<(), TooManyIds> {
+        let must_wait = self.must_wait();
+        let mut block = std::mem::take(&mut self.block);
+        if !must_wait {
+            return self.give_ids(block);
+        }
+        block.rows.shrink_to_fit();
+        block.records.shrink_to_fit();
+        self.waiting_bytes += block.memory_bytes();
+        self.waiting.push(block);
+        Ok(())
+    }
+
+    fn must_wait(&self) -> bool {
+        self.block.rows.len() > WAITING_ABOVE_ROWS || !self.waiting.is_empty()
+    }
+
+    /// Hands its room on to the next block, which must not have begun.
+    fn give_ids(&mut self, mut block: Block) -> Result<(), TooManyIds> {
+        if !block.rows.is_empty() {
+            self.add_block(&mut block)?;
+        }
+        (self.block.rows, self.block.records) = (block.rows, block.records);
+        self.block.rows.clear();
+        self.block.records.clear();
+        self.block.rows.shrink_to(LARGE_LIST);
+        self.block.records.shrink_to(LARGE_LIST);
+        trim(&mut self.identity.parts);
+        trim(&mut self.identity.rows);
+        trim(&mut self.identity.record_hashes);
+        Ok(())
+    }
+
+    /// For the ids that [`Self::end_block`] will give.
+    pub fn bytes_to_end_block(&self) -> usize {
+        usize::from(!self.must_wait()) * self.block.coming_ids() * size_of::<Part>()
+    }
+
+    /// For those that [`Self::finish`] will give.
+    pub fn bytes_to_finish(&self) -> usize {
+        self.coming_ids() * size_of::<Part>()
+    }
+
+    fn coming_ids(&self) -> usize {
+        let blocks = self.waiting.iter().chain([&self.block]);
+        blocks.map(Block::coming_ids).sum::<usize>().min(PARTS_MAX)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.identity.memory_bytes()
+            + self.hasher.memory_bytes()
+            + capacity_bytes(&self.block_hashes)
+            + self.block.memory_bytes()
+            + capacity_bytes(&self.waiting)
+            + self.waiting_bytes
+            + self.keyed.as_ref().map_or(0, keyed::Records::memory_bytes)
+    }
+
+    pub fn finish(mut self) -> Result<Identity, TooManyIds> {
+        if !self.waiting.is_empty() {
+            // Or a small block after the large one would double their room.
+            let rows = self
+                .waiting
+                .iter()
+                .chain([&self.block])
+                .map(|it| it.rows.len())
+                .sum();
+            let ids = self.coming_ids();
+            self.identity.parts.reserve_exact(ids);
+            self.identity.rows.reserve_exact(rows);
+        }
+        let last = std::mem::take(&mut self.block);
+        for block in std::mem::take(&mut self.waiting).into_iter().chain([last]) {
+            self.give_ids(block)?;
+        }
+        let all_name_themselves = self.all_name_themselves && !self.block_hashes.is_empty();
+        let has_id = self.identity.has_idempotency_key
+            || self.has_block_with_identity
+            || all_name_themselves;
+        if has_id {
+            let hash = self
+                .hasher
+                .combine(Tag::Request, self.block_hashes.drain(..));
+            self.identity.request = Some(id(IdKind::Request, self.newest, hash as u64, hash));
+        }
+        if self.has_holes() {
+            self.identity.add_places()?;
+        }
+        if let Some(keyed) = self.keyed {
+            keyed.note_repeats(&mut self.identity, &mut self.hasher);
+        }
+        self.identity.add_counts(&mut self.hasher);
+        self.identity.parts.shrink_to_fit();
+        self.identity.rows.shrink_to_fit();
+        self.identity.record_hashes.shrink_to_fit();
+        self.identity.weak_blocks.shrink_to_fit();
+        Ok(self.identity)
+    }
+
+    pub(super) fn add(&mut self, mut row: Row, record: Record, verdict: Result<(), Rejection>) {
+        self.refused_a_parsed_time |= row.is_stamped && verdict.is_err();
+        let Self {
+            block, identity, ..
+        } = self;
+        let (oldest, newest) = (*identity.accepted.start(), *identity.accepted.end());
+        match verdict {
+            Ok(()) => self.accepted_records += 1,
+            Err(Rejection::TooOld) => {
+                identity.accepted = oldest.max(row.time.saturating_add(1))..=newest;
+            }
+            Err(_) => identity.accepted = oldest..=newest.min(row.time.saturating_sub(1)),
+        }
+        row.equals_previous = (block.records.last()).is_some_and(|last| last.hash == record.hash);
+        block.rows.push(row);
+        block.records.push(record);
+        trim(&mut block.rows);
+        trim(&mut block.records);
+    }
+
+    fn add_block(&mut self, block: &mut Block) -> Result<(), TooManyIds> {
+        let hash = block.hash(&mut self.hasher, 0..block.rows.len());
+        let newest = block.rows.iter().filter_map(sent_time).max();
+        let all_name_themselves = block.rows.iter().all(|row| row.names_itself);
+        let is_known_in_any_order = !all_name_themselves && is_certain(&block.rows);
+        let sorted = is_known_in_any_order.then(|| block.sorted(&mut self.hasher));
+        if !all_name_themselves && shows_ticks(&block.rows) {
+            (block.rows.iter_mut()).for_each(|row| row.is_on_a_tick = true);
+        }
+        let unnamed = block.rows.iter().filter(|row| !row.names_itself);
+        let block_has_identity = match self.identity.requires_certainty {
+            true => has_certain_times(unnamed),
+            false => has_identity(&block.rows),
+        };
+        let has_pairs = block_has_identity && !self.identity.requires_certainty;
+        let halves = pairs::halves(&mut self.hasher, block, has_pairs);
+        self.block_hashes.push(hash);
+        self.newest = self.newest.max(newest);
+        self.has_block_with_identity |= block_has_identity;
+        self.all_name_themselves &= all_name_themselves;
+
+        let refused_before = block.records.iter().take_while(|it| !it.is_accepted);
+        let refused_before = refused_before.count() as u32;
+        self.add_aliases(block);
+        let rows = self.take_accepted(block);
+        (self.identity.block_ends).extend((!rows.is_empty()).then_some(rows.end));
+        self.note_weakness(
+            rows.clone(),
+            &block.rows,
+            block_has_identity.then_some(hash),
+        );
+        let group = if self.identity.has_idempotency_key {
+            0
+        } else {
+            rows.start
+        };
+        if !block_has_identity || rows.is_empty() {
+            let own = self.identity.rows[rows.start as usize..].iter();
+            let unnamed = own.filter(|row| !row.names_itself).count();
+            if !self.identity.has_idempotency_key {
+                self.identity.doubtful_rows += unnamed as u32;
+            }
+            return match unnamed == rows.len() {
+                true => Ok(()),
+                false => self.add_records(block, halves, rows.start, group),
+            };
+        }
+        if let Some(keyed) = &mut self.keyed {
+            let logs = (rows.clone().zip(&block.records))
+                .filter(|it| !self.identity.rows[it.0 as usize].names_itself);
+            keyed
+                .logs
+                .extend(logs.map(|(row, record)| (record.hash as u64, row)));
+        }
+        let part = |hash: u128, shape| Part {
+            kind: IdKind::Block,
+            id: id(IdKind::Block, newest, hash as u64, hash),
+            shape,
+            group,
+            rows: rows.clone(),
+            is_short_lived: false,
+        };
+        let Identity { parts, ranks, .. } = &mut self.identity;
+        if !all_name_themselves {
+            parts.push(part(hash, Shape::Block { refused_before }));
+        }
+        if let Some((hash, own_ranks)) = sorted.flatten() {
+            parts.push(part(hash, Shape::Sorted));
+            ranks.resize(rows.start as usize, 0);
+            ranks.extend(own_ranks);
+        }
+        self.add_records(block, halves, rows.start, group)
+    }
+
+    /// Makes rows of the block's accepted records, and leaves only those in `block.records`.
+    fn take_accepted(&mut self, block: &mut Block) -> Range<u32> {
+        let Identity { rows, refused, .. } = &mut self.identity;
+        let (first_row, mut previous) = (rows.len() as u32, None);
+        rows.reserve(block.rows.len());
+        for (row, record) in std::iter::zip(&block.rows, &block.records) {
+            if record.is_accepted {
+                let equals_previous = previous.replace(record.hash) == Some(record.hash);
+                rows.push(Row {
+                    equals_previous,
+                    ..*row
+                });
+            } else {
+                refused.push(rows.len() as u32);
+            }
+        }
+        block.records.retain(|record| record.is_accepted);
+        first_row..rows.len() as u32
+    }
+}
+
+/// A list of more items keeps little spare room.
+const LARGE_LIST: usize = 1 << 16;
+
+/// Room that doubles as it grows would be a seventh of what a request of short records holds.
+fn trim<T>(list: &mut Vec<T>) {
+    if list.len() > LARGE_LIST && list.capacity() > list.len() + list.len() / 4 {
+        list.shrink_to(list.len() + list.len() / 8);
+    }
+}
