@@ -119,13 +119,13 @@ Each has a row in the README's known issues, and a line in the changelog.
 | K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one beside a damaged file, or among too many rows. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not the other two. Mend: give those a 503 |
 | K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
 | J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent`, `Accept` or `Accept-Encoding` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
-| J151: like rules share one search | **Still weakened a little** | It is one on each query node, each for its own rules' services |
+| J151: like rules share one search | **Restored since** | It was one on each query node. [One node now searches for all](bugs/N-a-shared-search-runs-on-each-node.md) |
 | V77: masking | **Still narrowed a little** | The decimals of a fraction of up to 17 digits are not masked. Longer ones are again |
 | J93, J99: the follower stores every line | **Restored in part** | Lines of a service that the key may not write wait in their file until the key is widened. They are lost if rotation deletes it first. 0.2 stopped at them, and held the file |
 | V61, K32: a purge does not keep out new records | **Newly weakened** | A new log of the same time and content as a purged one is rejected, unless its neighbours show that it is new. The reply counts it |
 | V76: a store with no purge under way pays nothing | **Newly weakened** | After any purge of logs, a small block that is older than it costs a call to the leader, and the tombstones of its services and times. `retention.md` still makes the promise. Mend: state the cost there |
 | J124: a link has the same rows, in Live too | **Newly weakened** | A link that reaches back to a late row also has rows that Live never listed. In 0.2 it lacked the late ones. The table in `web-ui.md` still says "the same rows". Mend: let the link hold the start of the range and the snapshot at which Live began |
-| J150: a notification is sent until it is confirmed | **Newly weakened** | Finished alerts are given up once a receiver's backlog is full, and the rule fails. 0.2 dropped those beyond 20,000 in silence. They are also kept only for an hour or a day by a node that lacks their receiver |
+| J150: a notification is sent until it is confirmed | **Restored in part** | Finished alerts were given up once a receiver's backlog was full. [They now wait in the bucket](bugs/N-a-dead-receiver-blocks-the-others.md), unless that refuses them too. 0.2 dropped those beyond 20,000 in silence. They are also kept only for an hour or a day by a node that lacks their receiver |
 | K45, K60, J110: a node without a leader answers stale, and a 503 has one of three causes | Was weakened; [restored](bugs/N-a-stale-look-up-is-a-503-at-once.md) but for disagreeing clocks | A stale node that found no trace gave a 503 at once, where 0.2 gave a 404 with a header. It now waits for the leader |
 | V70, V73, V45, J14, J23 | **New exceptions** | A purged record can return if it has no time and its id is lost, or among new neighbours. Audit events are lost if the last ingester or leader stops first, and so is syslog that a node has read when it stops with the last leader. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
 

@@ -1,7 +1,7 @@
 # N: A dead receiver fills the quota, and keeps new alerts from the others
 
 - **State:** fixed
-- **Test:** `tests::delivery::a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown`
+- **Test:** `tests::delivery::a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown`, and `a_receiver_hears_every_alert_however_large_its_backlog_grew` beside it
 - **Caused by a fix:** 3aeed32a, the new state of alerts
 
 ## How it showed
@@ -11,10 +11,15 @@ A lead of independent testing. A second reader listed it as a narrowing of J148.
 Alerts that were over and unconfirmed counted in the quota of those that fire.
 
 ## Fix
-Those that wait only for receivers that refuse are a backlog apart. It has what is free of the quota, and a quarter more. Beyond that the oldest are given up whose start the receiver never confirmed, and the rule fails until the receiver is back. Release 0.2 dropped those beyond 20,000 in silence.
+Those that wait only for receivers that refuse are a backlog apart. It has what is free of the quota, and a quarter more. At first the oldest were then given up, which weakened J150: a notification is sent until it is confirmed. Release 0.2 dropped those beyond 20,000 in silence.
+
+They are now moved into objects of their own, a hundred at a time, and sent from there when the receiver is back (`spill.rs`). Taking them back into the state was turned down: a merge with any older copy would count them as delivered.
+
+They are still given up, and the rule fails, if the bucket refuses them too, or the store is at level 1. Memory is then all that there is.
 
 ## Cost
-Up to a 64th more of `--memory` while a receiver is down, beside the ends of alerts whose starts it has.
+Up to a 64th more of `--memory` while a receiver is down, beside the ends of alerts whose starts it has. The objects of a receiver that never comes back stay, and are in every backup. Alertmanager holds each of those alerts for a minute, and not for its true length.
 
 ## Checks
-The test fails on e4404e80 and passes now.
+The first test fails on e4404e80 and passes now. It runs at level 1, where its assertions still hold. The second was not run without the fix.
+On a node of 512 MiB, a webhook that had refused 45,000 alerts heard them all after a kill. A first version moved the whole backlog in one go, in quadratic time, and that kill repeated 30,000.

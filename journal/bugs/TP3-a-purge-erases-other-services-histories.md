@@ -11,10 +11,10 @@ Independent testing purged `service:web user:alice env:prod`. Of six rules that 
 Which services a rule reads was taken from the test for whether it can share a search, which knows only the simplest form.
 
 ## Fix
-The compiled search, with its filters, says whether a service's rows can pass (`Search::may_read`). That also decides whether a purge has taken rows from a rule's windows.
+The compiled search, with its filters, gives a selector of the services and levels that it can match (`Search::selector`). That also decides whether a purge has taken rows from a rule's windows.
 
 ## Cost
-A node holds each rule's compiled search.
+None.
 
 ## Checks
 The outside script failed before and holds now. The tests were not run without the fix.

@@ -176,6 +176,11 @@ impl Alert {
         &mut self.receipts[place]
     }
 
+    /// The `receiver` is owed nothing more of it here.
+    pub fn excuse(&mut self, receiver: &str) {
+        self.confirm(receiver, 0).has_end = true;
+    }
+
     /// Whoever has its start is to hear of its end at once.
     pub fn without_hold(mut self) -> Self {
         (self.receipts.iter_mut()).for_each(|it| it.held_until = Some(0));

@@ -1,7 +1,8 @@
 //! Alerts that are over, and wait only for receivers that refuse them.
 //!
 //! They take no room from new alerts, which the other receivers must still hear. They have what those leave of the
-//! quota, and a little more. Beyond that the oldest are given up, and their rules say so.
+//! quota, and a little more. Beyond that they `spill` into the bucket. If that does not take them either, the oldest
+//! are given up, and their rules say so.
 
 use std::collections::BTreeMap;
 
@@ -20,8 +21,8 @@ fn is_refused(alert: &Alert, own: &[String], refusals: &BTreeMap<String, String>
 }
 
 impl State {
-    /// Counts what it holds, and trims the backlog to the room that there is.
-    pub fn fit(&mut self, memory: &mut Reservation, own: &[String]) {
+    /// Counts what it holds, and returns whether the backlog is too large. If it `may_give_up` alerts, it trims that.
+    pub fn fit(&mut self, memory: &mut Reservation, own: &[String], may_give_up: bool) -> bool {
         let Self {
             rules, refusals, ..
         } = self;
@@ -56,7 +57,8 @@ impl State {
         for rule in rules.values_mut() {
             let before = rule.ended.len();
             rule.ended.retain(|it| {
-                let is_dropped = bytes > bytes_max && it.ended <= last && is_spare(it);
+                let is_dropped =
+                    may_give_up && bytes > bytes_max && it.ended <= last && is_spare(it);
                 bytes -= if is_dropped { it.bytes() } else { 0 };
                 !is_dropped
             });
@@ -66,5 +68,6 @@ impl State {
             };
         }
         memory.resize_backlog(bytes);
+        excess > 0
     }
 }

@@ -10,6 +10,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use object_store::path::Path;
 use stratum_model::{MINUTE, Nanos, SECOND};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,7 +18,9 @@ use crate::{
     alert::{Alert, Durability},
     notifier::{Receiver, ReceiverKind},
     shard::{Context, Shard},
+    spill,
     state::RuleState,
+    stored::backlog_of,
 };
 
 const RENEWAL_PERIOD: Duration = Duration::from_secs(30);
@@ -28,7 +31,7 @@ const HOLD_PAUSE: Duration = Duration::from_secs(1);
 /// up to five minutes.
 const HOLD_MAX: Nanos = 6 * MINUTE;
 /// For an alert that was all but over when it was sent. A new group's usual wait is half of this.
-const HOLD_OF_PAST_MIN: Nanos = MINUTE;
+pub const HOLD_OF_PAST_MIN: Nanos = MINUTE;
 /// An alert that a receiver has had for less than this at its end was all but over.
 const MOMENT: Nanos = 2 * SECOND;
 
@@ -39,7 +42,7 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
     loop {
         written.mark_unchanged();
         let (renews, mut is_holding) = (renewal <= Instant::now(), false);
-        let (mut notices, now) = (Vec::new(), context.node.now());
+        let (mut notices, mut backlog, now) = (Vec::new(), None, context.node.now());
         if let (mut held, Some(now)) = (shard.held.lock(), now)
             && held.assignment.is_some()
         {
@@ -51,12 +54,15 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
                 let mut receipts = rule.ended.iter().filter_map(|it| it.receipt(&key));
                 is_holding |= receipts.any(|it| it.held_until.is_some() && !it.has_end);
             }
-            if notices.is_empty() && held.note_refusal(&key, None) {
+            // What is new goes first.
+            let is_own = |it: &&Path| backlog_of(it).is_some_and(|it| it.1 == key);
+            backlog = (held.backlogs.iter().find(is_own).cloned()).filter(|_| notices.is_empty());
+            if notices.is_empty() && backlog.is_none() && held.note_refusal(&key, None) {
                 shard.changed.notify_one();
             }
         }
         notices.retain(|it| it.durability == Durability::Written);
-        if notices.is_empty() {
+        if notices.is_empty() && backlog.is_none() {
             let until_renewal = renewal
                 .checked_duration_since(Instant::now())
                 .filter(|_| !renews);
@@ -64,7 +70,10 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
             _ = timeout(pause.unwrap_or(RENEWAL_PERIOD), written.changed()).await;
             continue;
         }
-        let sent = send(context, shard, receiver, notices, now.unwrap_or_default()).await;
+        let sent = match (&backlog, now.unwrap_or_default()) {
+            (Some(path), now) => spill::send(context, shard, receiver, path, now).await,
+            (None, now) => send(context, shard, receiver, notices, now).await,
+        };
         let outcome = if sent.is_ok() { "sent" } else { "failed" };
         metrics::counter!("stratum_alert_deliveries_total", "outcome" => outcome).increment(1);
         let refusal = (sent.as_ref().err()).map(|it| format!("{:?}: {it}", receiver.kind));

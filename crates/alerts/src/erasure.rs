@@ -2,6 +2,8 @@
 //!
 //! The value is never stored. So the node that is asked for the purge marks, in each shard's object, the groups whose
 //! alerts quote it. The shard's owner takes those marks over as it merges, and so does not write the alerts back.
+//!
+//! A finished alert that a receiver has yet to hear of is still sent, but without its group's values.
 
 use std::collections::HashMap;
 
@@ -15,11 +17,12 @@ use crate::{
     level_1::{decode, encode},
     rule::Rule,
     state::{RuleState, Stamp},
-    stored::{self, Unavailable, tenant_of},
+    stored::{self, Unavailable, backlog_of, tenant_of},
 };
 
 /// Each that fails has lost to the shard's owner.
 const ATTEMPTS_MAX: usize = 10;
+const PURGED: &str = "(purged)";
 
 /// Forgets the tenant's alerts that quote any of the `values`: at once if they are over, and else as they end.
 /// The purge may be limited to one `service`.
@@ -42,9 +45,14 @@ pub async fn erase(
             .collect();
         let is_erased =
             |alert: &Alert| reveals(alert, rules.get(&alert.rule), values, services.as_ref());
-        for path in stored::list(objects).await?.into_keys() {
-            if tenant_of(&path).as_ref() == Some(tenant) {
-                erase_in(objects, &path, &is_erased, now).await?;
+        // Until its shard is marked, an owner may move such alerts into a new backlog.
+        for of_backlogs in [false, true] {
+            for path in stored::list(objects).await?.into_keys() {
+                if tenant_of(&path).as_ref() == Some(tenant)
+                    && backlog_of(&path).is_some() == of_backlogs
+                {
+                    erase_in(objects, &path, &is_erased, now).await?;
+                }
             }
         }
         Ok(())
@@ -102,6 +110,7 @@ async fn erase_in(
             return Ok(());
         };
         let (mut state, mut has_any) = (decode(&json, &[], now), false);
+        let receivers = state.receivers.keys().cloned().collect_vec();
         for rule in state.rules.values_mut() {
             let alerts = rule
                 .alerts()
@@ -110,6 +119,7 @@ async fn erase_in(
             let groups = alerts.map(|it| (it.group, now)).collect_vec();
             has_any |= !groups.is_empty();
             rule.erase(groups);
+            rule.redact(&receivers);
         }
         // An owner of release 0.2, which leaves no stamp, merges nothing.
         if !has_any || state.stamp.replace(Stamp::OF_NO_OWNER).is_none() {
@@ -134,5 +144,42 @@ impl RuleState {
             *own = time.max(*own);
         }
         (self.history).retain(|it| self.erased.get(&it.group) < Some(&it.began));
+    }
+
+    /// Has the finished ones of those alerts reach their `receivers` without the groups' values. Only a receiver that
+    /// has a start gets its end with them, since it knows the alert by those.
+    pub fn redact(&mut self, receivers: &[String]) {
+        if self.erased.is_empty() {
+            return;
+        }
+        for mut alert in std::mem::take(&mut self.ended) {
+            if self.erased.get(&alert.group) >= Some(&alert.began) {
+                (alert.link, alert.description) = ("/alerts".into(), None);
+                let mut redacted = alert.clone();
+                for (name, value) in &mut redacted.labels {
+                    if name != "service" && self.labels.get(name) != Some(value) {
+                        *value = PURGED.into();
+                    }
+                }
+                if redacted.labels != alert.labels {
+                    for receiver in receivers {
+                        match alert.receipt(receiver) {
+                            Some(_) => redacted.excuse(receiver),
+                            None => alert.excuse(receiver),
+                        }
+                    }
+                    // Another copy may have done the same.
+                    if receivers.iter().any(|it| redacted.is_owed_to(it))
+                        && redacted.as_past().is_some_and(|it| self.past.insert(it))
+                    {
+                        self.ended.push(redacted);
+                    }
+                    if !receivers.iter().any(|it| alert.is_owed_to(it)) {
+                        continue;
+                    }
+                }
+            }
+            self.ended.push(alert);
+        }
     }
 }

@@ -15,7 +15,7 @@ use std::{
 
 use itertools::Itertools;
 use stratum_model::{HOUR, Nanos, Signal, TimeRange};
-use stratum_search::Trend;
+use stratum_search::{Trend, reach};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -24,7 +24,7 @@ use tokio::{
 use crate::{
     alert::{Alert, group_of},
     judging::{breach, breach_of_row, is_inconclusive, is_watched},
-    node::{Node, Question, Row},
+    node::{Arrivals, Node, Question, Row},
     quota::Reservation,
     reading::{Loss, Reading, Readings, borrowed},
     rule::{Rule, question},
@@ -51,13 +51,10 @@ pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Memb
             let arrivals =
                 arrivals.or_insert_with(|| node.arrivals(state.snapshot).zip(node.now()));
             let (rule, (arrivals, now)) = (&member.rule, arrivals.as_ref()?);
-            let key = (rule.tenant.clone(), Signal::from(rule.definition.signal));
-            let times = match &arrivals.times {
-                Some(times) => times.get(&key).map_or(&[][..], Vec::as_slice),
-                None => &[TimeRange::since(state.edited - BEFORE_EDIT_MAX)],
-            };
             let before = state.unjudged.clone();
-            times.iter().for_each(|it| state.note_rows(rule, *it, *now));
+            for times in affected(rule, arrivals, state.edited) {
+                state.note_rows(rule, times, *now);
+            }
             if state.unjudged != before && arrivals.times.is_some() {
                 let mut new = state.unjudged.clone();
                 before.ranges().for_each(|it| new.remove(it));
@@ -66,6 +63,23 @@ pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Memb
             state.snapshot.replace(arrivals.snapshot)
         });
     }
+}
+
+/// The times of the rows that the `arrivals` may have added to the matches of a rule that was last `edited` then.
+fn affected(rule: &Rule, arrivals: &Arrivals, edited: Nanos) -> Vec<TimeRange> {
+    let Some(times) = &arrivals.times else {
+        return vec![TimeRange::since(edited - BEFORE_EDIT_MAX)];
+    };
+    let of = |signal| {
+        times
+            .get(&(rule.tenant.clone(), signal))
+            .into_iter()
+            .flatten()
+            .copied()
+    };
+    // A span can change which rows of its trace match, wherever a search of those would look for it.
+    let related = of(Signal::Spans).filter(|_| rule.has_relations).map(reach);
+    of(rule.definition.signal.into()).chain(related).collect()
 }
 
 /// Runs until it is dropped.

@@ -11,8 +11,8 @@
 //! Invariants:
 //!
 //! - Each window up to a rule's `evaluated` has been judged, is in its `unjudged`, or was named in a failure.
-//! - An alert stays in its rule's state until every receiver has confirmed its start and its end, or a failure
-//!   says that the `backlog` was too large.
+//! - An alert stays in its rule's state until every receiver has confirmed its start and its end, or has them
+//!   in a `spill`. Otherwise a failure says that the `backlog` was too large.
 //! - Nothing is sent before it has been written, to the bucket or else to the node's disk, if either takes it.
 //! - A rule is judged only by the revision that its state names.
 //!
@@ -43,6 +43,7 @@ mod runner;
 mod scheduler;
 mod shard;
 mod sharing;
+mod spill;
 mod state;
 mod status;
 mod stored;

@@ -49,6 +49,13 @@ impl State {
 impl RuleState {
     /// The `receivers` are those of this copy, and those of the other.
     fn merge(&mut self, mut other: Self, receivers: &[Vec<String>; 2], now: Nanos) -> bool {
+        let has_more_marks =
+            (self.erased.iter()).any(|(group, at)| other.erased.get(group) < Some(at));
+        // First, or an alert that one copy has redacted would pass for one that it has delivered.
+        self.erase(other.erased.clone());
+        other.erase(self.erased.clone());
+        self.redact(&receivers[0]);
+        other.redact(&receivers[1]);
         let mut announced = [
             Announced::by(self, &receivers[0]),
             Announced::by(&other, &receivers[1]),
@@ -81,8 +88,7 @@ impl RuleState {
         self.note_later_starts(&other, now);
         self.end_others(&other, was_behind, &by_ahead, now);
         self.past.extend(other.past);
-        self.erase(other.erased);
-        was_ahead || self.changes != changes
+        was_ahead || has_more_marks || self.changes != changes
     }
 
     fn is_ahead_of(&self, other: &Self) -> bool {
@@ -136,7 +142,7 @@ impl RuleState {
                 end.is_some() && pending.get(&end).is_none_or(|own| !own.is_owed_to(it))
             };
             for receiver in receivers.iter().filter(has_end) {
-                alert.confirm(receiver, 0).has_end = true;
+                alert.excuse(receiver);
             }
         }
     }

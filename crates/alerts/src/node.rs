@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use stratum_model::{Nanos, ServiceRange, Signal, Tenant, TimeRange};
+use stratum_model::{Expiry, Nanos, ServiceRange, Signal, Tenant, TimeRange};
 use stratum_search::Trend;
 
 use crate::{sharing::SharedAnswer, state::Stamp};
@@ -32,8 +32,8 @@ pub trait Node: Send + Sync {
     /// `None` while this node has not got that far.
     fn arrivals(&self, after: Option<u64>) -> Option<Arrivals>;
 
-    /// For each retention that applies, the time before which its rows are gone.
-    fn expired_before(&self, tenant: &Tenant, signal: Signal) -> Vec<Nanos>;
+    /// The rows that are gone, by each retention that applies.
+    fn expired(&self, tenant: &Tenant, signal: Signal) -> Vec<Expiry>;
 
     /// These cover the rows that purges have removed.
     fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<Purged>;

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use serde_json::{Value, json};
-use stratum_model::{DAY, Nanos, ServiceRange, Signal, Tenant};
+use stratum_model::{DAY, Expiry, Nanos, Selector, ServiceRange, Signal, Tenant};
 use stratum_saved::{AlertRule, Document, Invalid, Saved};
 use stratum_search::{GroupField, OfService, Search, spell_value};
 
@@ -25,8 +25,10 @@ pub struct Rule {
     pub selection: u64,
     /// Stands for all that decides when it fires.
     pub condition: u64,
-    /// With its filters.
-    search: Option<Search>,
+    /// Picks every row that its `services`, its query and its filters let it read.
+    selector: Selector,
+    /// Its query or a filter has an `in_trace:` or an `under:`.
+    pub has_relations: bool,
     pub of_service: Option<OfService>,
     /// Each after the name of its label.
     pub group_fields: Vec<(String, GroupField)>,
@@ -74,6 +76,10 @@ impl Rule {
         ]);
         let selection = fingerprint(&json!([signal.name(), query, filters, services]));
         let condition = json!([selection, window.0, every.0, above, below, no_data, hold.0]);
+        let search = search.and_then(|it| it.filtered(filters).ok());
+        let by_pattern = |it: &String| Selector::Service(it.split('*').map(String::from).collect());
+        let by_services =
+            (services.iter()).map(|it| Selector::Or(it.iter().map(by_pattern).collect()));
         Self {
             tenant,
             name: String::new(),
@@ -82,7 +88,12 @@ impl Rule {
             shared_search: blake3::hash(shared.to_string().as_bytes()).to_hex()[..32].to_owned(),
             selection,
             condition: fingerprint(&condition),
-            search: search.and_then(|it| it.filtered(filters).ok()),
+            selector: Selector::And(
+                by_services
+                    .chain(search.iter().map(Search::selector))
+                    .collect(),
+            ),
+            has_relations: search.is_some_and(|it| it.has_relations()),
             of_service,
             group_fields,
             definition,
@@ -126,14 +137,20 @@ impl Rule {
         self.definition.no_data || self.definition.below.is_some()
     }
 
-    /// Whether its `services`, its query and its filters let it read any of these.
-    pub fn may_read(&self, range: &ServiceRange) -> bool {
-        let may_match = |pattern: &String| match pattern.split_once('*') {
-            Some((prefix, _)) => range.may_contain(prefix),
-            None => range.contains(pattern),
+    pub fn may_read(&self, services: &ServiceRange) -> bool {
+        self.selector.may_match_among(services)
+    }
+
+    /// For each of the `expiries` that may take rows which it reads, the time before which those are gone.
+    pub fn cuts(&self, expiries: &[Expiry]) -> impl Iterator<Item = Nanos> {
+        // A name is compared only with the patterns that follow it.
+        let overlaps = |other: &Selector| {
+            [[&self.selector, other], [other, &self.selector]]
+                .iter()
+                .all(|both| Selector::And(both.map(Selector::clone).into()).may_match())
         };
-        (self.definition.services.as_ref()).is_none_or(|it| it.iter().any(may_match))
-            && (self.search.as_ref()).is_none_or(|it| it.may_read(range))
+        let own = expiries.iter().filter(move |it| overlaps(&it.selector));
+        own.map(|it| it.before)
     }
 
     /// Whether its query names another service, or excludes this one by name.

@@ -8,7 +8,7 @@ use std::{
 
 use futures::TryFutureExt;
 use itertools::Itertools;
-use stratum_model::{HOUR, MINUTE, Nanos, SECOND};
+use stratum_model::{Expiry, HOUR, MINUTE, Nanos, SECOND};
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -302,11 +302,17 @@ impl Searcher {
         let readings = Readings::new(table, &first.rule);
         let (tenant, signal) = (&first.rule.tenant, first.rule.definition.signal.into());
         let purged = node.purged(tenant, signal);
-        let cuts = node.expired_before(tenant, signal);
+        let expired = node.expired(tenant, signal);
         for member in members {
             let was_judged = member.with(|state, _| state.has_judged(end));
             let mut reading = readings.of(&member.rule);
-            reading.loss = self.loss(&member.rule, end, was_judged == Some(true), &purged, &cuts);
+            reading.loss = self.loss(
+                &member.rule,
+                end,
+                was_judged == Some(true),
+                &purged,
+                &expired,
+            );
             take(member, &reading);
             tokio::task::consume_budget().await;
         }
@@ -319,7 +325,7 @@ impl Searcher {
         end: Nanos,
         was_judged: bool,
         purged: &[Purged],
-        cuts: &[Nanos],
+        expired: &[Expiry],
     ) -> Option<Loss> {
         let (node, window) = (&self.context.node, rule.definition.window.0);
         let is_purged = purged.iter().any(|it| {
@@ -328,7 +334,7 @@ impl Searcher {
                 && (was_judged || end + rule.definition.delay() <= it.asked_at)
                 && it.services.as_ref().is_none_or(|it| rule.may_read(it))
         });
-        let mut cuts = cuts.iter().copied().filter(|it| end - window < *it);
+        let mut cuts = rule.cuts(expired).filter(|it| end - window < *it);
         if was_judged {
             return (is_purged || cuts.next().is_some()).then_some(Loss::SinceJudging);
         }
@@ -359,10 +365,8 @@ impl Searcher {
         let Some(Some((window, groups))) = edited else {
             return Ok(());
         };
-        let expired_before = node
-            .expired_before(&rule.tenant, rule.definition.signal.into())
-            .into_iter()
-            .max();
+        let expired = node.expired(&rule.tenant, rule.definition.signal.into());
+        let expired_before = rule.cuts(&expired).max();
         // For each group of which it can be told: whether the steps keep it without rows, or `None` if it is excluded.
         let mut verdicts = HashMap::new();
         for batch in groups.chunk_by(|a, b| a.0 / RECALL == b.0 / RECALL) {

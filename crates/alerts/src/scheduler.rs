@@ -33,7 +33,7 @@ use crate::{
     runner::{self, Searcher},
     shard::{Assignment, Context, Member, Shard},
     sharing::{SharedAnswer, SharedSearches, Sharing},
-    stored::{Layout, home_of_node, tenant_of},
+    stored::{Layout, backlog_of, home_of_node, tenant_of},
     writer::keep_written,
 };
 
@@ -264,9 +264,15 @@ impl Scheduler<'_> {
         let unfinished = shards
             .iter()
             .filter(|it| !it.1.held.lock().state.rules.is_empty());
-        let existing = listing.states().chain(unfinished.map(|it| it.0));
+        let states = listing.states().filter(|it| backlog_of(it).is_none());
+        let existing = states.chain(unfinished.map(|it| it.0));
         let existing = existing.filter(|it| Layout::of(it).is_none_or(|it| it == layout));
         let mut all = BTreeMap::from_iter(existing.map(|it| (it.clone(), Assignment::default())));
+        for path in listing.states() {
+            if let Some((home, _)) = backlog_of(path) {
+                all.entry(home).or_default().backlogs.insert(path.clone());
+            }
+        }
         let migrating = HashSet::<_>::from_iter(self.unmigrated().filter_map(tenant_of));
         for ((tenant, id), (_, rule)) in &listing.rules {
             let assignment = all

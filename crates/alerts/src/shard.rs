@@ -1,6 +1,10 @@
 //! One stored state while this node holds it. Runners, deliveries and its `writer` share it.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -76,6 +80,10 @@ pub struct Held {
     /// When another copy last brought other rules or revisions. No earlier listing may overrule those.
     revised_at: Option<Instant>,
     pub rivalled_at: Option<Instant>,
+    /// The objects into which refused alerts have been moved, and that have yet to be sent.
+    pub backlogs: BTreeSet<Path>,
+    /// Since the writer last looked, the refused alerts have needed more memory than there is.
+    pub is_overflowing: bool,
 }
 
 /// What one look at the saved rules found for one shard.
@@ -90,6 +98,8 @@ pub struct Assignment {
     pub spared: Arc<HashSet<(Tenant, String)>>,
     /// When the listing began. `None` if it failed, so that the rules are an earlier one's.
     pub listed_at: Option<Instant>,
+    /// Its [`Held::backlogs`].
+    pub backlogs: BTreeSet<Path>,
 }
 
 /// A rule, and the shard that has its state.
@@ -114,6 +124,8 @@ impl Shard {
             is_being_written: false,
             revised_at: None,
             rivalled_at: None,
+            backlogs: BTreeSet::new(),
+            is_overflowing: false,
         };
         Self {
             path,
@@ -142,6 +154,9 @@ impl Shard {
             held.touch();
         }
         held.must_read |= held.assignment.is_none() && assignment.is_some();
+        if let Some(listed) = assignment.as_ref().filter(|it| it.listed_at.is_some()) {
+            held.backlogs.clone_from(&listed.backlogs);
+        }
         held.assignment = assignment.map(Arc::new);
         self.changed.notify_one();
     }
@@ -322,6 +337,11 @@ impl Held {
         }
     }
 
+    /// For when the bucket does not take the refused alerts that are too many.
+    pub fn give_up_oldest(&mut self, own: &[String]) {
+        self.state.fit(&mut self.memory, own, true);
+    }
+
     /// Drops what has been delivered, and counts what is left. `own` are this node's receivers.
     pub fn tidy(&mut self, own: &[String], now: Nanos) {
         let knows_receivers = self.is_loaded || self.has_given_up_waiting();
@@ -341,15 +361,17 @@ impl Held {
         receivers.retain(|_, seen| now - *seen <= absence_max);
         refusals.retain(|it, _| own.contains(it));
         if knows_receivers {
-            let is_delivered = |alert: &Alert| !receivers.keys().any(|it| alert.is_owed_to(it));
+            let receivers = Vec::from_iter(receivers.keys().cloned());
+            let is_delivered = |alert: &Alert| !receivers.iter().any(|it| alert.is_owed_to(it));
             rules.retain(|_, rule| {
                 rule.provisional_after.take_if(|_| is_whole);
+                rule.redact(&receivers);
                 rule.ended.retain(|it| !is_delivered(it));
                 rule.ended.shrink_to(2 * rule.ended.len());
                 !(rule.is_deleted && rule.alerts().next().is_none())
             });
         }
-        self.state.fit(&mut self.memory, own);
+        self.is_overflowing |= self.state.fit(&mut self.memory, own, false);
         self.state.trim_histories(self.memory.history_bytes_max());
     }
 }

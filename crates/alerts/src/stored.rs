@@ -3,16 +3,18 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::TryStreamExt;
+use itertools::Itertools;
 use object_store::{
     Error::{AlreadyExists, NotFound, NotImplemented, Precondition},
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
     path::Path,
 };
-use stratum_model::Tenant;
+use stratum_model::{Nanos, Tenant};
 use tokio::time::timeout;
 
 const ROOT: &str = "alerts";
 const SHARD_PREFIX: &str = "shard-";
+const BACKLOG_PREFIX: &str = "backlog-";
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Which rules have their states in one object.
@@ -57,6 +59,23 @@ pub fn home_of_node(address: &str) -> Path {
     )
 }
 
+/// For some finished alerts of the shard at `home` that one `receiver` is owed. The names sort by `time`.
+pub fn backlog_path(home: &Path, receiver: &str, time: Nanos) -> Option<Path> {
+    let shard = home
+        .filename()?
+        .strip_prefix(SHARD_PREFIX)?
+        .strip_suffix(".json")?;
+    let name = format!("{BACKLOG_PREFIX}{shard}-{receiver}-{time:020}");
+    Some(path(&tenant_of(home)?, &name))
+}
+
+/// The home and the receiver of a [`backlog_path`].
+pub fn backlog_of(path: &Path) -> Option<(Path, &str)> {
+    let name = path.filename()?.strip_prefix(BACKLOG_PREFIX)?;
+    let (shard, receiver, _) = name.split('-').collect_tuple()?;
+    Some((Layout::ByName.home(&tenant_of(path)?, shard, ""), receiver))
+}
+
 fn path(tenant: &Tenant, name: &str) -> Path {
     format!("{ROOT}/{tenant}/{name}.json").into()
 }
@@ -68,10 +87,12 @@ pub fn tenant_of(path: &Path) -> Option<Tenant> {
         .strip_prefix(ROOT)?
         .get(1..)?
         .split_once('/')?;
-    tenant
-        .parse()
-        .ok()
-        .filter(|_| Layout::of(path).is_some() || name.starts_with("node-"))
+    tenant.parse().ok().filter(|_| {
+        Layout::of(path).is_some()
+            || ["node-", BACKLOG_PREFIX]
+                .iter()
+                .any(|it| name.starts_with(it))
+    })
 }
 
 pub async fn list(objects: &dyn ObjectStore) -> Result<BTreeMap<Path, ObjectMeta>, Unavailable> {

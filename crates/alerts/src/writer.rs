@@ -10,6 +10,7 @@ use crate::{
     alert::Durability::{self, BeingWritten, Unwritten, Written},
     level_1::{decode, encode, forward},
     shard::{Context, Held, Shard},
+    spill::spill,
     stored::{self, Layout, Unavailable},
 };
 
@@ -64,6 +65,15 @@ pub async fn keep_written(context: &Context, shard: &Shard, mut is_on_disk: bool
         }
         advance(&mut shard.held.lock(), BeingWritten, Written);
         shard.written.send_replace(());
+        // Only after a write, which has taken in the marks of any purge.
+        if !matches!(outcome, Ok(false)) && std::mem::take(&mut shard.held.lock().is_overflowing) {
+            let has_failed = outcome.is_err() || spill(context, shard, now).await.is_err();
+            let mut held = shard.held.lock();
+            held.tidy(&writer.receivers, now);
+            if has_failed {
+                held.give_up_oldest(&writer.receivers);
+            }
+        }
 
         if outcome.unwrap_or(true) {
             sleep(WRITE_PAUSE).await;

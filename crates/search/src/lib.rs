@@ -20,7 +20,7 @@ mod quantity;
 mod relation;
 mod removal;
 mod search;
-mod services;
+mod selection;
 mod spell;
 mod stats;
 mod syntax;
@@ -39,7 +39,9 @@ pub use field::Source;
 pub use group_fields::{GroupField, GroupValue, services_filter};
 pub use hints::{Guess, Vocabulary};
 pub use mistake::Mistake;
-pub use relation::{Link, Relation, RelationKind, SpanKey, Under, in_traces, in_traces_by_reading};
+pub use relation::{
+    Link, Relation, RelationKind, SpanKey, Under, in_traces, in_traces_by_reading, reach,
+};
 pub use removal::{Sought, format_retention, is_ambiguous_retention, parse_retention};
 pub use search::Search;
 pub use spell::{spell_pattern, spell_pattern_start, spell_value};

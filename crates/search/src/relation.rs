@@ -6,9 +6,11 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use stratum_model::{Signal, SpanKind, TimeRange};
+use stratum_model::{MINUTE, Nanos, Signal, SpanKind, TimeRange};
 use stratum_plan::{Fixed, Literal, Output, Predicate, Scalar, ScanRequest};
 
+/// How far outside the searched range the other spans of a row's trace are looked for.
+const REACH: Nanos = 15 * MINUTE;
 /// Up to this many traces are looked up in the index. More would cost more than reading the ids.
 const INDEXED_TRACES_MAX: usize = 1000;
 
@@ -40,6 +42,14 @@ pub struct Link<'a> {
     pub kind: SpanKind,
     pub service: &'a str,
     pub matches: bool,
+}
+
+/// The times of the spans that the relations of a search of `asked` look at.
+pub fn reach(asked: TimeRange) -> TimeRange {
+    TimeRange {
+        min: asked.min.saturating_sub(REACH),
+        max: asked.max.saturating_add(REACH),
+    }
 }
 
 /// Passes the rows of these traces.

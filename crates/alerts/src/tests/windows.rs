@@ -241,3 +241,56 @@ async fn known_issue_a_late_row_has_its_own_groups_ratio_judged_by_what_a_purge_
     world.until(600).await;
     assert!(world.heard().is_empty(), "the purge has tripped it");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retention_rule_concerns_only_the_rules_that_read_its_rows() {
+    use stratum_model::Selector::{Level, Service};
+
+    let service = |pattern: &str| Service(pattern.split('*').map(String::from).collect());
+    for (selector, filter, is_concerned) in [
+        (service("chatty"), "service:pay", false),
+        (service("chat*"), "service:pay", false),
+        (service("chatty"), "service:pa*", false),
+        (Level("debug".into()), "service:pay level:error", false),
+        (Level("debug".into()), "service:pay", true),
+        (service("p*"), "service:pay", true),
+        (service("chatty"), "", true),
+    ] {
+        let world = World::new(&[("pay", -99..150), ("pay", 200..900)]);
+        world.conditions.lock().retention_rule = Some((selector, 60));
+        let query = format!("{filter} | stats count() by service");
+        world
+            .save("quiet", json!({ "query": query, "below": 1 }))
+            .await;
+        let node = world.start("a");
+        world.until(100).await;
+        node.stop().await;
+        world.until(300).await;
+        let _node = world.start("a");
+        world.until(400).await;
+        let expected = match is_concerned {
+            true => ["firing StratumRuleFailed", "resolved StratumRuleFailed"],
+            false => ["firing quiet pay", "resolved quiet pay"],
+        };
+        assert_eq!(world.heard(), expected, "{filter}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_span_has_the_windows_judged_again_whose_rows_it_can_make_match() {
+    for (signal, term) in [("logs", "in_trace"), ("spans", "under")] {
+        let world = World::new(&[]);
+        world.conditions.lock().waits_for_spans = true;
+        world.lines.lock().push(Lines {
+            service: "pay",
+            seconds: 200..201,
+            stored: 300,
+        });
+        let query = format!("{term}:(status:error) | stats count() by service");
+        let rule = json!({ "query": query, "signal": signal, "above": 0 });
+        world.save("failed", rule).await;
+        let _node = world.start("a");
+        world.until(400).await;
+        assert_eq!(world.heard(), ["firing failed pay", "resolved failed pay"]);
+    }
+}

@@ -12,7 +12,9 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde_json::{Value, json, value::to_raw_value};
-use stratum_model::{DAY, Nanos, SECOND, ServiceRange, Signal, Tenant, TimeRange, nanos};
+use stratum_model::{
+    DAY, Expiry, Nanos, SECOND, Selector, ServiceRange, Signal, Tenant, TimeRange, nanos,
+};
 use stratum_saved::{Expected, Kind, Library};
 use stratum_search::{Trend, parse_time};
 use stratum_store::faulty::FaultyStore;
@@ -57,6 +59,8 @@ pub struct Lines {
 pub struct Conditions {
     pub is_at_level_1: bool,
     pub is_stale: bool,
+    /// Late lines were stored on time, and match only once a span comes that began a minute before them.
+    pub waits_for_spans: bool,
     /// The measure meets only values that are no numbers.
     pub has_texts: bool,
     /// It has no value for a group without rows.
@@ -66,6 +70,8 @@ pub struct Conditions {
     /// A search that reads lines of this service is refused.
     pub too_large: Option<&'static str>,
     pub retention_seconds: Option<i64>,
+    /// With its seconds. No line is taken away by it.
+    pub retention_rule: Option<(Selector, i64)>,
     /// The seconds of the lines of `cart` that a test has taken away, and when it did.
     pub purged: Option<(Range<i64>, i64)>,
     pub bucket_is_down: bool,
@@ -210,11 +216,15 @@ impl Node for TestNode {
         let late = lines
             .iter()
             .filter(|it| (since..=second).contains(&it.stored));
+        let (signal, lead) = match self.0.conditions.lock().waits_for_spans {
+            true => (Signal::Spans, 60),
+            false => (Signal::Logs, 0),
+        };
         let times = late.map(|it| TimeRange {
-            min: ORIGIN + it.seconds.start * SECOND,
-            max: ORIGIN + (it.seconds.end - 1) * SECOND,
+            min: ORIGIN + (it.seconds.start - lead) * SECOND,
+            max: ORIGIN + (it.seconds.end - 1 - lead) * SECOND,
         });
-        let times = [((Tenant::default(), Signal::Logs), times.collect())];
+        let times = [((Tenant::default(), signal), times.collect())];
         let arrivals = Arrivals {
             snapshot: second as u64,
             times: (second - since < 600).then(|| times.into()),
@@ -222,9 +232,15 @@ impl Node for TestNode {
         (!self.0.conditions.lock().is_alone(&self.1)).then_some(arrivals)
     }
 
-    fn expired_before(&self, _: &Tenant, _: Signal) -> Vec<Nanos> {
-        let retention = self.0.conditions.lock().retention_seconds;
-        Vec::from_iter(retention.map(|it| self.0.now() - it * SECOND))
+    fn expired(&self, _: &Tenant, _: Signal) -> Vec<Expiry> {
+        let conditions = self.0.conditions.lock();
+        let all = conditions.retention_seconds.map(|it| (Selector::ALL, it));
+        let expiry = |(selector, seconds): (_, i64)| Expiry {
+            selector,
+            before: self.0.now() - seconds * SECOND,
+        };
+        let retentions = all.into_iter().chain(conditions.retention_rule.clone());
+        retentions.map(expiry).collect()
     }
 
     fn purged(&self, _: &Tenant, _: Signal) -> Vec<Purged> {

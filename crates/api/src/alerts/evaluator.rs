@@ -10,7 +10,9 @@ use stratum_alerts::{
     Arrivals, Node, Purged, Question, SearchError, SharedAnswer, Stamps, StateCopy, Table,
 };
 use stratum_catalog::{Level, Now, Snapshot};
-use stratum_model::{Kind, Nanos, SECOND, ServiceRange, Signal, SnapshotNumber, Tenant, TimeRange};
+use stratum_model::{
+    Expiry, Kind, Nanos, SECOND, Selector, ServiceRange, Signal, SnapshotNumber, Tenant, TimeRange,
+};
 use stratum_search::format_time;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
@@ -132,14 +134,16 @@ impl Node for Evaluator {
         })
     }
 
-    fn expired_before(&self, tenant: &Tenant, signal: Signal) -> Vec<Nanos> {
+    fn expired(&self, tenant: &Tenant, signal: Signal) -> Vec<Expiry> {
         let snapshot = self.node.catalog().ok().and_then(|it| it.local_snapshot());
         let by_rules = snapshot
             .iter()
             .flat_map(|it| it.hidden_by_rules(tenant, signal));
-        (by_rules.map(|it| it.before))
-            .chain(snapshot.as_ref().map(Snapshot::expired_before))
-            .collect()
+        let by_default = snapshot.iter().map(|it| Expiry {
+            selector: Selector::ALL,
+            before: it.expired_before(),
+        });
+        by_rules.chain(by_default).collect()
     }
 
     fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<Purged> {

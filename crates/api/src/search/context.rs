@@ -177,7 +177,7 @@ impl SearchContext {
             deadline: start.deadline,
             wait_until: start.wait_until,
             catalog,
-            reach: relations::reach(start.times),
+            reach: stratum_search::reach(start.times),
             queries,
             now: start.now,
             started: start.started,
@@ -290,7 +290,7 @@ impl SearchContext {
         asked: TimeRange,
         times: TimeRange,
     ) -> Result<(), Failure> {
-        self.reach = relations::reach(asked);
+        self.reach = stratum_search::reach(asked);
         if self.search.unresolved().is_some() {
             let mut piece = Piece {
                 search: self.search.clone(),

@@ -9,7 +9,7 @@
 //!    the rest of the search has matched as many rows as a list may have. The pieces' partial results
 //!    add up to the answer, so it is progressive, and a page of rows stops at the first few.
 //!
-//! Invariant: spans are looked for in the [`reach`] of the range that was asked, whichever page or
+//! Invariant: spans are looked for in the [`stratum_search::reach`] of the range that was asked, whichever page or
 //! piece a row is in. So how the work is divided does not change which rows match.
 
 use std::sync::Arc;
@@ -23,13 +23,11 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use stratum_model::{MINUTE, Nanos, Signal, SpanKind, TimeRange};
+use stratum_model::{Signal, SpanKind, TimeRange};
 use stratum_plan::{Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 use stratum_query::{QueryError, Scanner};
 use stratum_search::{Link, Relation, RelationKind, Search, Under, in_traces};
 
-/// How far outside the searched range the other spans of a row's trace are looked for.
-const REACH: Nanos = 15 * MINUTE;
 const FEW_ROWS: usize = 20_000;
 /// Of traces, and for `under:` of spans. Each is sent to every node that takes part in the search.
 const IDS_MAX: usize = 250_000;
@@ -64,14 +62,6 @@ pub struct Piece {
     pub times: TimeRange,
     /// Where the spans are looked for.
     pub reach: TimeRange,
-}
-
-/// The times of the spans that the relations of a search of `asked` look at.
-pub fn reach(asked: TimeRange) -> TimeRange {
-    TimeRange {
-        min: asked.min.saturating_sub(REACH),
-        max: asked.max.saturating_add(REACH),
-    }
 }
 
 /// How large a list of ids may be, and what to do about a larger one.
