@@ -1,13 +1,17 @@
 //! When a rule would have fired, by the same evaluations as if it had been saved.
 
+use std::{collections::BTreeSet, time::Duration};
+
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::{Nanos, Tenant};
 use stratum_saved::AlertRule;
+use tokio::time::timeout;
 
 use crate::{
+    crossings::crossings,
     many_groups::Answer,
     node::{Node, SearchError, Table},
     quota::{Quota, Reservation},
@@ -20,6 +24,10 @@ use crate::{
 const SAMPLES_MAX: i64 = 120;
 /// Of the windows between those, which are judged while a group waits for the rule's `for`.
 const BETWEEN_MAX: usize = 480;
+/// Of the windows in which a count crosses a limit, which are judged too.
+const CROSSINGS_MAX: usize = 480;
+/// For finding those. The samples do without them, where a whole range takes longer to read.
+const CROSSINGS_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCHES_MAX: usize = 4;
 const ALERTS_MAX: usize = 500;
 /// Enough for as many series and alerts as one rule may have, unless their labels are long.
@@ -29,7 +37,8 @@ const STATE_BYTES_MAX: usize = 32 << 20;
 pub struct Preview {
     /// The first 500, by their beginnings.
     alerts: Vec<ShownAlert>,
-    /// There would have been more, or may have been: not every window could be judged that `for` depends on.
+    /// There would have been more, or may have been: not every window could be judged that `for` depends on,
+    /// or in which a count crosses a limit.
     more: bool,
     /// The time between two of its samples. It is a multiple of `every`, so that there are about 120 at most.
     step_ms: i64,
@@ -46,9 +55,19 @@ pub async fn preview(
     let rule = &Rule::unsaved(tenant, rule);
     let every = rule.every();
     let step = every * ((to - from - 1) / every / SAMPLES_MAX + 1);
-    // Of the windows that end at the multiples of `step` after `from`, up to `to`.
-    let tables = |from: Nanos, to: Nanos, step: Nanos| {
-        let ends = (from.div_euclid(step) + 1..=to.div_euclid(step)).map(move |it| it * step);
+    // Those after `from`, up to `to`.
+    let multiples = |from: Nanos, to: Nanos, step: Nanos| {
+        (from.div_euclid(step) + 1..=to.div_euclid(step)).map(move |it| it * step)
+    };
+    let (mut ends, mut has_gaps) = (BTreeSet::from_iter(multiples(from - 1, to, step)), false);
+    if step > every
+        && let Ok(Some(found)) =
+            timeout(CROSSINGS_TIMEOUT, crossings(node, rule, from - 1, to)).await
+    {
+        has_gaps = found.len() > CROSSINGS_MAX;
+        ends.extend(found.into_iter().take(CROSSINGS_MAX));
+    }
+    let tables = |ends: Box<dyn Iterator<Item = Nanos> + Send>| {
         let ask = move |end| async move {
             Answer::to(node, question(&[rule], end))
                 .await
@@ -66,8 +85,11 @@ pub async fn preview(
         );
         memory.resize(state.bytes());
     };
-    let (mut state, mut samples) = (RuleState::default(), tables(from - 1, to, step));
-    let (mut judged_between, mut has_gaps) = (0, false);
+    let (mut state, mut samples) = (
+        RuleState::default(),
+        tables(Box::new(ends.clone().into_iter())),
+    );
+    let mut judged_between = 0;
     while state.ended.len() <= ALERTS_MAX
         && let Some((end, answer)) = samples.try_next().await?
     {
@@ -75,11 +97,8 @@ pub async fn preview(
             .with_groups(node, rule, || state.groups(rule))
             .await?;
         judge(&mut state, end, table);
-        let mut between = tables(
-            state.evaluated,
-            to.min(state.evaluated + step - every),
-            every,
-        );
+        let before_next = ends.range(end + 1..).next().map_or(to, |it| it - every);
+        let mut between = tables(Box::new(multiples(end, before_next, every)));
         while state.pending().next().is_some()
             && let Some((end, answer)) = between.try_next().await?
         {

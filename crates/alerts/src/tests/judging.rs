@@ -382,9 +382,12 @@ async fn rules_that_share_a_search_run_it_once_among_all_nodes() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the firing is missed")]
-async fn known_issue_a_long_preview_misses_a_brief_firing() {
+async fn known_issue_a_long_preview_misses_a_brief_firing_of_an_average() {
     let node = TestNode(World::new(&[("cart", 100..130)]), String::new());
-    let rule = AlertRule::parse(&with_defaults(json!({ "above": 0 })).to_string()).unwrap();
+    let rule = AlertRule::parse(
+        &with_defaults(json!({ "query": "| stats avg(took) by service", "above": 0 })).to_string(),
+    )
+    .unwrap();
     let would = preview(
         &node,
         Tenant::default(),
@@ -461,5 +464,64 @@ async fn rows_that_a_shared_answer_lacks_are_judged_as_late_ones() {
             .into_iter()
             .filter(|it| it.starts_with("firing r"));
         assert_eq!(starts.unique().count(), 12, "{paused} until {resumed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_preview_of_a_count_has_what_judging_every_window_gives() {
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    const LENGTH: i64 = 12_000;
+    for seed in 0..40 {
+        let mut dice = SmallRng::seed_from_u64(seed);
+        let lines = (0..12).map(|_| {
+            let start = dice.random_range(-50..LENGTH);
+            (
+                ["a", "b"][dice.random_range(0..2)],
+                start..start + dice.random_range(1..200),
+            )
+        });
+        let world = World::new(&lines.collect_vec());
+        let mut rule = json!({ "window": format!("{}s", [5, 10, 45][dice.random_range(0..3)]), "delay": "0s" });
+        rule["for"] = ["0s", "25s"][dice.random_range(0..2)].into();
+        let (name, limit) = [
+            ("above", json!(4)),
+            ("below", json!(4)),
+            ("no_data", json!(true)),
+        ][seed as usize % 3]
+            .clone();
+        rule[name] = limit;
+        world.save("rule", rule.clone()).await;
+        let node = world.start_with("a", 1 << 20, &[WEBHOOK]);
+        world.until(LENGTH as u64 + 5).await;
+        drop(node);
+        // Until it has seen a group, a rule for silence has an alert without one.
+        let has_group = |it: &&Value| it["labels"]["service"].is_string();
+        let times = |it: &Value, [start, end]: [&str; 2]| {
+            json!([it["labels"]["service"], it[start], it[end]]).to_string()
+        };
+        let notices = world.notices();
+        let last_words = notices
+            .iter()
+            .filter(has_group)
+            .rev()
+            .unique_by(|it| (&it["labels"], &it["startsAt"]));
+        let expected = last_words
+            .map(|it| times(it, ["startsAt", "endsAt"]))
+            .sorted();
+
+        let rule = AlertRule::parse(&with_defaults(rule).to_string()).unwrap();
+        let (node, to) = (
+            TestNode(world, String::new()),
+            ORIGIN + LENGTH * stratum_model::SECOND,
+        );
+        let would = json!(
+            preview(&node, Tenant::default(), rule, ORIGIN, to)
+                .await
+                .unwrap()
+        );
+        let alerts = would["alerts"].as_array().unwrap().iter().filter(has_group);
+        let found = alerts.map(|it| times(it, ["began", "ended"])).sorted();
+        assert_eq!(found.collect_vec(), expected.collect_vec(), "seed {seed}");
     }
 }

@@ -149,6 +149,24 @@ impl Node for TestNode {
         self.0.resumed(&self.1).await;
         let (conditions, second) = (self.0.conditions.lock().clone(), self.0.second());
         let [from, to] = [question.from, question.to].map(|it| (it - ORIGIN) / SECOND);
+        if let Some((_, step)) = question.query.split_once(", time(") {
+            let (step, mut all) = (
+                step.trim_end_matches("s)").parse().unwrap(),
+                Table::default(),
+            );
+            for start in (from..to).step_by(step) {
+                for (service, count) in self.0.counts(start..start + step as i64, second) {
+                    let time = (ORIGIN + start * SECOND).to_string();
+                    all.rows.push(Row {
+                        keys: [service, &time].map(|it| Some(it.into())).into(),
+                        value: Some(count as f64),
+                        is_kept: true,
+                        is_kept_without_rows: true,
+                    });
+                }
+            }
+            return Ok(all);
+        }
         let from = conditions
             .retention_seconds
             .map_or(from, |it| from.max(second - it));

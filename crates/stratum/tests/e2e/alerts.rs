@@ -367,3 +367,32 @@ async fn a_purge_trips_no_share_or_difference_unless_late_records_push_it() {
         assert_eq!(Vec::from_iter(services), ["marker", "stormy"]);
     }
 }
+
+#[tokio::test]
+async fn a_preview_of_a_day_finds_a_burst_between_its_samples() {
+    const MINUTE: u64 = 60_000_000_000;
+    let bed = Bed::single().await;
+    // The samples are 12 minutes apart.
+    let time = (now() / (12 * MINUTE) - 10) * 12 * MINUTE + 5 * MINUTE;
+    bed.store(&logs_of("cart", (0..20).map(|it| log(time + it, "failed"))))
+        .await;
+    for query in [
+        "| stats count()",
+        "service:cart | stats count()",
+        "failed | stats count() / 2 by service, level",
+    ] {
+        let rule = json!({ "query": query, "window": "1m", "every": "30s", "above": 5 });
+        let asking = bed.client(0).post("/api/v1/alerts/preview");
+        let asking = asking.json(&json!({ "rule": rule, "from": "now-1d" }));
+        let preview: Value = asking.send().await.unwrap().json().await.unwrap();
+        let alerts = preview["alerts"].as_array().unwrap().iter();
+        let times = alerts.flat_map(|it| [&it["began"], &it["ended"]]);
+        let times = times.map(|it| chrono::DateTime::parse_from_rfc3339(it.as_str().unwrap()));
+        let times = times.map(|it| it.unwrap().timestamp_nanos_opt().unwrap() as u64 - time);
+        assert_eq!(
+            Vec::from_iter(times),
+            [MINUTE / 2, 3 * MINUTE / 2],
+            "{query}"
+        );
+    }
+}
