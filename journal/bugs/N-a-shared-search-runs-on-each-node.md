@@ -11,7 +11,7 @@ A second reader listed it as a weakening of J151, which promised one search.
 A rule's name now chooses its node, so that its state outlasts an edit.
 
 ## Fix
-One of the owners runs the search for the newest window, and keeps its answer for 5 s. The others ask it (`sharing.rs`). The answer names its snapshot, and an asker notes the rows after that as late ones. An asker that gets no answer searches by itself, for five minutes. So does one that is catching up, or judging late rows.
+One of the owners runs the search for the newest window, and keeps its answer for 5 s. The others ask it (`sharing.rs`). The answer names its snapshot, and an asker notes the rows after that as late ones. An asker that gets no answer searches by itself, for five minutes. So does one that is catching up, or judging a window again. The first version took a kept answer for that too, and seed 2873 of the simulation showed an alert ended by one that lacked its late rows.
 
 Choosing the node by the search would bring back the false ends after an edit. Giving all shards that share a search to one node would put a large tenant's states into one node's memory.
 

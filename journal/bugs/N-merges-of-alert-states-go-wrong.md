@@ -16,9 +16,17 @@ Seed 67 of the simulation failed, outside those that CI runs. About one in a hun
 | 1578 | **A firing was missed** | A replay left its alert to the newest window, which a rival's later alert kept from being judged | That window is left to a later pass |
 | 1649, 1907 | **A firing was missed** | A node that had never listed the bucket took a provisional state for whole, and that then overruled the stored one | Without a listing, a state stays provisional |
 | 2224, 2872 | **An alert that held was ended** | A provisional state that had just been begun counted as further on than an older one | The one that was begun first goes on |
+| 3156 | **An alert that held was ended** | A copy that had put off all its windows since counted as having found the group healthy | It takes the rival's alert over |
 
 ## What is left
-Some seeds still fail, with the last word right. Alertmanager was told an earlier start of a firing than the webhook (1924), or a node that was cut off sent it an old end just after a new start (2474).
+Of seeds 0 to 3499, these still failed at their last run. None misses a firing or has a wrong last word.
+
+| seeds | it shows |
+|---|---|
+| 2474 | A node that was cut off sends Alertmanager an old end just after another's new start. That node cannot know, and the next renewal puts it right, if the alert lasts until then. `tests::delivery::known_issue_a_cut_off_nodes_old_end_hides_a_brief_alert_from_alertmanager` shows it |
+| 1364, 1825, 1924 | The webhook has heard a start that Alertmanager has not. In 1924, the one that was traced, Alertmanager held that firing with an earlier start. The check was left as it is |
+| 1919 | A late alert's end is dated too early, before that of a later part of the same firing. It was not traced to the end |
+| 2967 | An end is dated too late, which is the cost of [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md)'s fix |
 
 ## Cost
 At the upgrade, an owner of an old object may write the shards once more.

@@ -167,7 +167,10 @@ impl RuleState {
                 .is_some_and(|since| since <= behind.last_seen(alert) + behind.schedule.0);
             own.is_none_or(|it| it.firing.is_none())
                 && self.past_of(alert.group).all(|it| it.began != alert.began)
-                && (is_unwatched || is_pending || behind.last_seen(alert) >= self.evaluated)
+                && (is_unwatched
+                    || is_pending
+                    || behind.last_seen(alert) >= self.evaluated
+                    || self.end_of(alert, behind) > self.evaluated)
         };
         let taken = behind.series.iter().filter(is_unjudged).collect_vec();
         let groups = HashSet::<_>::from_iter(taken.iter().map(|it| &it.labels));

@@ -221,7 +221,10 @@ impl Runner<'_> {
         let (sharing, Searcher { context, quota }) =
             (self.sharing.borrow().clone()?, self.searcher);
         let asked = HashSet::<_>::from_iter(sharing.rules.iter().map(|it| (&it.name, it.revision)));
+        // An answer that was kept may be older than the one by which a window has been judged.
+        let is_first = |it: &&Member| it.with(|state, _| state.evaluated < end) == Some(true);
         if end != members.first()?.rule.last_due(now)
+            || !members.iter().all(is_first)
             || self
                 .unshared_at
                 .is_some_and(|it| it.elapsed() < UNSHARED_TIME)

@@ -24,8 +24,8 @@ const LIMIT: i64 = 12;
 const FAULTS_END: i64 = 1500;
 const END: i64 = 2700;
 /// Each showed a bug that none of the first sixty did.
-const SEEDS_OF_BUGS: [u64; 14] = [
-    67, 104, 138, 174, 281, 425, 438, 463, 989, 1578, 1649, 1907, 2224, 2872,
+const SEEDS_OF_BUGS: [u64; 16] = [
+    67, 104, 138, 174, 281, 425, 438, 463, 989, 1578, 1649, 1907, 2224, 2872, 2873, 3156,
 ];
 
 /// `STRATUM_SEEDS=100..900` asks for others.
