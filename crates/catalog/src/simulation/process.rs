@@ -188,6 +188,10 @@ impl Host for Process {
         {
             universe.note("commit claimed by its sender");
         }
+        let slow_link = universe.network.lock().slow_link_to.clone();
+        if let Some((_, delay)) = slow_link.filter(|it| it.0 == address) {
+            tokio::time::sleep(delay).await;
+        }
         let is_narrow = universe.network.lock().narrow_link_to.as_deref() == Some(address);
         if is_narrow && matches!(call.request, Request::Inquire(_)) {
             return std::future::pending().await;

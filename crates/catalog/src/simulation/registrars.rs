@@ -482,6 +482,26 @@ fn a_registrar_that_polls_but_answers_nobody_in_time_is_replaced() {
     });
 }
 
+#[test]
+#[should_panic(expected = "every write still waits for it")]
+fn known_issue_a_registrar_that_answers_just_in_time_is_kept() {
+    check(|cluster| async move {
+        let slow = cluster.member(REGISTRARS[0]).worker.catalog;
+        let address = slow.link.context.config.advertise.clone();
+        let delay = Duration::from_millis(2200);
+        cluster.universe.network.lock().slow_link_to = Some((address, delay));
+        for _ in 0..25 {
+            let began = tokio::time::Instant::now();
+            let catalog = cluster.member(INGESTERS[0]).worker.catalog;
+            catalog.commit_ids(ids(0)).await.unwrap();
+            if began.elapsed() < delay {
+                return;
+            }
+        }
+        panic!("every write still waits for it");
+    });
+}
+
 /// Commits some ids of every shard.
 async fn insist(cluster: &Cluster, limit: Duration) {
     let catalog = cluster.member(INGESTERS[0]).worker.catalog;

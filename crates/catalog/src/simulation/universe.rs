@@ -51,6 +51,8 @@ pub struct Network {
     pub metadata_db_closing: Duration,
     /// A node that no question about ids reaches in time, though all else does.
     pub narrow_link_to: Option<String>,
+    /// Every call to this address takes so much longer.
+    pub slow_link_to: Option<(String, Duration)>,
     pub bucket_requests: u64,
     /// The nodes whose endpoint now leads to another store, but for a metadata DB that they have open.
     pub repointed: BTreeMap<Place, Arc<Universe>>,
