@@ -1,7 +1,7 @@
 # KN75: In a flood, a quiet service's large requests are refused too
 
 - **State:** partly fixed
-- **Test:** in `ingest`, `tests::admission::a_flood_that_is_refused_unread_keeps_out_no_connection_of_a_quiet_service`; open: `known_issue_a_flood_keeps_out_the_large_requests_of_a_new_connection`
+- **Test:** in `ingest`, `tests::admission::a_flood_that_is_refused_unread_keeps_out_no_connection_of_a_quiet_service`, which was not run without the fix; open: `known_issue_a_flood_keeps_out_the_large_requests_of_a_new_connection`
 
 ## How it showed
 [From reading](../admission.md#still-wrong). The storm benchmark does not show it, since its quiet sender's requests are small.

@@ -1,7 +1,7 @@
 # N: A query that connects as a flood begins is answered up to 3 s after its timeout
 
 - **State:** partly fixed
-- **Test:** `access::floods::a_key_in_the_first_bytes_needs_no_place_among_the_anonymous`, `lobby::tests::a_flood_holds_up_nobody_at_another_address`; open: `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout`
+- **Test:** `access::floods::a_key_in_the_first_bytes_needs_no_place_among_the_anonymous`, `lobby::tests::a_flood_holds_up_nobody_at_another_address`, which was not run without the fix; open: `lobby::tests::known_issue_a_client_that_connects_as_a_flood_begins_waits_past_a_short_timeout`
 
 ## How it showed
 In a check from outside. A client with a valid key connected in the first half second of a flood of connections without one. Its query, with a `timeout_ms` of 900, got the right answer after 3.0 to 3.4 s, in three floods of three.

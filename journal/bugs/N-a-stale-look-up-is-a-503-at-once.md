@@ -1,7 +1,7 @@
 # N: A node that is stale for a moment gives a 503 for a trace that it lacks
 
 - **State:** fixed
-- **Test:** in `query`, `tests::lease::a_stale_look_up_that_finds_nothing_waits_for_the_leader`
+- **Test:** in `query`, `tests::lease::a_stale_look_up_that_finds_nothing_waits_for_the_leader`, which was not run without the fix
 - **Caused by a fix:** that of CV30
 
 ## How it showed

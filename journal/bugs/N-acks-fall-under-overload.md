@@ -127,4 +127,23 @@ e4404e80 had 102% and 95% in its two whole runs. One margin is thin, so this sta
 
 On a machine at a load of 30 to 155, e4404e80 **failed** at 56%. Lightly optimised builds of the change had 117%, and **failed** at 19% and 30% as the load tripled after their peaks.
 
-**Seed 8413 broke `HonestCause`,** and so did three of those four runs, that of e4404e80 among them. The one that was read was a 503 for a trace, from a node that could not confirm its snapshot while the cluster was only overloaded. It has not been looked into.
+**Seed 8413 broke `HonestCause`,** and so did three of those four runs, that of e4404e80 among them. The one that was read was a 503 for a trace, from a node that could not confirm its snapshot while the cluster was only overloaded. It was not looked into then, and is [now fixed](N-a-stale-look-up-is-a-503-at-once.md).
+
+## After large queries lost theirs
+c766d504, lightly optimised, on four cores of a machine that was not idle. One run after another, each with `--duration 60s`:
+
+| seed | 8431 | 8432 | 8433 |
+|---|--:|--:|--:|
+| the machine's load, from its start to its end | 12 to 52 | 52 to 76 | 76 to 190 |
+| thousands a second: peak | 82 | 75 | 89 |
+| under overload | 74 | 87 | 40 |
+| share | 90% | 116% | **45%** |
+
+The third **failed** `OverloadRate`, and no other promise broke in any. Decoding and encoding rank below other programs, so a load that rises after the peak lowers the share. That fits, but was not shown to be the cause.
+No run of this code was made on idle cores, or fully optimised.
+
+Beside those runs, `failover` passed with seeds 8451 and 8452, and `sickness` with 8461 and 8463. With 8462 it **failed** `PassesOn`, while the load went from 83 to 233:
+one count of 108, asked 2 s after its node had lost the bucket, got a 504 at 5 s. Its cause was not found.
+
+**A flood of large retries (KN61).** [The storm with 8M records in flight for each sender](../admission.md#a-storm-at-half-of-the-capacity) was run once more, with `--records 1M`. This time every sender got all its acks, after over 65,000 failed attempts.
+The run was cut off at 340 s, after that and before its report, with a compaction backlog of 704. So the flood drains, but what its refusals cost was not measured.

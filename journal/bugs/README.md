@@ -446,7 +446,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TL6](TL6-an-older-peer-tells-no-services.md) | A service that only a peer of 0.2 allows gets a 403 | fixed |
 | [TL7](TL7-a-backup-lacks-events-written-ahead.md) | A backup has a killed node's change, but not its event | fixed |
 | [TL8](TL8-a-clean-stop-deletes-an-unstored-event.md) | A clean stop deletes the event of a change that was never stored | fixed; caused by a fix |
-| [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | partly fixed |
+| [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | fixed |
 | [WE8](WE8-errors-blame-the-wrong-thing.md) | Errors name the wrong cause | fixed |
 | [WE9](WE9-small-faults-of-explore.md) | Small faults of charts, exports and the range picker | fixed |
 | [N](N-a-browser-test-refuses-whole-seconds.md) | A test of the heat map fails when a span takes whole seconds | fixed |
