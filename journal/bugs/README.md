@@ -394,6 +394,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TQ3](TQ3-another-services-retention-fails-a-rule.md) | Another service's retention keeps missed windows from firing, and fails the rule | fixed; caused by a fix |
 | [TQ4](TQ4-a-late-span-is-missed-by-a-relation.md) | A rule with `in_trace:` or `under:` misses its alert if the span comes late | fixed |
 | [TQ5](TQ5-a-waiting-alert-keeps-a-purged-value.md) | A finished alert that waits for a receiver keeps a purged value, and is sent with it | fixed |
+| [TQ8](TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | After a long outage, an edited rule pages for windows from before the edit | open; caused by a fix |
 | [TM5](TM5-winston-behind-a-proxy.md) | Behind a proxy, `winston-loki` stores its lines again | fixed; caused by a fix |
 | [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | fixed |
 | [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |

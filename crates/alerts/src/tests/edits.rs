@@ -155,3 +155,19 @@ async fn a_rule_that_is_made_less_frequent_is_judged_at_once() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old burst pages")]
+async fn known_issue_a_long_outage_has_a_lowered_limit_judge_earlier_windows() {
+    let world = World::new(&[("cart", 100..110)]);
+    world.save("busy", json!({ "above": 100 })).await;
+    let node = world.start("a");
+    world.until(200).await;
+    world.save("busy", json!({ "above": 5 })).await;
+    world.until(250).await;
+    node.stop().await;
+    world.until(2000).await;
+    let _node = world.start("a");
+    world.until(2100).await;
+    assert!(world.heard().is_empty(), "the old burst pages");
+}
