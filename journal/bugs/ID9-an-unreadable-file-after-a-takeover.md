@@ -8,3 +8,5 @@ Found by independent testing. The bucket answered reads of the last flushed file
 The wait counted 80 errors, each of which had the client's own retries. It now goes by the time. The outside script was broken before, and holds now. The test was not run against the old code.
 
 For those 20 s all writes of that shard still wait, and not only those that the file's ids might recognise. A registrar applies versions in order, and cannot tell from an id which service it is of.
+
+**Thought out, and not built.** A registrar could count the file's ids as lost at once, so that only writes of its services and times would wait. But a loss is for good, and more is left out where ids are lost, so one passing error must not cause it. It would need a loss that can be taken back, and must not archive past that version meanwhile.

@@ -9,3 +9,5 @@ The version at which a leader takes over is named with the tickets of both leade
 That needs no longer names. Tickets recur after a million heartbeats in place of four million. The test was not run against the old code.
 
 Chance remains if two leaders in a row hand out tickets for one version, of which the first writes nothing, and beside nodes of earlier releases.
+
+**Thought out, and not built.** A node could name nothing until its leader has written a version. That would end the chance, and refuse writes for a moment at every takeover.

@@ -36,3 +36,5 @@ It passes 100,000 seeds, and fails at once if receipts describe nothing. It mode
 **What is left.** A receipt of release 0.2, or one that passed through its leader, describes nothing. The retry's own level then decides as before, and a search can only spare the log. So a log with a name and no time that 0.2 stored as DEBUG is still left out if it comes again as INFO after the drop.
 Its receipt may have been widened by a recovery, so only a read of all the service's rows could tell. That was not built. It ends when those ids expire.
 A log without a name is taken to have the level that it had, though another release's parser may find another in its text.
+
+**On real nodes.** The outside scripts of TI1, TI3, TN1, TN2, TN3, TN5 and TP2 hold. So did four racing resends through two nodes, of logs that 0.2 and this release had stored, after each of two drops.
