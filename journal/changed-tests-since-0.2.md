@@ -10,7 +10,7 @@ The list was made from every changed or removed line of test code, and from a co
 | test | verdict | reason |
 |---|---|---|
 | `decoding_and_encoding_rank_below_the_catalog…` | Was weaker; mended as proposed, by `…rank_above_queries_of_every_size` | It showed that a node's writes outrank all queries, and now shows that only of large ones. The others step aside through the crate `cpu`, whose tests use a `Cores` of their own. Those would pass without `stratum_cpu::share` in `serve.rs`, `for_write` in `cpu_pool.rs` or `for_query` in `run_queue.rs`. Mend: call `share` in `Runtimes::start`, fill the cores through a `CpuPool`, and demand that a scan's polls are rationed |
-| `put_back::check_is_whole` | Stricter, but **it repeats until it passes** | It used to pass even if no node mended its catalog. Now one attempt must, and each must end whole. A node that refuses most restores without cause still passes. Mend: after a refusal, demand that the catalog lacks two versions or more |
+| `put_back::check_is_whole` | Stricter, but **it repeats until it passes** | It used to pass even if no node mended its catalog. Now one attempt must, and each must end whole. A node that refused most restores without cause passed too. Mended: after a refusal, the catalog must lack two versions or more |
 | The exact count in `the_calls_of_a_burst…`, and `so_are_they_if_the_logs_have_no_traces` | Stricter, but **looser than at first** | The first passes on any 504, and the second takes a start anywhere in 240 s ([WT18](bugs/WT18-two-tests-got-easier-inputs.md)). Mend: count those calls in `stratum-query`, without a deadline, and give the logs fixed times and demand the first that is sampled |
 
 ## Tests, oracles and checkers, up to f26d17c1
@@ -116,7 +116,7 @@ Each has a row in the README's known issues, and a line in the changelog.
 
 | promise | verdict | reason |
 |---|---|---|
-| K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one beside a damaged file, or among too many rows. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not the other two. Mend: give those a 503 |
+| K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one among too many rows. One beside a damaged file now gets a 503. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not too many rows, where a lasting 503 would lose the request's new logs |
 | K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
 | J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent`, `Accept` or `Accept-Encoding` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
 | J151: like rules share one search | **Restored since** | It was one on each query node. [One node now searches for all](bugs/N-a-shared-search-runs-on-each-node.md) |

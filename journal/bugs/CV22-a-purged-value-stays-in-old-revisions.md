@@ -21,3 +21,5 @@ An alert keeps its labels until it has ended, since receivers know it by them. A
 **Cost.** A purge reads all its tenant's earlier revisions, and its alerts' states.
 
 The test fails on 0.2.0. The outside script failed before and holds now.
+
+The second test was seen to fail without its fix.

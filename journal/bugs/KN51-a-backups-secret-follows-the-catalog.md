@@ -15,6 +15,8 @@ Any node still tells such a caller the time, without that id, since that can onl
 
 A token under `probe/` was turned down, since it would need one more read at each takeover.
 
+The test fails without the fix.
+
 ## Cost
 A node that cannot write, and has lost the bucket too, cannot follow a leader that restarts at the same address.
 

@@ -12,3 +12,5 @@ The first test was seen to fail without the fix. The second was not, but its cas
 Three small objects failed it at that stage too. `cluster/unknown.json` and the list of live files are now emptied if they cannot be deleted. The marker of a file that is taken in may stay, since every later list has that file.
 
 Leaders overwrite the first two all the time. If the bucket refuses that too, a recovery fails: for `cluster/unknown.json` before its announcement, so the old catalog stays usable.
+
+`held_markers_and_lists_fail_no_recovery` was seen to fail without its fix.

@@ -12,3 +12,5 @@ Independent testing noted that `/.{2,}/` and `user.id:/^\d*$/` were accepted, as
 **Turned down.** To demand a literal character would refuse the usual pattern of a card number. To refuse a purge that takes every record in its range would refuse a service whose every log has the secret, and one empty log would defeat it.
 
 **Limits.** What is left of `/user=$V/` or `user.id:$V*` says something, and may be meant. Only a dry run shows that.
+
+The tests were not run without the fix.

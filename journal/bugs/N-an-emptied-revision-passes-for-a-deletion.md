@@ -9,3 +9,5 @@ Independent testing noted it as a lead, for backups. A folder's names are read f
 **Fix.** A listing that finds a revision empty or gone reads the names again, until it finds no new such one. A bucket lists in order, so it reaches the later revision after the emptied one.
 
 **Cost.** One more read of the directory of each document that was deleted or purged.
+
+The test fails without the fix.

@@ -18,3 +18,5 @@ To consult the tombstones for each batch was turned down: a purge's ids take up 
 **Cost.** Up to 80 more bytes for each such log, and a small node takes about half as many records in one purge.
 
 The test fails on 0.2.0. The outside script failed before and holds now.
+
+The second test was seen to fail without its fix.

@@ -12,3 +12,5 @@ The rest of the manifest had no checksum either. A leader now appends one to eac
 Both are FlatBuffers, whose readers pass over trailing bytes, so release 0.2 reads them as before and no feature level is needed. What 0.2 wrote has only the first check, until a leader of this release opens the catalog.
 
 **Cost.** 20 bytes each. A flipped bit that would have done no harm now asks for a recovery too.
+
+The second test was seen to fail without its fix.

@@ -10,3 +10,5 @@ Independent testing made a backup within the two minutes before an abandoned eve
 **Fix.** Its objects are overwritten and deleted as nodes work, like the states of alert rules, and are now treated as those are. The snapshot holds them, a restore unpacks them, and a node then stores them as abandoned ones.
 
 **Limit.** A backup has the documents as of the end of its run, and the records as of its snapshot. So a document that is saved in between, by a node that lives to store its event, has that event only in the next backup.
+
+The test fails without the fix. The script that first showed the bug now holds.

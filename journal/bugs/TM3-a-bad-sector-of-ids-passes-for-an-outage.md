@@ -9,3 +9,5 @@ Found by independent testing. If a sector of a folder's file of ids gives EIO, `
 **Cause.** `is_waited_for` now includes files of ids, so their read errors are `Unavailable`, which these commands pass on.
 
 **Fix.** A node must wait out such errors, and these two commands have nothing to wait for. So they read a file of ids as a data file is read at the last attempt: if the disk is shown to work, its bad sectors read as zeros, and fail the checksum. A disk that fails altogether is still an outage.
+
+The test fails without the fix. The script that first showed the bug now holds.

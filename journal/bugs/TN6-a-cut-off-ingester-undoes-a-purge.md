@@ -15,3 +15,5 @@ To ask for a heartbeat before each batch was turned down too. It costs every sto
 **Cost.** A file of logs that is on its way as a purge of its times begins, or changes its state, is built and uploaded twice. Release 0.2 skips the new field, so its leader refuses nothing.
 
 **Limits.** A piece that is committed between a purge's search and its start is a record that came after the search. A new leader adopts an upload without this check, since that may have been acknowledged.
+
+The first test fails without the fix. The script that first showed the bug now holds.

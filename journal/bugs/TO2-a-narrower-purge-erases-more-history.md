@@ -25,3 +25,5 @@ A purge lists its tenant's rules. One with several terms runs a further search f
 
 ## Checks
 The outside script failed before and holds now. The test was not run without the fix.
+
+The second test was seen to fail without its fix.

@@ -12,3 +12,5 @@ By reading: `Ready::work` in `scan/src/run_queue.rs` forgets its permit, and the
 
 ## Fix
 The permit is kept across the wait, and forgotten inside `poll`. The tester's script then held, in its one run.
+
+The test fails without the fix.

@@ -9,3 +9,5 @@ Independent testing killed an ingester as its upload landed, and purged the retr
 **Cause.** After the first recovery the upload is a foreign file. Since TL2's fix, no foreign file could be a lost try.
 
 **Fix.** One rule holds for own and foreign files: an upload may be a lost try if it is not known to be committed, and was named before the purge's search. TL2's file was named after it, and [had another key](TJ3-a-recovery-purges-later-equal-logs.md).
+
+The test fails without the fix. The script that first showed the bug now holds.

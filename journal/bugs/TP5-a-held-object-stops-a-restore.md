@@ -10,3 +10,5 @@ Independent testing had the bucket refuse to delete a superseded file of a backu
 **Fix.** It logs that and goes on. The files are unknown objects to the new store, which its sweeps retry. `backup/` counts for nothing once a leader has written a version.
 
 `stratum backup` still exits with 1 beside such an object, since that may hold purged records.
+
+The test fails without the fix. The script that first showed the bug now holds.

@@ -9,3 +9,5 @@ Independent testing held a commit's copy that had a small file in it, purged a s
 **Cause.** A held copy was compared with each purge alone, and a held file with all unerased ones.
 
 **Fix.** One function now judges both, `Due::may_match`. It goes by all the tenant's unerased purges, and by [what had expired](TP8-a-held-file-expires-unsearched.md).
+
+The test fails without the fix. The script that first showed the bug now holds.

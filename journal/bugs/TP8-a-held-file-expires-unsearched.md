@@ -11,3 +11,5 @@ Independent testing held a file, let its log expire, and purged that log's secre
 **Fix.** An object that may have rows which the retention or a rule has dropped is never excused.
 
 **Cost.** Such an object holds up all purges of its tenant and signal until the hold is lifted, even those whose range lies after it. The range is not stored.
+
+The test fails without the fix. The script that first showed the bug now holds.
