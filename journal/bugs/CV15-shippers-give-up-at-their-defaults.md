@@ -12,3 +12,5 @@ Found by reading the manual. A stock Collector drops a batch after five minutes 
 **Still open.** Fluent Bit, Vector, Filebeat and Promtail have not been run. No reply can make a shipper keep what its settings tell it to drop.
 
 No test shows it. Those shippers are not among the tests' tools, and a stock Collector gives up only after five minutes.
+
+Neither Debian nor conda-forge, as far as it was within reach, has Fluent Bit, Filebeat, Promtail or that Vector, so they still have not been run.

@@ -13,7 +13,7 @@ That left 8 lines, those that had arrived when the leader left. So once a write 
 
 **Turned down.** To have the last leader wait for the ingesters. That helps only if all are stopped at once, and not if the leader has crashed or was stopped first.
 
-**Cost.** A node with `--syslog` lists that folder every 30 s. Such a message without a time gets that of its late arrival. Until it is stored it is like one in a sender's queue: no backup has it, and no purge reaches it.
+**Cost.** A node with `--syslog` lists that folder every 30 s. Such a message without a time gets that of its late arrival, and sixteen such writes are stored at once, in any order. One at a time, 400 took minutes. Until it is stored it is like one in a sender's queue: no backup has it, and no purge reaches it.
 
 **No fix exists for the rest.** A node that is stopped while the bucket is away has no place that outlasts it, since its disk is safe to lose, and syslog has no way to hand a message back.
 

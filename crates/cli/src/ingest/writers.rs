@@ -43,8 +43,7 @@ fn watch(file: &File, opened: &Metadata, sleep: impl FnOnce(Duration)) -> Option
     if state(&file.metadata().ok()?) != state(opened) {
         return Some(WRITTEN);
     }
-    let user = fs::metadata("/proc/self").ok().map(|it| it.uid());
-    let is_suspect = has_unseen_writer(opened.len(), opened.uid(), user);
+    let is_suspect = has_unseen_writer(opened.len(), opened.uid(), own_user());
     (age < RECENT && is_suspect).then_some(UNSURE)
 }
 
@@ -60,13 +59,23 @@ fn has_writer(file: &Metadata) -> bool {
     })
 }
 
-/// Whether one program reads `original` and writes `copy`. If `copy` is old, it is doing something else.
-///
+/// For a follower, whose file at `path` has stood still: whether any program may have it open to write.
+pub fn may_have_writer(path: &Path, file: &Metadata) -> bool {
+    has_unseen_writer(file.len(), file.uid(), own_user())
+        || processes().any(|it| has_open(&it, path, OWNER_MAY_WRITE))
+}
+
+fn own_user() -> Option<u32> {
+    fs::metadata("/proc/self").ok().map(|it| it.uid())
+}
+
 /// Only paths are compared, since a look at another program's file would hang with that file's mount.
+fn has_open(process: &Path, file: &Path, access: u32) -> bool {
+    descriptors(process, access).any(|link| link.read_link().is_ok_and(|it| it == file))
+}
+
+/// Whether one program reads `original` and writes `copy`. If `copy` is old, it is doing something else.
 pub fn is_copying(original: &Path, copy: &Path) -> bool {
-    let has_open = |process: &Path, file: &Path, access| {
-        descriptors(process, access).any(|link| link.read_link().is_ok_and(|it| it == file))
-    };
     let born = copy
         .metadata()
         .and_then(|it| it.created().or(it.modified()));

@@ -8,7 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 use prost::Message;
 use stratum_store::StoreFolder;
@@ -18,6 +18,8 @@ use super::{Author, Frame, Syslog};
 
 const FOLDER: &str = StoreFolder::Syslog.name();
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+/// Each takes the memory of a busy connection.
+const WRITES_AT_ONCE: usize = 16;
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Message)]
@@ -83,9 +85,10 @@ impl Syslog {
                 let list = objects.list(Some(&folder)).try_collect::<Vec<ObjectMeta>>();
                 if let Ok(Ok(mut left)) = timeout(BUCKET_TIMEOUT, list).await {
                     left.sort_by_key(|it| it.last_modified);
-                    for object in left {
-                        self.store_from(objects, &object.location).await;
-                    }
+                    let store = |it: ObjectMeta| async move {
+                        self.store_from(objects, &it.location).await;
+                    };
+                    (stream::iter(left).for_each_concurrent(WRITES_AT_ONCE, store)).await;
                 }
             }
             sleep(SWEEP_PERIOD).await;

@@ -393,6 +393,34 @@ mod tests {
     use crate::ingest::file_identity::Owner;
 
     #[test]
+    fn the_last_line_of_a_rotated_file_waits_only_while_it_has_a_writer() {
+        let root = tempfile::tempdir().unwrap();
+        let [log, rotated, folder] =
+            ["app.log", "app.log.1", "state"].map(|it| root.path().join(it));
+        fs::write(&log, "up\nout of memory").unwrap();
+        let owner = Owner {
+            service: None,
+            host: None,
+        };
+        let patterns = Patterns::new(std::slice::from_ref(&log)).unwrap();
+        let mut files =
+            Files::new(patterns, LoadState::new(&folder, &owner), "store".into()).unwrap();
+        files.poll();
+        assert!(
+            !files.tails[0].is_over_once_idle(),
+            "a program may open it again"
+        );
+        let writer = File::options().append(true).open(&log).unwrap();
+        fs::rename(&log, rotated).unwrap();
+        files.poll();
+        assert!(!files.tails[0].is_over_once_idle());
+        drop(writer);
+        // A child that another test starts has the descriptor for a moment.
+        let mut tries = (0..1000).map(|_| files.tails[0].is_over_once_idle());
+        assert!(tries.any(|it| it));
+    }
+
+    #[test]
     fn a_deleted_file_is_closed_though_the_state_cannot_be_written() {
         let root = tempfile::tempdir().unwrap();
         let [log, folder, away] = ["app.log", "state", "away"].map(|it| root.path().join(it));

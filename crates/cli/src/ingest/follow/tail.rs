@@ -7,7 +7,7 @@ use std::{
     cell::Cell,
     fs::Metadata,
     io,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     rc::Rc,
     time::{Duration, Instant},
@@ -24,6 +24,7 @@ use crate::ingest::{
     kubelet::Container,
     request::Encoder,
     source::Source,
+    writers,
 };
 
 /// A file that has left is read for so long after its last write: its program may not have noticed.
@@ -56,6 +57,10 @@ pub struct Tail {
     /// When it last grew or left.
     active_at: Instant,
     new_time_since: Option<Instant>,
+    /// If it has been rotated: when it is next asked whether its last line can still grow.
+    ask_for_writer_at: Option<Instant>,
+    /// It was rotated, ends within a line, and has no writer.
+    is_abandoned: bool,
     is_deleted: bool,
     /// Another file has its text now, and its place in the load state.
     pub is_succeeded: bool,
@@ -70,6 +75,8 @@ impl Tail {
             is_finished,
             known,
             source,
+            ask_for_writer_at: (listed.path != listed.log).then(Instant::now),
+            is_abandoned: false,
             container: Container::of_log(&listed.log),
             given: Some(listed.path),
             reader: None,
@@ -134,7 +141,24 @@ impl Tail {
             (self.known.left_at, self.known.is_emptied) = (Some(now()), is_emptied);
             (self.active_at, self.saved_position) = (Instant::now(), None);
         }
+        self.look_for_writer();
         Ok(has_left || is_emptied)
+    }
+
+    fn look_for_writer(&mut self) {
+        if self.is_finished || self.active_at.elapsed() < LINGER {
+            self.is_abandoned = false;
+        } else if self
+            .ask_for_writer_at
+            .is_some_and(|it| it <= Instant::now())
+        {
+            self.ask_for_writer_at = Some(Instant::now() + LINGER);
+            let (source, mut last) = (&self.source, [0]);
+            let end = source.length.saturating_sub(1);
+            self.is_abandoned = source.file.read_exact_at(&mut last, end).is_ok()
+                && last != *b"\n"
+                && !writers::may_have_writer(&source.path, &source.metadata);
+        }
     }
 
     fn move_to(&mut self, listed: Option<&Path>) {
@@ -145,6 +169,7 @@ impl Tail {
         // If it has moved on, the next look finds it.
         if let Ok(path) = listed.canonicalize() {
             self.known.seen.move_to(&path);
+            self.ask_for_writer_at = Some(Instant::now());
             (self.source.path, self.given) = (path, Some(listed.to_owned()));
             (self.known.left_at, self.saved_position) = (None, None);
         }
@@ -224,7 +249,7 @@ impl Tail {
             _ if self.known.is_emptied => is_idle || is_stopping,
             _ if self.source.is_packed() => true,
             None => is_idle || (is_stopping && self.is_deleted),
-            Some(_) => self.is_old(),
+            Some(_) => self.is_old() || self.is_abandoned,
         }
     }
 
@@ -316,6 +341,15 @@ impl Tail {
         (self.position, self.is_finished) = (self.known.text.whole.lines, true);
         self.answered.set(Answered::up_to(self.position));
         self.active_at -= LINGER;
+    }
+
+    /// Whether its last line would be sent, a minute from now.
+    #[cfg(test)]
+    pub fn is_over_once_idle(&mut self) -> bool {
+        self.active_at -= LINGER;
+        self.ask_for_writer_at = self.ask_for_writer_at.map(|it| it - LINGER);
+        self.look_for_writer();
+        self.is_over(false)
     }
 
     pub fn note_saved(&mut self) {

@@ -118,3 +118,61 @@ async fn forbidden_lines_outlive_their_files() {
     terminate(follower).await;
     assert_eq!(stored().await, 5);
 }
+
+/// A file in the place of their folder stands for a full disk.
+#[tokio::test]
+#[should_panic(expected = "the deleted file's line is lost")]
+async fn known_issue_forbidden_lines_without_room_go_with_a_deleted_file() {
+    let keys = KeyFile::new();
+    let writer = keys.add_with("shop", "write", &["--services", "spare"]);
+    let reader = keys.add("shop", "read");
+    let shell = Shell {
+        bed: crate::bed::Bed::start([keys.node("all")]).await,
+        folder: tempfile::TempDir::new().unwrap(),
+    };
+    let follow = || shell.follow(&["*.log", "--key", &writer, "--state-dir", "state"], "said");
+    let follower = follow();
+    let said = async || fs::read_to_string(shell.path("said")).unwrap();
+    let refuse = async |name: &str, count| {
+        shell.append(
+            &format!("{name}.log"),
+            format!("{{\"msg\":\"{name}\",\"service\":\"pay\"}}\n"),
+        );
+        eventually("it is refused", said, |it| {
+            it.matches("1 line refused").count() >= count
+        })
+        .await;
+    };
+    refuse("first", 1).await;
+    let entries = |folder| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let mut in_state = entries(shell.path("state/files")).flat_map(entries);
+    let folder = in_state
+        .find(|it| it.to_string_lossy().contains("/forbidden-"))
+        .unwrap();
+    // The next follower must begin a segment.
+    terminate(follower).await;
+    fs::remove_dir_all(&folder).unwrap();
+    fs::write(folder, "").unwrap();
+    let _follower = follow();
+    refuse("moved", 2).await;
+    refuse("deleted", 3).await;
+    fs::rename(shell.path("moved.log"), shell.path("moved.old")).unwrap();
+    fs::remove_file(shell.path("deleted.log")).unwrap();
+    eventually("it lets go", said, |it| it.contains("deleted.log has gone")).await;
+
+    let draft = keys.path().with_extension("new");
+    fs::write(
+        &draft,
+        fs::read_to_string(keys.path())
+            .unwrap()
+            .replace("spare", "pay"),
+    )
+    .unwrap();
+    fs::rename(draft, keys.path()).unwrap();
+    let stored = async || shell.run(&["search", "--key", &reader]).await.out;
+    let stored = eventually("the moved one is stored", stored, |it| it.contains("moved")).await;
+    assert!(
+        stored.contains("deleted"),
+        "the deleted file's line is lost"
+    );
+}
