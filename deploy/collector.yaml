@@ -273,7 +273,8 @@ processors:
           - set(attributes["stratum.truncated"], true) where cache["may not fit"] == true and Len(body) > cache["room"]
           - set(body, Substring(body, 0, cache["room"] - 64, true)) where cache["may not fit"] == true and Len(body) > cache["room"]
     trace_statements:
-      # Links cannot be measured. Each has some room kept for it, and so have up to 1,024 events, for a name and a mark.
+      # Links cannot be measured. 1 KiB is kept for each of the first 128, and 128 bytes for each further one. So it is for the
+      # names of up to 1,024 events that are yet to come.
       - context: span
         conditions:
           - Len(ToKeyValueString(attributes)) + Len(name) + Len(status.message) > 16384
@@ -284,6 +285,10 @@ processors:
            *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
            'set(cache["room"], 1048576 - 2048 - cache["size"] - 128 * (Len(links) + Len(events)))',
            'set(cache["room"], cache["room"] + 128 * (Len(events) - 1024)) where Len(events) > 1024',
+           'set(cache["room"], cache["room"] - 896 * Len(events)) where Len(events) <= 128',
+           'set(cache["room"], cache["room"] - 896 * 128) where Len(events) > 128',
+           'set(cache["room"], cache["room"] - 896 * Len(links)) where Len(links) <= 128',
+           'set(cache["room"], cache["room"] - 896 * 128) where Len(links) > 128',
            *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
            *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size, *flatten-nans,
            *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
@@ -297,11 +302,15 @@ processors:
            *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part, *count-paths,
            *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
            'set(cache["free"], 1048576 - 1024 - cache["size"] - 128 * Len(span.links)) where cache["left"] == nil',
+           'set(cache["free"], cache["free"] - 896 * Len(span.links)) where cache["left"] == nil and Len(span.links) <= 128',
+           'set(cache["free"], cache["free"] - 896 * 128) where cache["left"] == nil and Len(span.links) > 128',
            'set(cache["left"], Len(span.events)) where cache["left"] == nil',
            'set(cache["left"], cache["left"] - 1)',
            'set(cache["free"], cache["free"] - 18 - Len(name))',
            'set(cache["room"], cache["free"] - 128 * cache["left"])',
            'set(cache["room"], cache["free"] - 128 * 1024) where cache["left"] > 1024',
+           'set(cache["room"], cache["room"] - 896 * cache["left"]) where cache["left"] <= 128',
+           'set(cache["room"], cache["room"] - 896 * 128) where cache["left"] > 128',
            *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
            *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size, *flatten-nans,
            *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
