@@ -99,6 +99,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TR2](TR2-a-followed-audit-ignores-the-value.md) | `stratum audit --asked-for VALUE --follow` prints everybody's requests | fixed |
 | [TR3](TR3-mcp-draws-zipkins-spans-wrongly.md) | MCP gives a wrong tree where a client and a server span share an id | fixed |
 | [TR4](TR4-the-sidebar-counts-a-lines-own-service.md) | After `parse json`, the sidebar counts a line's own `service`, and a click finds nothing | fixed |
+| [TR13](TR13-a-pasted-name-revokes-nobody.md) | A name that is pasted from the audit trail revokes nobody | fixed |
 | [TP6](TP6-a-repair-of-the-keys-goes-unseen.md) | After reads of the keys have hung, a repair goes unseen for minutes | fixed; caused by a fix |
 | [TR8](TR8-the-page-reads-a-path-and-a-division-as-a-regex.md) | A search with a path and a division cannot be run in the web UI | fixed |
 | [TR9](TR9-a-header-sorts-lengths-as-text.md) | A click on a table's header sorts `900ms` above `30s` | fixed |

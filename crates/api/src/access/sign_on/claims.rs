@@ -46,8 +46,29 @@ impl Claims {
 }
 
 impl Person {
+    /// The name may be pasted from the audit trail, which puts `user:` before it.
     pub fn is_called(&self, name: &str) -> bool {
+        let name = name.trim();
+        let readings = [name, name.strip_prefix("user:").unwrap_or(name)];
         let mut names = [&self.name].into_iter().chain(&self.other_name);
-        names.any(|it| it.eq_ignore_ascii_case(name))
+        names.any(|own| readings.iter().any(|it| own.eq_ignore_ascii_case(it)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_person_is_known_by_a_name_that_is_pasted_from_the_trail() {
+        let person = Person {
+            name: "ann@example.com".into(),
+            other_name: Some("user:17".into()),
+            groups: Vec::new(),
+        };
+        for name in ["user:ann@example.com", "Ann@example.com ", "user:17"] {
+            assert!(person.is_called(name), "{name}");
+        }
+        assert!(!person.is_called("key:ann@example.com"));
     }
 }
