@@ -19,12 +19,17 @@ function regexAt(text: string, depth: number): string | undefined {
   return depth > 0 && beginsAsPath && closesItsFilter ? undefined : found;
 }
 
-/** Cuts at the outermost characters that `isCut`. Quotes, brackets and regular expressions stay whole. */
-function split(query: string, isCut: (at: number) => boolean): string[] {
+/**
+ * Cuts at the outermost characters that `isCut`. Quotes, brackets and regular expressions stay whole.
+ * In a `stats` step, a slash outside brackets divides.
+ */
+function split(query: string, isCut: (at: number) => boolean, isInStats = false): string[] {
   const parts = [""];
   for (let at = 0, depth = 0; at < query.length;) {
     const rest = query.slice(at);
-    const mayBeRegex = /^$|[\s:(-]/.test(query[at - 1] ?? "");
+    const step = depth <= 0 ? STEP.exec(rest)?.[1] : undefined;
+    if (step) isInStats = step === "stats";
+    const mayBeRegex = /^$|[\s:(-]/.test(query[at - 1] ?? "") && (depth > 0 || !isInStats);
     const piece = QUOTED.exec(rest)?.[0] ?? (mayBeRegex ? regexAt(rest, depth) : undefined) ?? rest[0]!;
     depth += Number(piece === "(") - Number(piece === ")");
     if (depth <= 0 && isCut(at)) parts.push("");
@@ -34,12 +39,13 @@ function split(query: string, isCut: (at: number) => boolean): string[] {
   return parts;
 }
 
-/** The terms and keywords of a filter. */
-export const splitTerms = (filter: string) => split(filter, (at) => !filter[at]!.trim()).filter(Boolean);
+/** The terms and keywords of a filter, or the words of a `stats` step. */
+export const splitTerms = (filter: string, isStats = false) =>
+  split(filter, (at) => !filter[at]!.trim(), isStats).filter(Boolean);
 
 /** The items of a list, such as a step's measures. */
 export const splitList = (list: string) =>
-  split(list, (at) => list[at] === ",")
+  split(list, (at) => list[at] === ",", true)
     .map((item) => item.trim())
     .filter(Boolean);
 

@@ -18,6 +18,10 @@ test("a path's slash and a division's make no regular expression", () => {
   expect(rowsQuery("route:/pay | stats 100 * count_if(level:error) / count() as percent")).toBe("route:/pay");
   expect(statsOf("| stats count_if(route:/pay) / count() by time()")?.groups).toEqual(["time()"]);
   expect(statsOf(String.raw`| stats count_if(body:/a \) by [)] (b)/) by host`)?.groups).toEqual(["host"]);
+  expect(statsOf("| stats sum(a) / count() as x, sum(b) / count() by host | where c:/d | e/")).toMatchObject({
+    measures: ["sum(a) / count() as x", "sum(b) / count()"],
+    after: ["where c:/d | e/"],
+  });
   expect(splitSteps("/health|stats /")).toEqual(["/health|stats /"]);
 });
 

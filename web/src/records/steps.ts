@@ -26,7 +26,7 @@ export function statsOf(query: string) {
   const parts = splitSteps(query);
   const at = parts.findIndex(isStats);
   if (at < 0) return undefined;
-  const words = splitTerms(parts[at]!.slice("stats".length));
+  const words = splitTerms(parts[at]!.slice("stats".length), true);
   const found = words.findIndex((word, index) => /^by$/i.test(word) && !/^as$/i.test(words[index - 1] ?? ""));
   const by = found < 0 ? words.length : found;
   const list = (start: number, end?: number) => splitList(words.slice(start, end).join(" "));
