@@ -142,7 +142,7 @@ impl Event {
             .request
             .as_ref()
             .map(|(_, method, route)| format!("{method} {}", route.as_str()));
-        let name = match self.is_a_change() && self.status < 300 {
+        let name = match self.is_a_change() {
             true => redactor.redact_title(&self.name),
             false => redactor.redact(&self.name),
         };

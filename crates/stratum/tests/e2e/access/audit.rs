@@ -335,7 +335,7 @@ async fn a_change_is_recorded_though_its_node_is_killed_before_it_can_store_the_
         statuses_and_bodies(&client(&bed, 0, &root)).await.unwrap(),
         json!([
             ["200 key:ann PUT /api/v1/saved/searches/{name} first error"],
-            ["503 key:ann PUT /api/v1/saved/searches/{name} ? error"],
+            ["503 key:ann PUT /api/v1/saved/searches/{name} second error"],
         ])
     );
 }
@@ -358,7 +358,7 @@ async fn a_backup_has_the_event_of_a_change_whose_node_was_killed() {
     let store = stratum_lab::cluster::Store::folder(backup.path());
     let restored = stratum_lab::cluster::Cluster::start(crate::bed::BINARY, store, nodes);
     bed.cluster = restored.await.unwrap();
-    let expected = json!([["503 key:ann PUT /api/v1/saved/searches/{name} ? error"]]);
+    let expected = json!([["503 key:ann PUT /api/v1/saved/searches/{name} first error"]]);
     let events = async || statuses_and_bodies(&client(&bed, 0, &root)).await;
     eventually("it is stored", events, |it| it.as_ref() == Some(&expected)).await;
 }
