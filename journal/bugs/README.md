@@ -451,6 +451,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TL7](TL7-a-backup-lacks-events-written-ahead.md) | A backup has a killed node's change, but not its event | fixed |
 | [TL8](TL8-a-clean-stop-deletes-an-unstored-event.md) | A clean stop deletes the event of a change that was never stored | fixed; caused by a fix |
 | [WE7](WE7-suspects-of-an-hour-on-a-small-node.md) | "Find the cause" over an hour fails on a node of 1 GiB | fixed |
+| [TR6](TR6-a-flood-of-errors-outside-traces.md) | "Find the cause" misses a flood of errors from a service that logs little else | fixed |
+| [TR7](TR7-errors-of-operations-without-a-baseline.md) | "Find the cause" misses the errors of operations that have no baseline | fixed |
+| [TR11](TR11-suspects-depend-on-the-order-of-rows.md) | "Find the cause" depends on the order in which rows arrive | fixed |
+| [TQ6](TQ6-an-unknown-outcome-hides-the-document.md) | The audit event of a change with an unknown outcome does not name its document | fixed |
 | [WE8](WE8-errors-blame-the-wrong-thing.md) | Errors name the wrong cause | fixed |
 | [WE9](WE9-small-faults-of-explore.md) | Small faults of charts, exports and the range picker | fixed |
 | [N](N-a-browser-test-refuses-whole-seconds.md) | A test of the heat map fails when a span takes whole seconds | fixed |

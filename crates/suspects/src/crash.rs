@@ -114,6 +114,7 @@ impl<'a> Crash<'a> {
                 service: origin.service,
                 name: "",
             },
+            is_of_service: true,
             change: match self.repeats {
                 Some(Repeats { lines, .. }) => Change::CrashLoops { first: last, lines },
                 None => Change::FallsSilent {

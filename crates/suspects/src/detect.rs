@@ -1,7 +1,8 @@
 //! Finds the measures that have changed.
 //!
 //! What an operation does is always measured among the traces in which it ran. So a change in the
-//! mix of requests, which makes whole operations come and go, is no change at all.
+//! mix of requests, which makes whole operations come and go, is no change at all. Errors
+//! that cannot be seen so are left to `services`.
 //!
 //! That something stopped is weaker evidence than an error, since it has innocent causes too. It is
 //! not reported where what stopped was itself part of failing, such as an error handler, or where
@@ -17,6 +18,7 @@ use crate::{
     Change, Operation,
     observe::{Event, Observations, Run, Size, operation},
     series::{Moments, Point, SWINGS_MIN, TRACES_MIN, Threshold},
+    services,
     stretch::{Evidence, Sides, outlasts_a_pause},
 };
 
@@ -31,6 +33,8 @@ const CELLS: usize = 32;
 /// A measure that has changed.
 pub(crate) struct Anomaly<'a> {
     pub operation: Operation<'a>,
+    /// It is of all the operations of that service together.
+    pub is_of_service: bool,
     pub change: Change<'a>,
     /// For a time, the rise of its logarithm.
     pub strength: f64,
@@ -53,6 +57,18 @@ fn hits_of(points: &[Point]) -> Vec<Point> {
 }
 
 impl<'a> Anomaly<'a> {
+    pub fn of_service(service: &'a str, change: Change<'a>, rise: Rise) -> Self {
+        Self {
+            operation: Operation { service, name: "" },
+            is_of_service: true,
+            change,
+            strength: rise.strength,
+            sides: rise.sides,
+            hits: hits_of(&rise.points),
+            points: Points::Listed(rise.points),
+        }
+    }
+
     /// The service that it points at.
     pub fn service(&self) -> &'a str {
         match self.change {
@@ -81,11 +97,7 @@ impl<'a> Anomaly<'a> {
 }
 
 pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
-    let counts = seen
-        .runs
-        .values()
-        .map(|runs| count_events(runs))
-        .collect_vec();
+    let counts = seen.runs.values().map(count_events).collect_vec();
     let events = counts.iter().flat_map(BTreeMap::values);
     let events = events.filter(|[selected, _]| *selected > 0).count();
     let varies = |points: &&Vec<Point>| !points.iter().map(|it| it.value).all_equal();
@@ -142,6 +154,7 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
             let change = change_of(seen, operation, event);
             let anomaly = Anomaly {
                 operation,
+                is_of_service: false,
                 change,
                 strength: rise.strength,
                 sides: rise.sides,
@@ -167,21 +180,22 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
         let is_excused = |hit: &&Point| excused.contains(&(hit.trace, stop.operation.service));
         2 * stop.hits().filter(is_excused).count() <= stop.hits().count()
     });
+    anomalies.extend(services::detect(seen, threshold, &anomalies));
     anomalies.extend(stops);
     anomalies
 }
 
 /// A measure that has passed its test.
-struct Rise {
+pub(crate) struct Rise {
     strength: f64,
-    sides: Sides,
+    pub sides: Sides,
     /// Those of the sides, with a hit for each affected trace.
-    points: Vec<Point>,
+    pub points: Vec<Point>,
 }
 
 /// What `test` makes of the worst stretch, or else of the whole selection. It gives a strength, and
 /// the same points with a hit for each affected trace.
-fn risen(
+pub(crate) fn risen(
     seen: &Observations,
     points: &[Point],
     threshold: Threshold,
@@ -303,6 +317,7 @@ fn grown<'a>(
     };
     Some(Anomaly {
         operation: operation(&seen.spans[hits[0].span]),
+        is_of_service: false,
         change,
         strength,
         sides,
@@ -320,7 +335,9 @@ fn median<'p>(points: impl Iterator<Item = &'p Point>) -> f64 {
 }
 
 /// In how many runs of the selection and of the baseline each event occurred.
-fn count_events<'a>(runs: &[Run<'a>]) -> BTreeMap<Event<'a>, [usize; 2]> {
+pub(crate) fn count_events<'r, 'a: 'r>(
+    runs: impl IntoIterator<Item = &'r Run<'a>>,
+) -> BTreeMap<Event<'a>, [usize; 2]> {
     let mut counts = BTreeMap::<Event, [usize; 2]>::new();
     for run in runs {
         let side = usize::from(!run.point.is_selected());
@@ -372,12 +389,9 @@ fn points_of(runs: &[Run], event: Event) -> Vec<Point> {
         _ => run.has_all_calls || !needs_all_calls,
     };
     let point = |run: &Run| {
-        let found = run.span_of(event);
-        Point {
-            span: found.unwrap_or(run.point.span),
-            value: f64::from(found.is_some() != is_missed(event)),
-            ..run.point
-        }
+        let point = run.point_of(event);
+        let value = f64::from(point.is_hit() != is_missed(event));
+        Point { value, ..point }
     };
     runs.iter().filter(could).map(point).collect()
 }

@@ -30,6 +30,8 @@ pub struct Operation<'a> {
 #[derive(Clone, Debug)]
 pub struct Finding<'a> {
     pub operation: Operation<'a>,
+    /// It is about the whole service, and the operation is only an example.
+    pub is_of_service: bool,
     pub change: Change<'a>,
     /// The share of the operation's traces that are affected, in the selection and the baseline.
     pub shares: [f64; 2],
@@ -90,6 +92,8 @@ pub enum Change<'a> {
     LogsError(Message),
     /// It logs errors or warnings, of which no one pattern stands out.
     LogsErrors,
+    /// Outside spans, it logs so many times its usual errors or warnings. Infinite if those are none.
+    Floods { factor: f64 },
     /// It no longer logs this message.
     StopsLogging(Message),
     /// It no longer makes this call.
@@ -113,6 +117,7 @@ impl Display for Finding<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Operation { service, name } = self.operation;
         let (subject, unit) = match name {
+            _ if self.is_of_service => (service.to_owned(), "traces"),
             "" => (service.to_owned(), "lines"),
             _ => (format!("{name} in {service}"), "traces"),
         };
@@ -162,6 +167,13 @@ impl Display for Finding<'_> {
             }
             Change::LogsError(message) => write!(f, "{subject} logs “{}” {often}", quote(message)),
             Change::LogsErrors => write!(f, "{subject} logs errors or warnings {often}"),
+            Change::Floods { factor } if factor.is_finite() => write!(
+                f,
+                "{service} logs about {factor:.0} times as many errors or warnings as usually"
+            ),
+            Change::Floods { .. } => {
+                write!(f, "{service} logs errors or warnings, against none usually")
+            }
             Change::StopsLogging(message) => {
                 write!(
                     f,

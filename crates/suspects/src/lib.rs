@@ -9,7 +9,7 @@
 //!    is sick.
 //! 2. `detect` compares each measure between selection and baseline, and `stretch` finds where in
 //!    the selection it was worst. `series` has the tests, which are built so that ordinary noise
-//!    passes none of them.
+//!    passes none of them. `services` adds the errors that show in no single operation.
 //! 3. `rank` gives each change to a service, discounts the changes that follow another service's
 //!    within the same traces, and says whether one release or host has all of it.
 //!
@@ -24,6 +24,7 @@ mod lags;
 mod observe;
 mod rank;
 mod series;
+mod services;
 mod shortlist;
 mod stretch;
 #[cfg(test)]
@@ -38,7 +39,7 @@ use stratum_model::{Nanos, TimeRange};
 pub use stretch::is_long;
 
 /// Where and when a span or a log line was made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Origin<'a> {
     pub time: Nanos,
     pub service: &'a str,
@@ -50,7 +51,7 @@ pub struct Origin<'a> {
 }
 
 /// What the method needs of a span.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Span<'a> {
     pub origin: Origin<'a>,
     pub parent_span_id: Option<&'a str>,
@@ -62,7 +63,7 @@ pub struct Span<'a> {
 }
 
 /// What the method needs of a log line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Line<'a> {
     pub origin: Origin<'a>,
     /// Whether it is a warning or worse. `None` if it has no level, and then its words decide.
@@ -96,7 +97,7 @@ pub struct Verdict<'a> {
     pub baseline: usize,
 }
 
-/// Compares the traces that start in `selection` with the others.
+/// Compares the traces that start in `selection` with the others. The order of the rows does not matter.
 ///
 /// `read` are the times from which the spans were taken. A span that ends outside them may lack
 /// some of its children, and is measured only if its shape rules that out. One whose children may

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use ahash::{HashMap, HashSet};
 use itertools::Itertools;
-use stratum_model::{Nanos, TimeRange};
+use stratum_model::{MINUTE, Nanos, SECOND, TimeRange};
 use stratum_patterns::PatternList;
 
 use crate::{
@@ -23,6 +23,8 @@ pub const MESSAGE_BYTES_MAX: usize = 200;
 const GROUPED_MESSAGES_MAX: usize = 5000;
 /// An operation is a client's if this share of its spans have just one child, in another service.
 const CLIENT_SHARE_MIN: f64 = 0.5;
+/// Where no service has a row for longer, nothing may have been collected.
+const GAP_MAX: Nanos = 5 * MINUTE;
 /// They mark a line that has no level as a warning or worse.
 pub const ERROR_WORDS: [&str; 7] = [
     "WARN", "WARNING", "ERROR", "FATAL", "SEVERE", "CRITICAL", "panic",
@@ -34,7 +36,7 @@ pub fn has_error_word(pattern: &str) -> bool {
     words.any(|word| ERROR_WORDS.contains(&word))
 }
 
-fn start_of(pattern: &str) -> &str {
+pub(crate) fn start_of(pattern: &str) -> &str {
     &pattern[..pattern.floor_char_boundary(MESSAGE_BYTES_MAX)]
 }
 
@@ -104,6 +106,16 @@ impl<'a> Run<'a> {
         let found = self.events.binary_search_by_key(&event, |it| it.0);
         found.ok().map(|at| self.events[at].1)
     }
+
+    /// A hit, if it did it.
+    pub fn point_of(&self, event: Event<'a>) -> Point {
+        let found = self.span_of(event);
+        Point {
+            span: found.unwrap_or(self.point.span),
+            value: f64::from(found.is_some()),
+            ..self.point
+        }
+    }
 }
 
 /// All that was measured.
@@ -122,6 +134,8 @@ pub(crate) struct Observations<'a> {
     pub runs: BTreeMap<Operation<'a>, Vec<Run<'a>>>,
     /// For each client operation, the services that it reached.
     pub callees: HashMap<Operation<'a>, Vec<&'a str>>,
+    /// The start of each second in which a row would have been seen, and whether it is selected.
+    pub seconds: Vec<(Nanos, bool)>,
     /// A stretch of the selection may stand for it.
     pub may_narrow: bool,
     pub trusts_baseline: bool,
@@ -158,6 +172,7 @@ pub(crate) fn observe<'a>(
         None => is_within(trace),
     };
     let mut traces = assemble(spans, lines);
+    let seconds = watched_seconds(&traces, read);
     traces.retain(|trace| {
         let mut visited = trace.spans.iter().map(|it| it.origin.service);
         services.is_empty() || visited.any(|it| services.contains(it))
@@ -165,7 +180,6 @@ pub(crate) fn observe<'a>(
     if 2 * traces.iter().filter(|it| is_within(it)).count() <= traces.len() {
         traces.retain(|it| is_selected(it) || !is_within(it));
     }
-    traces.sort_by_key(|it| (it.spans[0].origin.time, it.spans[0].origin.trace_id));
     let selected = traces.iter().filter(|it| is_selected(it)).count();
     let parents = traces
         .iter()
@@ -184,6 +198,7 @@ pub(crate) fn observe<'a>(
     let are_sides_chosen = focus.trusts_baseline && !is_long(selection);
     seen.may_narrow = focus.selected.is_none() && !are_sides_chosen;
     seen.trusts_baseline = focus.trusts_baseline;
+    seen.seconds = Vec::from_iter(seconds.into_iter().map(|it| (it, selection.contains(it))));
     (seen.selected, seen.baseline, seen.callees) =
         (selected, traces.len() - selected, callees(&traces));
     let (mut ranks, counts) = ([0, 0], [seen.baseline, seen.selected]);
@@ -201,6 +216,16 @@ pub(crate) fn observe<'a>(
     }
     add_broader_errors(&mut observer.seen);
     observer.seen
+}
+
+/// Those that were read, from each trace to the next.
+fn watched_seconds(traces: &[Trace], read: &[TimeRange]) -> Vec<Nanos> {
+    let starts = traces.iter().map(|it| it.spans[0].origin.time / SECOND);
+    let pairs = starts.dedup().tuple_windows();
+    let near = pairs.filter(|(first, next)| next - first <= GAP_MAX / SECOND);
+    let seconds = near.flat_map(|(first, next)| first..=next).dedup();
+    let times = seconds.map(|it| it * SECOND);
+    Vec::from_iter(times.filter(|&time| read.iter().any(|it| it.contains(time))))
 }
 
 /// Errors that each have a word of their own are each too rare to stand out.
@@ -238,6 +263,8 @@ fn add_broader_errors(seen: &mut Observations) {
     }
 }
 
+/// Traces, and the rows of each, are in order of time and then of content, however the rows came.
+///
 /// A line whose span is not there gets a stand-in with no name, one for each service of its trace.
 fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
     let mut by_id = HashMap::<&str, (Vec<&Span>, Vec<&Line>)>::default();
@@ -254,23 +281,31 @@ fn assemble<'a>(spans: &[Span<'a>], lines: &[Line<'a>]) -> Vec<Trace<'a>> {
         stratum_memory::checkpoint();
         match line.origin.trace_id {
             Some(id) => by_id.entry(id).or_default().1.push(line),
-            None => traces.push(Trace::new(&[], &[line])),
+            None => traces.push(Trace::new(&[], &mut [line])),
         }
     }
     traces.extend(
         by_id
             .into_values()
-            .map(|(spans, lines)| Trace::new(&spans, &lines)),
+            .map(|(spans, mut lines)| Trace::new(&spans, &mut lines)),
     );
+    traces.sort_unstable_by(|a, b| {
+        let [a, b] = [a, b].map(|it| {
+            let first = &it.spans[0].origin;
+            (first.time, first.trace_id, &it.lines, &it.spans)
+        });
+        a.cmp(&b)
+    });
     traces
 }
 
 impl<'a> Trace<'a> {
     /// A server span that has its client's id is that one's child, and the parent of those that name the id.
-    fn new(spans: &[&Span<'a>], lines: &[&Line<'a>]) -> Self {
+    fn new(spans: &[&Span<'a>], lines: &mut [&Line<'a>]) -> Self {
         stratum_memory::checkpoint();
+        lines.sort_unstable();
         let mut spans = Vec::from_iter(spans.iter().map(|&&span| span));
-        spans.sort_by_key(|it| (it.origin.time, it.origin.span_id, it.is_server));
+        spans.sort_by_key(|it| (it.origin.time, it.origin.span_id, it.is_server, *it));
         spans.dedup_by_key(|it| (it.origin.span_id, it.is_server));
         let ids = |is_server: bool| {
             let spans = spans.iter().enumerate();

@@ -127,7 +127,7 @@ impl<'a> Judge<'_, 'a> {
             }
             // What went wrong tells a person more than what then did not happen.
             let telling = match anomaly.change {
-                Change::LogsError(_) | Change::LogsErrors => 4.0,
+                Change::LogsError(_) | Change::LogsErrors | Change::Floods { .. } => 4.0,
                 Change::StopsLogging(_) | Change::StopsCalling(_) | Change::EndsAfter(_) => 0.5,
                 _ => 2.0,
             };
@@ -167,14 +167,17 @@ impl<'a> Judge<'_, 'a> {
             && self.share_after_others(anomaly) > 0.5;
         // The spans are the caller's, whose release says nothing about a callee.
         let is_own = anomaly.operation.service == self.service;
+        // A second without errors has no host and no release.
+        let has_origins = is_own && !matches!(anomaly.change, Change::Floods { .. });
         Finding {
             operation: Operation {
                 name: example.name,
                 ..anomaly.operation
             },
+            is_of_service: anomaly.is_of_service,
             change: anomaly.change.clone(),
             shares: Moments::split(&points, Point::is_selected).map(|side| side.mean),
-            cause: self.cause(anomaly, &points).filter(|_| is_own),
+            cause: self.cause(anomaly, &points).filter(|_| has_origins),
             follows: commonest(self.earlier(anomaly))
                 .map(|it| it.0)
                 .filter(|_| is_symptom),

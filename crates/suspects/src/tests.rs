@@ -1,6 +1,6 @@
 //! A small shop with one fault at a time: `web` calls `pay`, which calls `bank`, and then `mail`.
 
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use stratum_model::{Nanos, SECOND, TimeRange};
 
 use crate::{Focus, Line, Origin, Span, find};
@@ -537,4 +537,188 @@ fn errors_that_each_have_a_word_of_their_own_are_found() {
     );
     check(|name| format!("{name} {name}"), "errors or warnings");
     check(|_| "no key".to_owned(), "“no key”");
+}
+
+/// The rows of services that call nobody, added second by second.
+#[derive(Default)]
+struct Rows {
+    spans: Vec<Span<'static>>,
+    lines: Vec<Line<'static>>,
+}
+
+impl Rows {
+    fn of(mut each_second: impl FnMut(&mut Self, i64, bool)) -> Self {
+        let mut rows = Self::default();
+        (0..ORDERS).for_each(|it| each_second(&mut rows, it, SELECTED.contains(&it)));
+        rows
+    }
+
+    /// A line outside traces.
+    fn log(&mut self, service: &'static str, second: i64, is_error: bool) -> &mut Origin<'static> {
+        self.lines.push(Line {
+            origin: Origin {
+                time: second * SECOND,
+                service,
+                ..Origin::default()
+            },
+            is_error: Some(is_error),
+            pattern: if is_error { "pool exhausted" } else { "ok" },
+            is_listed: false,
+        });
+        &mut self.lines.last_mut().unwrap().origin
+    }
+
+    /// A trace of `pay`, with one span and one line.
+    fn request(&mut self, name: &'static str, second: i64, failed: bool) {
+        let id: &str = self.spans.len().to_string().leak();
+        let origin = self.log("pay", second, failed);
+        (origin.trace_id, origin.span_id) = (Some(id), Some("1"));
+        let origin = *origin;
+        self.spans.push(Span {
+            origin,
+            name,
+            duration: MS,
+            failed,
+            ..Span::default()
+        });
+    }
+
+    fn verdict(&self) -> crate::Verdict<'static> {
+        let selection = TimeRange {
+            min: SELECTED.start * SECOND,
+            max: SELECTED.end * SECOND - 1,
+        };
+        let (read, focus) = ([TimeRange::ALL], Focus::default());
+        find(&self.spans, &self.lines, &read, selection, focus)
+    }
+
+    fn sentences(&self) -> Vec<String> {
+        let findings = self
+            .verdict()
+            .suspects
+            .into_iter()
+            .flat_map(|it| it.findings);
+        findings.map(|it| it.to_string()).collect()
+    }
+}
+
+#[test]
+fn the_order_of_the_rows_does_not_matter() {
+    for seed in 0..20 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut rows = Rows::of(|rows, second, selected| {
+            let id: &str = format!("of logs {second}").leak();
+            for service in ["web", "pay", "mail"] {
+                let (second, fails) = (second + random.random_range(0..3), random.random_bool(0.5));
+                rows.log(service, second, selected && fails).trace_id = Some(id);
+                for host in ["a", "b"] {
+                    rows.log("cron", second, selected && fails).host = Some(host);
+                }
+            }
+            // A span that is sent again, and differs.
+            rows.request("charge", second, selected);
+            let first = *rows.spans.last().unwrap();
+            let failed = random.random_bool(0.1);
+            rows.spans.push(Span { failed, ..first });
+        });
+        assert!(!rows.verdict().suspects.is_empty());
+        let expected = format!("{:?}", rows.verdict());
+        rows.spans.shuffle(&mut random);
+        rows.lines.shuffle(&mut random);
+        assert_eq!(format!("{:?}", rows.verdict()), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn errors_are_found_whatever_their_spans_are_called() {
+    let names: [fn(i64, bool) -> &'static str; 3] = [
+        |second, _| format!("GET /orders/{second}").leak(),
+        |second, _| format!("GET /users/{}", second % 200).leak(),
+        |_, selected| ["GET /orders", "GET /v2/orders"][usize::from(selected)],
+    ];
+    for name in names {
+        let rows = Rows::of(|rows, second, selected| {
+            rows.request(name(second, selected), second, selected);
+        });
+        let expected = [
+            "pay logs “pool exhausted” in 100% of its traces, against 0% usually.",
+            "pay fails in 100% of its traces, against 0% usually.",
+        ];
+        assert_eq!(rows.sentences(), expected);
+    }
+}
+
+#[test]
+fn a_flood_of_errors_outside_traces_is_found_whatever_their_service_usually_logs() {
+    let check = |usual: fn(&mut Rows, i64), expected: &str| {
+        let rows = Rows::of(|rows, second, selected| {
+            usual(rows, second);
+            if selected {
+                rows.log("pay", second, true);
+            }
+        });
+        assert_eq!(rows.sentences(), [expected]);
+    };
+    check(
+        |rows, second| _ = rows.log("web", second, false),
+        "pay logs errors or warnings, against none usually.",
+    );
+    check(
+        |rows, second| rows.request("charge", second, false),
+        "pay logs “pool exhausted” in 50% of its traces, against 0% usually.",
+    );
+    check(
+        |rows, second| _ = (second % 60 == 0).then(|| rows.log("pay", second, true)),
+        "pay logs about 57 times as many errors or warnings as usually.",
+    );
+}
+
+#[test]
+fn a_changing_mix_and_steady_errors_are_no_suspects() {
+    /// Of the second, and whether it is selected.
+    type Chance = fn(i64, bool) -> f64;
+    // Of a request that often fails, of an error outside traces, and of another service's line.
+    let cases: [[Chance; 3]; 7] = [
+        [
+            |_, now| if now { 0.9 } else { 0.02 },
+            |_, _| 0.0,
+            |_, _| 1.0,
+        ],
+        [|_, _| 0.0, |_, _| 0.2, |_, _| 1.0],
+        // All else falls silent.
+        [|_, _| 0.0, |_, _| 0.1, |_, now| f64::from(!now)],
+        // A busy hour.
+        [|_, _| 0.0, |_, now| if now { 0.4 } else { 0.1 }, |_, _| 1.0],
+        // Nothing was collected before.
+        [
+            |_, _| 0.0,
+            |it, _| f64::from(it >= 600),
+            |it, _| f64::from(it == 0),
+        ],
+        // One burst.
+        [
+            |_, _| 0.0,
+            |it, _| f64::from((700..715).contains(&it)),
+            |_, _| 1.0,
+        ],
+        // A job.
+        [|_, _| 0.0, |it, _| f64::from(it % 240 < 40), |_, _| 1.0],
+    ];
+    for (case, chances) in cases.iter().enumerate() {
+        for seed in 0..20 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let rows = Rows::of(|rows, second, selected| {
+                let [is_probe, errs, logs] =
+                    chances.map(|it| random.random_bool(it(second, selected)));
+                let name = ["charge", "probe"][usize::from(is_probe)];
+                if logs {
+                    rows.request(name, second, is_probe && random.random_bool(0.9));
+                }
+                if errs {
+                    rows.log("cron", second, true);
+                }
+            });
+            assert_eq!(rows.sentences(), [""; 0], "case {case}, seed {seed}");
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Finds the services that logged a fatal error and fell silent, or keep doing so, in all the rows and not in a sample.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, iter::once};
 
 use arrow::{
     array::{AsArray, RecordBatch},
@@ -183,12 +183,13 @@ async fn with_rare_fatal_lines(
     Ok(fewest.map(|it| it.0.to_owned()).collect())
 }
 
-/// The first or the last.
+/// The first or the last. Among those of one time, their content decides.
 fn fatal_line(service: &str, times: TimeRange, end: SortKey) -> ScanRequest {
     let fatal = Predicate::all([of_service(service), is_fatal()]);
-    let line = Output::Rows(rows::columns(Signal::Logs, None));
-    let request = ScanRequest::new(Signal::Logs, times, fatal, line);
-    request.ordered_by([end]).limited_to(1)
+    let columns = rows::columns(Signal::Logs, None);
+    let order = once(end).chain((1..columns.len()).map(SortKey::ascending));
+    let request = ScanRequest::new(Signal::Logs, times, fatal, Output::Rows(columns));
+    request.ordered_by(order).limited_to(1)
 }
 
 fn by_service(table: &RecordBatch) -> impl Iterator<Item = (&str, i64)> {

@@ -36,7 +36,10 @@ pub fn evidence(finding: &Finding) -> Evidence {
         };
         format!("service:{} {name}", spell_value(it.service))
     };
-    let own_spans = spans_of(finding.operation);
+    let own_spans = match finding.is_of_service {
+        true => service.clone(),
+        false => spans_of(finding.operation),
+    };
     // The example is the median of the slow spans, so most of those are above half of it.
     let slow = format!(
         "{own_spans} duration>{}ms",
@@ -58,7 +61,9 @@ pub fn evidence(finding: &Finding) -> Evidence {
         Change::Repeats { callee, .. } => ("repeated_call", Signal::Spans, spans_of(*callee)),
         Change::Fails => ("error", Signal::Spans, format!("{own_spans} status:error")),
         Change::LogsError(message) => ("error", Signal::Logs, logs_of(message, true)),
-        Change::LogsErrors => ("error", Signal::Logs, format!("{service} {}", any_error())),
+        Change::LogsErrors | Change::Floods { .. } => {
+            ("error", Signal::Logs, format!("{service} {}", any_error()))
+        }
         Change::Unanswered { .. } | Change::EndsAfter(_) => ("stopped", Signal::Spans, own_spans),
         Change::StopsLogging(message) => ("stopped", Signal::Logs, logs_of(message, false)),
         Change::StopsCalling(callee) => ("stopped", Signal::Spans, spans_of(*callee)),
