@@ -1,6 +1,6 @@
 # The tests and promises that changed since 0.2
 
-This review is by second readers, models that wrote none of the changes. It covers 040acfe7 to 746b3c5d.
+This review is by second readers, models that wrote none of the changes. It covers 040acfe7 to 6763a858.
 Nothing was built, and no Rust test was run. Every verdict comes from reading, but for that on AX9's script. "Mended" means that the mend was found in the code. "Mend" is a proposal that nobody has tried.
 
 The list was made from every changed or removed line of test code, and from a comparison of moved tests by name. Changes that only follow a signature or a name are left out.
@@ -9,9 +9,15 @@ The list was made from every changed or removed line of test code, and from a co
 
 | test | verdict | reason |
 |---|---|---|
+| `a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown` | **Weaker** | It now runs only at feature level 1. At level 2 the two new tests have every receiver down, or forget what the sound one heard. So nothing shows there that a sound receiver hears all beside a dead one, or that a rule fails when the bucket refuses a backlog. Mend: run it at level 2 too, once with a full bucket |
+| `known_issue_the_secret_of_a_backup_reaches_the_live_catalog` | **Removed, though [KN51](bugs/KN51-a-backups-secret-follows-the-catalog.md) is partly open** | Its successor is stricter for a bucket at level 2. No test shows what is left. Mend: the same calls at level 1, expected to fail |
+| `known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value` | Stricter, but **[CV22](bugs/CV22-a-purged-value-stays-in-old-revisions.md) now has no such test** | It passes, at 36 timings. Mend: purge the value of a group that still fires, and seek it in `alerts/` |
+| `dropped_rows::tests`, the model | New, and **narrower than its invariant** | See [below](#the-model-of-dropped-rows) |
+| `pacing::tests` | New, and **misses its wiring** | It calls `pace` itself, so it would pass if `dedicated.rs` did not. That call is all that makes a large statement yield, now that its niceness is gone. Mend: demand that a real dedicated worker is paused |
+| The alerts' simulation | Stricter, but **six known seeds fail** | It has twelve more seeds, and its checks are the same. [Seeds 1364, 1825, 1919, 1924, 2474 and 2967 fail](bugs/N-merges-of-alert-states-go-wrong.md#what-is-left), and only 2474 has a test. Mend: run the others as a known issue |
 | `decoding_and_encoding_rank_below_the_catalog…` | Was weaker; mended as proposed, by `…rank_above_queries_of_every_size` | It showed that a node's writes outrank all queries, and now shows that only of large ones. The others step aside through the crate `cpu`, whose tests use a `Cores` of their own. Those would pass without `stratum_cpu::share` in `serve.rs`, `for_write` in `cpu_pool.rs` or `for_query` in `run_queue.rs`. Mend: call `share` in `Runtimes::start`, fill the cores through a `CpuPool`, and demand that a scan's polls are rationed |
 | `put_back::check_is_whole` | Stricter, but **it repeats until it passes** | It used to pass even if no node mended its catalog. Now one attempt must, and each must end whole. A node that refused most restores without cause passed too. Mended: after a refusal, the catalog must lack two versions or more |
-| The exact count in `the_calls_of_a_burst…`, and `so_are_they_if_the_logs_have_no_traces` | Stricter, but **looser than at first** | The first passes on any 504, and the second takes a start anywhere in 240 s ([WT18](bugs/WT18-two-tests-got-easier-inputs.md)). Mend: count those calls in `stratum-query`, without a deadline, and give the logs fixed times and demand the first that is sampled |
+| The exact count in `the_calls_of_a_burst…`, and `so_are_they_if_the_logs_have_no_traces` | Stricter, but **looser than at first** | The first passes on any 504, which is mended: a unit test in `call_graph.rs` demands the count. The second takes a start anywhere in 240 s ([WT18](bugs/WT18-two-tests-got-easier-inputs.md)). Mend: give the logs fixed times and demand the first that is sampled |
 
 ## Tests, oracles and checkers, up to f26d17c1
 
@@ -66,7 +72,7 @@ The list was made from every changed or removed line of test code, and from a co
 | `a_log_that_is_too_large_or_too_early…` | Stricter | A record of many quotes that fits must not be cut |
 | The simulation's narrow link, and the provider's failing userinfo | As strict | They are new faults, and are off unless a test asks for them |
 
-## Tests, oracles and checkers, since e4404e80
+## Tests, oracles and checkers, from e4404e80 to 746b3c5d
 
 | test | verdict | reason |
 |---|---|---|
@@ -97,6 +103,45 @@ The list was made from every changed or removed line of test code, and from a co
 | `known_issue_keys_alone_keep_no_trail` | Rightly replaced | It wanted a query recorded. Its successor demands that changes are and queries are not, which is more than V40 promised |
 | The heat map's test in `demo.test.ts` | Rightly changed | It takes `2 s`, and no longer `0.5 s` |
 
+## Tests, oracles and checkers, since 746b3c5d
+
+No Python test changed. The tests of `accidents/salvage.rs` moved into five files, and each is the same to the byte. What this range weakened is in the first table.
+
+| test | verdict | reason |
+|---|---|---|
+| `by_rows::Model` | As strict | It follows the product in two steps: it heeds forgotten rows, and a key's block is one resource's. It has no new excuse, and no expected marks changed |
+| `known_issue_the_oldest_of_three_tries_far_apart_is_forgotten` | Rightly replaced | `rows_answer_for_the_oldest…` has the same tries and marks, and a key too. Rows now answer, so it moved to the model that has them |
+| `known_issue_a_resend_moves_the_stored_times_of_all_its_logs` | Rightly replaced | Its function is gone. `each_resend_stores_the_logs…` and the model count rows instead |
+| `one_that_states_no_time_is_sought…` | Stricter | It wanted only a former id. Now the log must be left out |
+| `decoding_and_encoding_rank_above_queries_of_every_size` | Stricter | It fills the cores through a `CpuPool`, and the polls of small and large queries must then be rationed |
+| `other_programs_do_not_outrank_queries` | Stricter | It now has large queries and their transfers. So no test can rank those below ingest by niceness any more |
+| `cores::tests` | Stricter | The old cases have the same numbers. Large queries have exact counts of turns, and a ration between 9.5 and 10.5% |
+| `small_requests_of_many_quiet_services…` | Stricter, on a longer run | It wanted any refusal in the second half of a minute. Now 62 to 70% must be admitted, but in the last 30 s of two minutes. The start is a known issue of its own |
+| `rules_that_differ_in_their_service_share_one_search` | Stricter | One search for 101 services, where it allowed two |
+| The alerts' `World` | As strict | It gains peers' questions, snapshots, rules of retention, and a purge's time and service. Those are off unless a test asks, but for the peers, which can be unreachable |
+| `put_back::is_mended_by_a_node`, the checker's `jaeger_answer`, the compactors' simulation | Stricter | A refusal needs two missing versions, a stale 404 is a fault, and a query's surplus of files has a bound |
+| `a_read_that_hangs_is_a_failure…` | Stricter | A repair must be seen. The limit of a minute is the same, though a read may now take 10 s and not 2 |
+| `a_record_is_cut_only_if_it_is_too_large_as_protobuf` | As strict | It is now two tests, with the same lengths and counts |
+| `no_record_is_dropped_for_its_size_whatever_its_shape` | New | It leaves out many attributes beside a NaN, which "would take minutes", and links |
+| Two tests of events that are written ahead | Rightly changed | They expected `?` for the document's name, which was [the fault](bugs/TQ6-an-unknown-outcome-hides-the-document.md). They are still exact |
+| `widths.slt` | Stricter | A shift after `array_sort` must now be answered, and another case keeps the refusal |
+| `a_search_for_a_variable_is_refused…`, the sidebar's values, the web's units | Stricter | Each has more cases |
+| Known issues that now pass: a shared search, a late row of another group, a held log key, a held list of unknown objects, a block in pieces, a purged document without a time, an upload under another key, a span's large events, a foreign document, syslog without a leader, a long preview of a count | Stricter | Each demands what it was expected to miss. Where a part of the bug is left, a known issue with a narrower input shows it, and fails with its own message |
+| `known_issue_a_flood_keeps_out_the_large_requests_of_a_new_connection` | Renamed | It has the same load and assertion |
+
+### The model of dropped rows
+
+It was committed once, so its earlier forms could not be read. It never excuses a loss: an acknowledged log needs a live row or a tombstone. A double of a log with a name is never excused either. It is narrower in these ways:
+
+| narrowing | verdict | reason |
+|---|---|---|
+| A log without a name is not checked for doubles, or for returning from a purge, in cuts `Anywhere`, nor in `Prefixes` once anything has expired | **Wider than its reason** | Only a piece without an identity, or with new neighbours, may double. But that is a quarter of the seeds and much of another, whatever was sent. Independent testing has since doubled such logs in a piece with an identity (TU2). Mend: excuse only a log whose piece lacks a stored neighbour |
+| A purged line, or a purged log without a name in `Prefixes`, may return once a rule has passed its row | **Excuses a break of V73** | Release 0.2 kept such records out. Independent testing has since brought them back on a real node (TU1, TU3). A line is excused even under its own service. Mend: delete `is_found`, and let the stored id keep a purged record out |
+| `Prefixes` begins each block with a uid, and has no log with a stated time | Hides a known bug | So none of its logs is refused, and it cannot meet [TQ7](bugs/TQ7-a-log-beside-a-refused-one-is-doubled.md), which has a test of its own |
+| `BetweenBlocks` has no changing observed time | Right | That makes another block |
+
+It also has its own copy of the ingester's steps, and loses no ids.
+
 ## Outside scripts that were said to be wrong
 
 | script | verdict | reason |
@@ -105,6 +150,9 @@ The list was made from every changed or removed line of test code, and from a co
 | KN64's, of Jaeger's dependencies | The claim holds in part | It demands only a 200, which a fast exact answer would give too. But the cure that it names, an estimate that nobody chose, was rightly ruled out. It should start its node with `--sample-dependencies`. Without that flag the 504 remains, as J111 allows |
 | The sweep of SQL statements | The claim holds | One log in 53 has no severity, so a node parses its body, as 040acfe7 did (J24). A payment's JSON then gives it a `user.id`, which the statements read and the reference lacks. It should send `Stratum-Parse: off`. That the wrong answers are the very same on both releases was not checked by a run |
 | [KN90](bugs/KN90-the-sweep-of-counts-disagrees.md)'s sweep of counts | The claim holds, and the copy is as strict | Its buckets now go on as the manual's do. A null `step_ms` counts as an absent one did, and only histograms use it. `Stratum-Parse: off` stores the rows that the reference has (J24), so it says nothing of parsed logs. Its questions, seeds and comparison are the same. The three mends were run together, so nothing shows which explains each of the 11 differences |
+| The sweep of SQL forms | The claim holds, and the copy is as strict | One log in eight has no severity, so a node parses its body (J24). One body has `"ms": 3`, which is just the extra `00:00:00.003` of both wrong answers. The copy only adds `Stratum-Parse: off`. Its author ran the 209 statements again, and all agreed. The other seven groups had agreed before, and were not run again |
+| [The record's check of V82](bugs/TQ1-the-judge-leaves-out-the-trail.md) | The claim holds, and the copy is as strict | A backup names the rows of all tenants, and the judge's tenants lack `_audit`. The copy adds the restored trail's count, before it changes anything, and still demands equality. It can fail falsely, if the restored store has by then stored an event that the backup held as written ahead. The run that failed was not counted again |
+| The record's reading of version 3 | A little weaker | Its copy passes over `@jaeger@warnings` in every answer, where only a stale or shortened one may have it. Mend: pass over it only there |
 
 ## Promises
 
@@ -112,22 +160,25 @@ The ids are those of an independent list of what 0.2's manual promised.
 
 ### Weakened
 
-Each has a row in the README's known issues, and a line in the changelog.
+Each has a line in the changelog, and what is left of it has a row in the README's known issues, but for V14.
 
 | promise | verdict | reason |
 |---|---|---|
 | K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one among too many rows. One beside a damaged file now gets a 503. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not too many rows, where a lasting 503 would lose the request's new logs |
 | K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
-| J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent`, `Accept` or `Accept-Encoding` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
+| V14: a limited write with a foreign record gets a 403, and none of it is stored | **Newly weakened, to end a loss** | A bulk or Loki request without an `Idempotency-Key`, and OTLP with `Stratum-Acknowledged`, [keep their other records](bugs/N-a-foreign-document-costs-its-batch.md). A program that sends the batch again can double those. The foreign record is still never stored, and the changelog has the step. Beside a node of 0.2 the refusal is a 503. `winston-loki` now gets a 204 and loses the foreign entry, which it used to send until the key was widened |
+| V69, V70: once a purge is `erased`, no object has its records | **A new exception** | Syslog that a stopping node left in `cluster/syslog/` is not reached, even if its last try was committed. The manual did not say so, and now does. Mend: a purge waits while that folder has an object of its tenant |
+| V61: a purge removes what its search finds | Narrowed | A pattern such as `user.id:/^\d+$/` is refused. `FIELD:*` is wider, and no pattern says just "digits" |
+| J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent` or `Accept` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
 | J151: like rules share one search | **Restored since** | It was one on each query node. [One node now searches for all](bugs/N-a-shared-search-runs-on-each-node.md) |
 | V77: masking | **Still narrowed a little** | The decimals of a fraction of up to 17 digits are not masked. Longer ones are again |
-| J93, J99: the follower stores every line | **Restored in part** | Lines of a service that the key may not write wait in their file until the key is widened. They are lost if rotation deletes it first. 0.2 stopped at them, and held the file |
+| J93, J99: the follower stores every line | **Restored in part** | Lines of a service that the key may not write wait in `--state-dir` until the key is widened. Beyond half of its free space they wait in their file, and are lost if rotation deletes it first. 0.2 stopped at them, and held the file |
 | V61, K32: a purge does not keep out new records | **Newly weakened** | A new log of the same time and content as a purged one is rejected, unless its neighbours show that it is new. The reply counts it |
-| V76: a store with no purge under way pays nothing | **Newly weakened** | After any purge of logs, a small block that is older than it costs a call to the leader, and the tombstones of its services and times. `retention.md` still makes the promise. Mend: state the cost there |
-| J124: a link has the same rows, in Live too | **Newly weakened** | A link that reaches back to a late row also has rows that Live never listed. In 0.2 it lacked the late ones. The table in `web-ui.md` still says "the same rows". Mend: let the link hold the start of the range and the snapshot at which Live began |
+| V76: a store with no purge under way pays nothing | **Newly weakened** | After any purge of logs, a small block that is older than it costs a call to the leader, and the tombstones of its services and times. `retention.md` now states that cost |
+| J124: a link has the same rows, in Live too | **Newly weakened** | A link that reaches back to a late row also has rows that Live never listed. In 0.2 it lacked the late ones. `web-ui.md` says so. Mend: let the link hold the start of the range and the snapshot at which Live began |
 | J150: a notification is sent until it is confirmed | **Restored in part** | Finished alerts were given up once a receiver's backlog was full. [They now wait in the bucket](bugs/N-a-dead-receiver-blocks-the-others.md), unless that refuses them too. 0.2 dropped those beyond 20,000 in silence. They are also kept only for an hour or a day by a node that lacks their receiver |
-| K45, K60, J110: a node without a leader answers stale, and a 503 has one of three causes | Was weakened; [restored](bugs/N-a-stale-look-up-is-a-503-at-once.md) but for disagreeing clocks | A stale node that found no trace gave a 503 at once, where 0.2 gave a 404 with a header. It now waits for the leader |
-| V70, V73, V45, J14, J23 | **New exceptions** | A purged record can return if it has no time and its id is lost, or among new neighbours. Audit events are lost if the last ingester or leader stops first, and so is syslog that a node has read when it stops with the last leader. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
+| K45, K60, J110: a node without a leader answers stale, and a 503 has one of three causes | **Restored in part** | A stale node that found no trace gave a 503 at once, where 0.2 gave a 404 with a header. [It now waits for the leader](bugs/N-a-stale-look-up-is-a-503-at-once.md), which restores K60 but for disagreeing clocks. It still gives no stale answer, and a short deadline makes it a 504 |
+| V70, V73, V45, J14, J23 | **New exceptions** | A purged record can return if it has a key and no time and its id is lost, or among new neighbours. Audit events of queries are lost if the last ingester or leader stops first, and so is syslog that a node has read when it stops while the bucket is away. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
 
 ### Restored, or not weakened
 
@@ -139,11 +190,13 @@ Each has a row in the README's known issues, and a line in the changelog.
 | J48: the Collector loses nothing that it acknowledged | Restored, and wider | A span from the future is moved back by whole days. A refused key and a deep value of a resource lose nothing |
 | V73: a retry does not undo a purge | Restored | Tombstones count for pieces whose ids 0.2 has deleted, and for very small ones. The exceptions are above |
 | V1, V150: a bad key gets a 401 or a 403, and a write that is refused for good raises an alert | Changed, and not weakened | With `Stratum-Acknowledged` over gRPC it gets `UNAVAILABLE`, so nothing is dropped. The alert for refused writes then comes after ten minutes, where `StratumDataDropped` came at once. The log still names the sender |
-| V14: a limited write is refused whole | Changed | Syslog passes over messages of a service that the key may not write, and reports them. It used to stop |
+| V14, over syslog | Changed | Syslog passes over messages of a service that the key may not write, and reports them. It used to stop |
 | J22: idle senders of syslog take a sixteenth of the open files | Changed | They may take a quarter, so that fewer wait. The changelog says so |
 | V133: `serve` creates a store where there is none | Changed | Beside a similar name it needs `--new-store`. The changelog says so |
 | J91: when a file's lines are left out | Not weakened | The exception is narrower. An `app.2.log` that is fetched later is still within it, though the example no longer shows that |
 | K25, K66, K70, K71, K140, J16, J57, J61, V2, V4, V19, V25, V41, V44, V141 | Stronger | Each has fewer exceptions, or covers more |
+| V3, V22, V29, V38, J97, J140, J146, J152, J155, K37 | Stronger since 746b3c5d | A repair of hanging keys is seen, a backup's secret opens less, a flood spares other addresses, a pasted name revokes, a last line waits less, fewer rules fail for others' purges, a preview and "Find the cause" find more, and more retries are known |
+| J133: `apply` exits with 2 | Changed, and not weakened | A document that the key may not save gives 4, as it did, and the others are now saved |
 | V40, V50, V63, V108, J103, J107, J128, J140 | Changed, and not weakened | The changelog has each |
 
 ## The rules that a limited caller sees

@@ -1,6 +1,6 @@
 # AX5: A clean stop loses audit events
 
-- **State:** fixed
+- **State:** partly fixed. What is left is a stop after the last ingester or leader has gone
 - **Test:** `access::audit::every_answer_of_nodes_that_are_stopping_leaves_its_event`
 
 ## How it showed

@@ -1,6 +1,6 @@
 # N: A dead receiver fills the quota, and keeps new alerts from the others
 
-- **State:** fixed
+- **State:** partly fixed. What is left is alerts that neither memory nor the bucket takes
 - **Test:** `tests::delivery::a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown`, and `a_receiver_hears_every_alert_however_large_its_backlog_grew` beside it
 - **Caused by a fix:** 3aeed32a, the new state of alerts
 

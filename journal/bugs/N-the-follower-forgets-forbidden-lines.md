@@ -1,6 +1,6 @@
 # N: The follower passes over a forbidden service's lines for good
 
-- **State:** fixed
+- **State:** partly fixed. What is left is lines that find no room in `--state-dir`
 - **Test:** `cli::follow::refusals::forbidden_lines_are_stored_once_the_key_is_widened_with_a_restart_or_without`
 - **Caused by a fix:** FW4
 

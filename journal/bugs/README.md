@@ -46,7 +46,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [AX2](AX2-usage-shows-a-limited-reader-other-messages.md) | Usage shows a limited reader the messages of other services | fixed |
 | [AX3](AX3-revoking-a-person-does-nothing.md) | Revoking a person does nothing if only userinfo has their address | fixed |
 | [AX4](AX4-a-rule-erases-the-audit-trail.md) | A retention rule can erase the audit trail and nothing else | fixed |
-| [AX5](AX5-a-clean-stop-loses-audit-events.md) | A clean stop loses audit events | fixed |
+| [AX5](AX5-a-clean-stop-loses-audit-events.md) | A clean stop loses audit events | partly fixed |
 | [AX6](AX6-long-requests-push-out-audit-events.md) | Long requests push other people's events out of a healthy trail | fixed |
 | [AX7](AX7-a-cut-off-node-locks-people-out.md) | A node that is cut off from the bucket locks signed-in people out | fixed |
 | [AX8](AX8-asked-for-misses-people.md) | `--asked-for` misses people who asked for the value | fixed |
@@ -402,7 +402,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | fixed |
 | [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |
 | [TG3](TG3-a-clock-ahead-rounds-30-seconds-to-an-hour.md) | With the bucket's clock ahead, a rounded `now-30s` starts up to an hour early | fixed |
-| [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | fixed; caused by a fix |
+| [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | partly fixed; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
 | [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | fixed, but for what 0.2 stored; caused by a fix |
@@ -422,7 +422,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TH4](TH4-read-errors-double-a-keyed-retry.md) | Three seconds of a folder's read errors double a keyed retry | fixed; caused by a fix |
 | [TK3](TK3-a-link-names-no-tenant.md) | A link names no tenant, and shows another's rows | fixed |
 | [TK4](TK4-an-open-page-lacks-a-new-rule.md) | The Alerts page, left open, never shows a rule that was saved since | fixed |
-| [TK5](TK5-late-rows-are-missing-from-a-live-csv.md) | In Live, listed rows are missing from the CSV and the link | fixed |
+| [TK5](TK5-late-rows-are-missing-from-a-live-csv.md) | In Live, listed rows are missing from the CSV and the link | partly fixed |
 | [TK6](TK6-a-panels-parsed-rows-lead-nowhere.md) | A panel's rows with `parse` lead to no record, and a parsed `time` breaks the dashboard | fixed |
 | [TK7](TK7-a-panel-shows-one-of-several-figures.md) | A panel whose `fields` hides its group shows one figure as the whole answer | fixed |
 | [TJ6](TJ6-a-backup-takes-an-emptied-revision-for-a-deletion.md) | A backup takes a revision that a purge has just emptied for a deletion | fixed; caused by a fix |
@@ -535,11 +535,12 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-full-tenant-cannot-replace-a-document.md) | A tenant at its limit cannot replace a document | fixed |
 | [N](N-a-late-uid-beside-a-log-in-doubt.md) | A late record with a uid is doubled in a request that has no id | fixed |
 | [N](N-a-limited-caller-sees-a-relations-text.md) | A limited caller sees the text of an old rule with a relation | fixed; caused by a fix |
+| [N](../lasting-pairs.md) | The ids of logs without a uid take about 38 more bytes each than with release 0.2 | open |
 | [N](N-a-new-log-equals-a-purged-row-where-ids-are-lost.md) | A new log that equals a purged row is left out | proved impossible |
 | [N](N-a-regrouped-keyed-request-doubles-a-shared-record.md) | A regrouped request with a key doubles a record that two of its blocks share | fixed; caused by a fix |
 | [N](N-verify-refuses-a-half-restored-backup.md) | `verify` refuses a backup whose restore was cut short | fixed |
 | [N](N-a-second-keep-all-drops-an-equal-record.md) | A second attempt of `recover --keep-all` drops one of two equal records | fixed |
-| [N](N-the-follower-forgets-forbidden-lines.md) | The follower passes over a forbidden service's lines for good | fixed; caused by a fix |
+| [N](N-the-follower-forgets-forbidden-lines.md) | The follower passes over a forbidden service's lines for good | partly fixed; caused by a fix |
 | [N](N-a-stalled-syslog-message-is-divided.md) | A message of syslog under 256 KiB is divided if its sender stalls | fixed; caused by a fix |
 | [N](N-counted-syslog-without-a-priority.md) | A counted message of syslog without a priority is joined to those after it | fixed; caused by a fix |
 | [N](N-few-open-files-admit-few-syslog-senders.md) | A limit of 1,024 open files admits only 64 senders of syslog | fixed; caused by a fix |
@@ -552,7 +553,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-uncertain-late-retries-of-older-logs.md) | An uncertain late retry of logs whose ids 0.2 has deleted is doubled | proved impossible; caused by a fix |
 | [N](N-rival-owners-repeat-finished-alerts.md) | Rival owners announce finished alerts again, and repeat their ends | fixed; caused by a fix |
 | [N](N-an-unreadable-state-stops-its-rules.md) | One unreadable object under `alerts/` stops a sixteenth of the rules | fixed; caused by a fix |
-| [N](N-a-dead-receiver-blocks-the-others.md) | A dead receiver fills the quota, and keeps new alerts from the others | fixed; caused by a fix |
+| [N](N-a-dead-receiver-blocks-the-others.md) | A dead receiver fills the quota, and keeps new alerts from the others | partly fixed; caused by a fix |
 | [N](N-an-edit-to-a-longer-period-is-not-judged.md) | A rule that is edited to `every: 1d` is not judged until the next day | fixed; caused by a fix |
 | [N](N-the-limits-of-rules-were-narrowed.md) | Rules that worked in 0.2 fail for their groups or their `services` | fixed; caused by a fix |
 | [N](N-a-shared-search-runs-on-each-node.md) | Rules that share a search run it once on each query node | fixed; caused by a fix |

@@ -1,6 +1,6 @@
 # TH1: A cut retry of logs that 0.2 stored brings purged ones back
 
-- **State:** fixed
+- **State:** partly fixed. What is left is the limits below
 - **Test:** `selection::tests::by_rows::no_piece_of_a_retry_undoes_a_purge_whichever_ids_are_gone` in `stratum-dedup`, and `removal::purges::nor_does_a_retry_in_very_small_pieces`
 - **Caused by a fix:** the fix for late retries
 

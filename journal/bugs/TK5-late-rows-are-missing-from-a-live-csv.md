@@ -1,6 +1,6 @@
 # TK5: In Live, listed rows are missing from the CSV and the link
 
-- **State:** fixed
+- **State:** partly fixed. What is left is the further rows of a link
 - **Test:** `web/e2e/open.test.ts`: "late rows that Live lists are in its CSV and behind its link", "rows that Live's range has moved past stay in its CSV and behind its link"
 
 ## How it showed
