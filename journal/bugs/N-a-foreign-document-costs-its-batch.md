@@ -16,6 +16,6 @@ Before any record is given up, the node asks whether the key is being widened, a
 - A 403 from Loki's API after storing the others. Fluent Bit retries anything but a 400, and so would store them again.
 - A setting of the key or of the URL. The default would go on losing records.
 
-**Cost.** A program without a key that sends such a batch again, as after its key is widened, doubles the other records unless they have ids or certain times.
+**Cost.** A program without a key that sends such a batch again, as after its key is widened, doubles the other records unless they have ids or certain times. At first even those were doubled: see [TT6](TT6-a-retry-under-a-wider-key-is-doubled.md).
 
 With the former server the first test fails, and the second was still waiting for its records after 100 s.

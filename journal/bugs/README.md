@@ -481,6 +481,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [TR5](TR5-an-indented-array-is-never-timed.md) | An indented JSON array never counts as timed or unique | partly fixed |
 | [TR12](TR12-a-rotated-files-last-line-waits-an-hour.md) | The follower holds a rotated file's last line without a line break for an hour | fixed |
 | [TT1](TT1-links-and-names-beside-a-cut.md) | The supplied Collector drops a large span beside small links or names | partly fixed |
+| [TT2](TT2-another-follower-takes-forbidden-lines.md) | The follower never stores its forbidden lines after a second follower starts, or a pattern is added | fixed; caused by a fix |
+| [TT3](TT3-left-syslog-is-stored-slowly.md) | Syslog that a stop left in the bucket takes minutes to come in | fixed; caused by a fix |
+| [TT5](TT5-a-purge-is-erased-beside-left-syslog.md) | A purge becomes `erased` while `cluster/syslog/` holds the purged logs | fixed; caused by a fix |
+| [TT6](TT6-a-retry-under-a-wider-key-is-doubled.md) | A retry across the widening of a key is doubled, though it has an `Idempotency-Key` or certain times | fixed; caused by a fix |
+| [TT8](TT8-a-revoked-syslog-key-loses-what-was-read.md) | Replacing a revoked or expired `--syslog-key` loses the syslog that the node had read | partly fixed |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
 | WP23 | Retries of format 3 are doubled | same as KN35 |

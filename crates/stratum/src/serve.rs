@@ -158,6 +158,10 @@ impl Server {
         else {
             return Ok(());
         };
+        if flags.syslog.is_none() && running.ingester.is_some() {
+            let storing = syslog.clone().store_what_holds_up_purges();
+            tokio::spawn(leaving.clone().run_until_cancelled_owned(storing));
+        }
         // Not sooner: a sender takes an open port for a promise, and only from here is that kept.
         let syslog = (flags.syslog.map(|it| listen("--syslog", it)).transpose()?).map(|port| {
             tokio::spawn(syslog.serve(

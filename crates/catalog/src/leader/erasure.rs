@@ -7,7 +7,8 @@
 //!    that are as old may have the rows too, so they get no grace.
 //! 2. A small file may also lie in its commit. So the keys of the metadata DB's logged files are deleted,
 //!    and older copies of commits must be gone, as must the [`Leftovers`]. A copy that the bucket refuses
-//!    to delete counts only if a file in it may have the rows.
+//!    to delete counts only if a file in it may have the rows. Syslog that a stopping node left in the bucket may be a
+//!    copy of them too, so the ingesters must have taken all of it.
 //! 3. No query can read them any more, so each node empties its caches and says so in its heartbeats.
 
 use std::{
@@ -17,6 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 use stratum_model::{Entry, Kind, Nanos, ObjectName, PurgeState, Tenant, Version};
+use stratum_store::StoreFolder;
 
 use super::{
     carried_files::CarriedFiles, commit_copies::UndeletedCopies, commit_copy::CopyName,
@@ -59,6 +61,7 @@ impl Erasure {
             tracing::warn!(%error, "a purge cannot be erased until the keys of logged files are deleted: see docs/retention.md");
         })?;
         let copies = CopyName::list(&*context.bucket).await?;
+        let syslog = context.bucket.list(StoreFolder::Syslog.name()).await?;
         let is_swept = |(entry, unlisted): &(Arc<Entry>, Version)| {
             let purge = &entry.object;
             let mut older = copies.iter().filter(|it| it.version < *unlisted);
@@ -70,6 +73,7 @@ impl Erasure {
             });
             let kept = leftovers.files.iter().find(|it| it.0 == purge.tenant);
             let kept = kept.map(|it| it.1.clone()).or(held.map(|it| it.path()));
+            let kept = kept.or(syslog.first().cloned());
             if let Some(path) = &kept {
                 tracing::warn!(%purge, path, "a purge cannot be erased while this file is unaccounted for: see docs/retention.md");
             }

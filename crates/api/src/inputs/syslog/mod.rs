@@ -7,7 +7,7 @@
 //! What is still not stored near the end of a stop is left in the bucket, for another node (`unstored`).
 //!
 //! Invariant: a message that was read is lost only if the node is killed, or stops while the bucket is away, or
-//! if the key may not write its service. No message holds up another.
+//! if the key was never good, or may not write its service. No message holds up another.
 
 mod decode;
 mod frames;
@@ -26,6 +26,7 @@ use nix::sys::{
     resource::{Resource, getrlimit},
     socket::{Shutdown, setsockopt, shutdown, sockopt::KeepAlive},
 };
+use parking_lot::Mutex;
 use stratum_ingest::Intake;
 use stratum_logparse::LINE_BYTES_MAX;
 use stratum_model::{Rejection, Signal, Tenant};
@@ -74,6 +75,8 @@ type Author = (Tenant, Services);
 pub struct Syslog {
     node: AppState,
     authorization: Option<HeaderValue>,
+    /// By the key, when it was last good.
+    last_author: Arc<Mutex<Option<Author>>>,
     stopping: CancellationToken,
     /// Once it is cancelled, writes are left in the bucket.
     out_of_time: CancellationToken,
@@ -86,6 +89,7 @@ impl Syslog {
         Ok(Self {
             node,
             authorization,
+            last_author: Arc::default(),
             stopping: CancellationToken::new(),
             out_of_time: CancellationToken::new(),
         })
@@ -284,6 +288,7 @@ impl Syslog {
             HeaderMap::from_iter(self.authorization.clone().map(|it| (AUTHORIZATION, it)));
         let principal = self.node.gate().identify(&headers, &[Scope::Write]).await?;
         principal.require(&[Scope::Write])?;
+        *self.last_author.lock() = Some((principal.tenant.clone(), principal.services.clone()));
         Ok(principal)
     }
 
@@ -450,6 +455,25 @@ mod tests {
             outcome = timeout(Duration::from_secs(300), emptied) => outcome.expect("both are deleted"),
         }
         assert_eq!(rows(&node, "SELECT count(*) FROM logs").await[0][0], 4);
+    }
+
+    #[tokio::test]
+    async fn writes_that_were_left_in_the_bucket_do_not_wait_for_each_others_commits() {
+        let node = ready_node().await;
+        let syslog = Syslog::new(node.clone(), None).unwrap();
+        let mut frames = Frames::default();
+        frames.buffer.extend(b"<14>up\n");
+        let frames = [frames.next(Sequel::End).unwrap()];
+        for key in 0..32 {
+            syslog
+                .leave_in_bucket(&frames, &key.to_string())
+                .await
+                .unwrap();
+        }
+        syslog.sweep().await.unwrap();
+        assert_eq!(rows(&node, "SELECT count(*) FROM logs").await[0][0], 32);
+        let files = node.catalog().unwrap().flushed_files();
+        assert!((1..32).contains(&files), "{files} files");
     }
 
     /// Each sends a message, and falls silent after the `remainder` until both messages are stored.

@@ -1,7 +1,8 @@
 //! Writes that a stopping node could not store, as when the last leader has gone before it.
 //!
 //! 1. The node puts each into the bucket, which needs no leader, as `cluster/syslog/<its idempotency key>`.
-//! 2. Any node that takes syslog stores it under that key, and then deletes it.
+//! 2. Any node that takes syslog stores it under that key, and then deletes it. So do other ingesters while a
+//!    purge waits, since none is erased before the folder is empty.
 //!
 //! So it is stored once, even if the first node's last try was committed, or several nodes find it.
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 use prost::Message;
+use stratum_model::PurgeState;
 use stratum_store::StoreFolder;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +20,7 @@ use super::{Author, Frame, Syslog};
 
 const FOLDER: &str = StoreFolder::Syslog.name();
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+const PURGE_POLL_PERIOD: Duration = Duration::from_secs(2);
 /// Each takes the memory of a busy connection.
 const WRITES_AT_ONCE: usize = 16;
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,6 +32,9 @@ struct Unstored {
     author: String,
     #[prost(message, repeated, tag = "2")]
     frames: Vec<UnstoredFrame>,
+    /// The author's key had ended. So it waits for a node that has a good one of the same tenant, whose services count.
+    #[prost(bool, tag = "3")]
+    needs_key: bool,
 }
 
 #[derive(Message)]
@@ -41,7 +47,7 @@ struct UnstoredFrame {
     is_truncated: bool,
 }
 
-fn encode(author: &Author, frames: &[Frame]) -> Vec<u8> {
+fn encode(author: &Author, needs_key: bool, frames: &[Frame]) -> Vec<u8> {
     let frames = frames.iter().map(|it| UnstoredFrame {
         text: it.text.clone(),
         start_of_message: it.start_of_message.as_deref().map(Vec::from),
@@ -50,11 +56,12 @@ fn encode(author: &Author, frames: &[Frame]) -> Vec<u8> {
     let unstored = Unstored {
         author: serde_json::to_string(author).expect("it is made of texts"),
         frames: frames.collect(),
+        needs_key,
     };
     unstored.encode_to_vec()
 }
 
-fn decode(bytes: Bytes) -> Option<(Author, Arc<[Frame]>)> {
+fn decode(bytes: Bytes) -> Option<(Author, bool, Arc<[Frame]>)> {
     let unstored = Unstored::decode(bytes).ok()?;
     let frames = unstored.frames.into_iter().map(|it| Frame {
         text: it.text,
@@ -62,14 +69,14 @@ fn decode(bytes: Bytes) -> Option<(Author, Arc<[Frame]>)> {
         is_truncated: it.is_truncated,
     });
     let author = serde_json::from_str(&unstored.author).ok()?;
-    Some((author, frames.collect()))
+    Some((author, unstored.needs_key, frames.collect()))
 }
 
 impl Syslog {
     /// One attempt.
     pub(super) async fn leave_in_bucket(&self, frames: &[Frame], key: &str) -> Option<()> {
-        let principal = self.identify().await.ok()?;
-        let bytes = encode(&(principal.tenant, principal.services), frames);
+        let needs_key = self.identify().await.is_err();
+        let bytes = encode(self.last_author.lock().as_ref()?, needs_key, frames);
         let (objects, path) = (
             self.node.library().ok()?.objects(),
             format!("{FOLDER}/{key}"),
@@ -77,30 +84,61 @@ impl Syslog {
         objects.put(&path.into(), bytes.into()).await.ok().map(drop)
     }
 
-    /// It never ends. Whatever fails is left for the next round.
+    /// It never ends.
     pub(super) async fn store_what_others_left(&self) {
+        // The key may end before the first message.
+        self.identify().await.ok();
         loop {
-            if let Ok(library) = self.node.library() {
-                let (objects, folder) = (library.objects(), Path::from(FOLDER));
-                let list = objects.list(Some(&folder)).try_collect::<Vec<ObjectMeta>>();
-                if let Ok(Ok(mut left)) = timeout(BUCKET_TIMEOUT, list).await {
-                    left.sort_by_key(|it| it.last_modified);
-                    let store = |it: ObjectMeta| async move {
-                        self.store_from(objects, &it.location).await;
-                    };
-                    (stream::iter(left).for_each_concurrent(WRITES_AT_ONCE, store)).await;
-                }
-            }
+            self.sweep().await;
             sleep(SWEEP_PERIOD).await;
         }
     }
 
+    /// For an ingester that takes no syslog. It never ends, and asks the bucket nothing unless a purge waits.
+    pub async fn store_what_holds_up_purges(self) {
+        loop {
+            let snapshot = self.node.catalog().ok().and_then(|it| it.local_snapshot());
+            let is_any_waiting = snapshot.is_some_and(|it| {
+                (it.all_purges())
+                    .any(|it| matches!(it.purge_state(), Some(PurgeState::Unlisted(_))))
+            });
+            if is_any_waiting {
+                self.sweep().await;
+            }
+            sleep(if is_any_waiting {
+                SWEEP_PERIOD
+            } else {
+                PURGE_POLL_PERIOD
+            })
+            .await;
+        }
+    }
+
+    /// Whatever fails is left for the next.
+    pub(super) async fn sweep(&self) -> Option<()> {
+        let (objects, folder) = (self.node.library().ok()?.objects(), Path::from(FOLDER));
+        let list = objects.list(Some(&folder)).try_collect::<Vec<ObjectMeta>>();
+        let mut left = timeout(BUCKET_TIMEOUT, list).await.ok()?.ok()?;
+        left.sort_by_key(|it| it.last_modified);
+        let store = |it: ObjectMeta| async move {
+            self.store_from(objects, &it.location).await;
+        };
+        (stream::iter(left).for_each_concurrent(WRITES_AT_ONCE, store)).await;
+        Some(())
+    }
+
     async fn store_from(&self, objects: &dyn ObjectStore, path: &Path) -> Option<()> {
         let get = async { objects.get(path).await?.bytes().await };
-        let Some((author, frames)) = decode(timeout(BUCKET_TIMEOUT, get).await.ok()?.ok()?) else {
+        let Some((mut author, needs_key, frames)) =
+            decode(timeout(BUCKET_TIMEOUT, get).await.ok()?.ok()?)
+        else {
             tracing::warn!(%path, "cannot read the syslog that a node left in the bucket");
             return None;
         };
+        if needs_key {
+            let own = self.identify().await.ok();
+            author.1 = own.filter(|it| it.tenant == author.0)?.services;
+        }
         let author = Some(&author);
         let write =
             |part, key: String| async move { self.store_in_one_write(part, &key, author).await };

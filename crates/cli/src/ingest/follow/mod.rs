@@ -132,10 +132,9 @@ impl Follower {
         outage: Outage,
     ) -> Result<Self> {
         let (client, state) = (&setup.client, setup.load_state().map_err(state_failure)?);
-        // Not by the key, since a wider one may take its place.
         let address = blake3::hash(client.url().as_bytes()).to_hex();
-        let folder = format!("forbidden-{}-{}", patterns.hash(), &address[..16]);
-        let set_aside = SetAside::in_folder(state.folder().join(folder));
+        let source = format!("{}-{}", patterns.hash(), &address[..16]);
+        let set_aside = SetAside::new(state.folder(), &client.destination(), source);
         let outbox = Outbox::new(client.clone(), runtime, outage, set_aside);
         let files = Files::new(patterns, state, client.destination());
         Ok(Self {

@@ -6,6 +6,7 @@
 use std::{
     cell::Cell,
     collections::VecDeque,
+    io::ErrorKind,
     ops::Range,
     path::PathBuf,
     rc::Rc,
@@ -178,7 +179,7 @@ impl Outbox {
     pub fn may_resend_forbidden(&mut self, is_any_waiting: bool) -> bool {
         let may = self.forbidden.is_any_allowed() && self.is_empty();
         if may {
-            self.segments.extend(self.set_aside.take_segments());
+            self.segments = self.set_aside.take_segments().into();
         }
         if may || (!is_any_waiting && self.set_aside.is_empty()) {
             self.forbidden = Forbidden::new();
@@ -199,9 +200,12 @@ impl Outbox {
                     (halves::lines_in(&request) as u64, request.encode_to_vec());
                 self.start(Batch { request, records }, Vec::new(), Some(segment));
             }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.segments.push_back(segment),
+            // Another follower has settled it.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => {
                 say!("{}: {error}", segment.display());
-                self.set_aside.settle(segment, true);
+                self.set_aside.settle(&segment, true);
             }
         }
     }
@@ -243,9 +247,11 @@ impl Outbox {
             let lines = Request {
                 resource_logs: groups.collect(),
             };
-            let is_kept = answer.forbidden.is_empty() || self.set_aside.keep(&lines).is_ok();
+            let is_own = (request.segment.as_ref()).is_none_or(|it| self.set_aside.is_own(it));
+            let is_kept =
+                answer.forbidden.is_empty() || (is_own && self.set_aside.keep(&lines).is_ok());
             if let Some(segment) = request.segment.take() {
-                self.set_aside.settle(segment, !is_kept);
+                self.set_aside.settle(&segment, !is_kept);
             }
             for share in &request.shares {
                 let before = share.answered.get();

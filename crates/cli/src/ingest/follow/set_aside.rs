@@ -2,8 +2,14 @@
 //!
 //! A *segment* is a file of requests as they were sent, one after the other.
 //!
-//! Invariant: a request is synced before its lines count as answered, and a segment is deleted only once each
-//! of its lines is stored or in a later one.
+//! Each destination has a folder, as it has positions. A follower also sends what was set aside under other keys
+//! from the same source, since its key may have replaced them. It leaves that in place: it may be another tenant's.
+//!
+//! Invariants:
+//!
+//! - A request is synced before its lines count as answered.
+//! - A segment is locked for as long as it may grow, and is not read meanwhile.
+//! - It is deleted only once each of its lines is stored at its own destination, or is in a later one there.
 
 use std::{
     collections::HashSet,
@@ -25,32 +31,40 @@ use crate::ingest::{
 /// Before compression. A segment is sent as one request.
 const SEGMENT_BYTES: usize = 4 << 20;
 
-/// Of the followers with one list of patterns and one address.
+const FOLDER_PREFIX: &str = "forbidden-";
+
 pub struct SetAside {
+    state_folder: PathBuf,
+    /// Of its destination, within that.
     folder: PathBuf,
-    /// Oldest first, without those that are being sent.
-    segments: Vec<PathBuf>,
-    /// The last of them while it takes more, and its bytes before compression.
+    /// It stands for the patterns and the address, and begins the names of segments.
+    source: String,
+    /// Whether any segment waits, besides those that are taken.
+    has_any: bool,
+    /// The last segment while it takes more, and its bytes before compression.
     open: Option<(File, usize)>,
     /// What all segments take of the disk.
     bytes: u64,
 }
 
 impl SetAside {
-    pub fn in_folder(folder: PathBuf) -> Self {
-        let entries = Vec::from_iter(fs::read_dir(&folder).into_iter().flatten().flatten());
-        let mut segments = Vec::from_iter(entries.iter().map(|it| it.path()));
-        segments.sort();
+    pub fn new(state_folder: &Path, destination: &str, source: String) -> Self {
         Self {
-            bytes: segments.iter().map(|it| length_of(it)).sum(),
-            folder,
-            segments,
+            state_folder: state_folder.to_owned(),
+            folder: state_folder.join(format!("{FOLDER_PREFIX}{destination}")),
+            source,
+            has_any: false,
             open: None,
+            bytes: 0,
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty()
+        !self.has_any
+    }
+
+    pub fn is_own(&self, segment: &Path) -> bool {
+        segment.starts_with(&self.folder)
     }
 
     /// It takes no more of the disk than it leaves, since the logs and the load state need room too.
@@ -76,29 +90,47 @@ impl SetAside {
 
     fn begin_segment(&mut self) -> io::Result<File> {
         fs::create_dir_all(&self.folder)?;
-        let path = self.folder.join(format!("{}.zst", now()));
-        let file = (File::options().create_new(true).write(true).mode(0o600)).open(&path)?;
+        let path = self.folder.join(format!("{}-{}.zst", self.source, now()));
+        let draft = path.with_extension("new");
+        let file = (File::options().create_new(true).write(true).mode(0o600)).open(&draft)?;
+        file.lock()?;
+        fs::rename(draft, &path)?;
         for folder in path.ancestors().skip(1).take(2) {
             File::open(folder)?.sync_all()?;
         }
-        self.segments.push(path);
+        self.has_any = true;
         Ok(file)
     }
 
-    /// Each is to be [settled](Self::settle).
+    /// All that are there now. Each is to be [settled](Self::settle).
     pub fn take_segments(&mut self) -> Vec<PathBuf> {
-        self.open = None;
-        std::mem::take(&mut self.segments)
+        (self.open, self.has_any) = (None, false);
+        let folders = paths_in(&self.state_folder).filter(|it| is_named(it, FOLDER_PREFIX));
+        let segments = (folders.flat_map(|it| paths_in(&it)))
+            .filter(|it| it.extension().is_some_and(|it| it == "zst"))
+            .filter(|it| self.is_own(it) || is_named(it, &self.source));
+        let mut segments = Vec::from_iter(segments);
+        segments.sort();
+        self.bytes = segments.iter().map(|it| length_of(it)).sum();
+        segments
     }
 
-    pub fn settle(&mut self, segment: PathBuf, is_needed: bool) {
-        let length = length_of(&segment);
-        if !is_needed && fs::remove_file(&segment).is_ok() {
+    pub fn settle(&mut self, segment: &Path, is_needed: bool) {
+        let length = length_of(segment);
+        if !is_needed && self.is_own(segment) && fs::remove_file(segment).is_ok() {
             self.bytes = self.bytes.saturating_sub(length);
-        } else if segment.exists() {
-            self.segments.insert(0, segment);
         }
+        self.has_any |= is_needed;
     }
+}
+
+fn paths_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.map(|it| it.path())
+}
+
+fn is_named(path: &Path, prefix: &str) -> bool {
+    (path.file_name()).is_some_and(|it| it.to_string_lossy().starts_with(prefix))
 }
 
 fn length_of(path: &Path) -> u64 {
@@ -106,7 +138,9 @@ fn length_of(path: &Path) -> u64 {
 }
 
 /// Each line once, though it may have been read twice. A last request that was cut off never counted as answered.
+/// It fails with [`ErrorKind::WouldBlock`] while another follower writes the segment.
 pub fn read(segment: &Path) -> io::Result<Request> {
+    File::open(segment)?.try_lock_shared()?;
     let (bytes, mut request) = (fs::read(segment)?, Request::default());
     let mut rest = &bytes[..];
     while let Ok(length) = zstd::zstd_safe::find_frame_compressed_size(rest) {
@@ -157,17 +191,40 @@ mod tests {
     #[test]
     fn a_segment_that_is_cut_anywhere_has_each_line_of_its_whole_requests_once() {
         let folder = tempfile::tempdir().unwrap();
-        let mut kept = SetAside::in_folder(folder.path().join("aside"));
+        let mut kept = SetAside::new(folder.path(), "key", "logs".into());
         let ends = [&["a", "b"][..], &["b", "c"], &["d"]].map(|uids| {
             kept.keep(&request_of(uids)).unwrap();
             kept.bytes
         });
-        let segments = SetAside::in_folder(folder.path().join("aside")).take_segments();
-        let file = File::options().write(true).open(&segments[0]).unwrap();
+        let segments = kept.take_segments();
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .open(&segments[0])
+            .unwrap();
+        file.lock_shared().unwrap();
         for length in (0..=ends[2]).rev() {
             file.set_len(length).unwrap();
             let whole = ends.iter().filter(|it| **it <= length).count();
             assert_eq!(lines_in(&read(&segments[0]).unwrap()), [0, 2, 3, 4][whole]);
         }
+    }
+
+    #[test]
+    fn a_segment_is_not_read_while_it_may_grow() {
+        let folder = tempfile::tempdir().unwrap();
+        let [mut first, mut second] =
+            ["logs", "other"].map(|it| SetAside::new(folder.path(), "key", it.into()));
+        first.keep(&request_of(&["a"])).unwrap();
+        let segments = second.take_segments();
+        assert_eq!(
+            read(&segments[0]).unwrap_err().kind(),
+            ErrorKind::WouldBlock
+        );
+        first.keep(&request_of(&["b"])).unwrap();
+        assert_eq!(first.take_segments(), segments);
+        // A process that another test is starting may share the lock for a moment.
+        File::open(&segments[0]).unwrap().lock_shared().unwrap();
+        assert_eq!(lines_in(&read(&segments[0]).unwrap()), 2);
     }
 }

@@ -3,7 +3,12 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
-use stratum_lab::{cluster::Store, s3::Family};
+use stratum_lab::{
+    cluster::{Port, Store},
+    s3::Family,
+};
+
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 use super::{SECRETS, leaky, purge_the_secret, until_purge_is};
 use crate::bed::{Bed, eventually, forgetful_node, metric};
@@ -133,6 +138,39 @@ async fn a_purge_is_not_erased_while_a_file_of_another_history_is_kept() {
         .await
         .unwrap();
     until_purge_is(&bed, &purge, "erased").await;
+}
+
+#[tokio::test]
+async fn a_purge_is_not_erased_while_syslog_that_a_node_left_has_the_secret() {
+    let port = Port::reserve().unwrap();
+    let receiver = forgetful_node("ingest").flag("syslog", port.address());
+    let mut bed = Bed::start([forgetful_node("all"), receiver]).await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    let mut sender = TcpStream::connect(port.address()).await.unwrap();
+    sender.write_all(b"<14>left\n").await.unwrap();
+    drop(sender);
+    bed.cluster.nodes[1].terminate().await.unwrap();
+    // No node can store this one.
+    let unreadable = "cluster/syslog/unreadable";
+    bed.put(unreadable, SECRETS[0].into()).await;
+    bed.cluster.nodes[0].start().unwrap();
+
+    let purge = purge_the_secret(&bed).await;
+    let is_told = async || {
+        (bed.log(0).lines())
+            .any(|it| it.contains("a purge cannot be erased") && it.contains(unreadable))
+    };
+    eventually("it says why", is_told, |it| *it).await;
+    assert_eq!(
+        super::call(bed.client(0).get("/api/v1/purges")).await.1["purges"][0]["state"],
+        "removed"
+    );
+    let path = format!("{}{unreadable}", Store::S3_PREFIX);
+    bed.bucket.lose(&path).await.unwrap();
+    until_purge_is(&bed, &purge, "erased").await;
+    // A node that takes no syslog has stored the other.
+    assert_eq!(bed.count("logs WHERE body = '<14>left'").await, 1);
 }
 
 /// A PUT that timed out may still arrive, after its retry's copy has been superseded and deleted.

@@ -362,6 +362,57 @@ fn shipments(services: &[&str]) -> [(&'static str, String); 2] {
     ]
 }
 
+#[tokio::test]
+async fn a_retry_under_a_wider_or_narrower_key_stores_each_record_once() {
+    let keys = KeyFile::new();
+    let [shop, cron] =
+        ["shop", "cron"].map(|it| keys.add_with("default", "write", &["--services", it]));
+    let wide = keys.add("default", "read,write");
+    let bed = Bed::start([keys.node("all")]).await;
+    let client = |key: &str| bed.client(0).clone().with_key(key);
+    let began = now() / SECOND * SECOND - 60 * SECOND;
+    let mut expected = 0;
+    for (round, tries) in (0..).zip([
+        [&shop, &wide, &wide],
+        [&wide, &shop, &cron],
+        [&shop, &cron, &wide],
+    ]) {
+        let time = |it| began + round * SECOND + it * 1_234_567 + 13;
+        let service = |it| if it % 2 == 0 { "shop" } else { "cron" };
+        let line = |it| json!({ "service": service(it), "msg": format!("{round} {it}") });
+        let values = Vec::from_iter((0..40).map(|it| [time(it).to_string(), line(it).to_string()]));
+        let loki = json!({ "streams": [{ "stream": { "host": "web" }, "values": values }] });
+        let block = |service| {
+            let log = |it| json!({ "body": { "stringValue": format!("{round} {it}") } });
+            json!({
+                "resource": { "attributes": [{ "key": "service.name", "value": { "stringValue": service } }] },
+                "scopeLogs": [{ "logRecords": Vec::from_iter((0..20).map(log)) }],
+            })
+        };
+        let otlp = json!({ "resourceLogs": [block("shop"), block("cron")] });
+        for key in tries {
+            let post = |path: &str, body: &serde_json::Value| client(key).post(path).json(body);
+            let status = post("/loki/api/v1/push", &loki)
+                .send()
+                .await
+                .unwrap()
+                .status();
+            assert_eq!(status, if *key == wide { 204 } else { 400 });
+            let request = post("/v1/logs", &otlp)
+                .header("stratum-acknowledged", "true")
+                .header("idempotency-key", "k");
+            assert_eq!(request.send().await.unwrap().status(), 200);
+        }
+        expected += 40;
+        let counts = "SELECT service, count(*) FROM logs GROUP BY 1 ORDER BY 1";
+        let counts = client(&wide).sql(counts).await.unwrap().rows;
+        assert_eq!(
+            json!(counts),
+            json!([["cron", expected], ["shop", expected]])
+        );
+    }
+}
+
 /// No shipper divides a batch after a 403.
 #[tokio::test]
 async fn a_foreign_record_costs_a_limited_shipper_no_other() {

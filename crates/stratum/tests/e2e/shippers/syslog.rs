@@ -200,6 +200,47 @@ async fn syslog_that_a_node_has_read_outlasts_its_stop_without_a_leader() {
 }
 
 #[tokio::test]
+async fn syslog_that_a_revoked_key_held_up_is_stored_under_its_tenants_next_key() {
+    let keys = KeyFile::new();
+    let (next, other) = (keys.add("acme", "read,write"), keys.add("other", "write"));
+    let without_the_old = std::fs::read(keys.path()).unwrap();
+    let old = keys.add("acme", "write");
+    let ports = [(); 3].map(|()| Port::reserve().unwrap());
+    let with_syslog = |role, at: usize, key: &str| {
+        (keys.node(role).flag("syslog", ports[at].address())).flag("syslog-key", key)
+    };
+    let mut bed = Bed::start([
+        with_syslog("all", 0, &other),
+        with_syslog("ingest", 1, &old),
+        with_syslog("ingest", 2, &next),
+    ])
+    .await;
+    bed.cluster.nodes[2].terminate().await.unwrap();
+    let reader = bed.client(0).clone().with_key(&next);
+    let stored = async || {
+        reader
+            .sql("SELECT body FROM logs")
+            .await
+            .map_or(0, |it| it.rows.len())
+    };
+    send(&ports[1], "<14>before\n").await.unwrap();
+    eventually("the key is good", stored, |it| *it == 1).await;
+
+    let draft = keys.path().with_extension("new");
+    std::fs::write(&draft, without_the_old).unwrap();
+    std::fs::rename(draft, keys.path()).unwrap();
+    let revoked = bed.client(1).clone().with_key(&old);
+    let status = async || revoked.post("/api/v1/lines").send().await.unwrap().status();
+    eventually("it is revoked", status, |it| *it == 401).await;
+    send(&ports[1], "<14>after\n").await.unwrap();
+    bed.cluster.nodes[1].terminate().await.unwrap();
+    assert_eq!(stored().await, 1);
+
+    bed.cluster.nodes[2].start().unwrap();
+    eventually("it is stored", stored, |it| *it == 2).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "the message is lost")]
 async fn known_issue_a_node_that_stops_while_the_bucket_is_away_loses_the_syslog_that_it_has_read()
 {
@@ -218,4 +259,33 @@ async fn known_issue_a_node_that_stops_while_the_bucket_is_away_loses_the_syslog
     let ends = async || bed.count("logs WHERE body = '<14>end'").await;
     eventually("a later one is stored", ends, |it| *it > 0).await;
     assert_eq!(bed.count("logs").await, 2, "the message is lost");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the message is lost")]
+async fn known_issue_a_node_whose_key_was_never_good_loses_the_syslog_that_it_has_read() {
+    let (keys, port) = (KeyFile::new(), Port::reserve().unwrap());
+    let reader = keys.add("acme", "read");
+    let without_it = std::fs::read(keys.path()).unwrap();
+    let key = keys.add("acme", "write");
+    let with_it = std::fs::read(keys.path()).unwrap();
+    std::fs::write(keys.path(), without_it).unwrap();
+    let spec = keys.node("all").flag("syslog", port.address());
+    let mut bed = Bed::start([spec.flag("syslog-key", &key)]).await;
+    send(&port, "<14>up\n").await.unwrap();
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    std::fs::write(keys.path(), with_it).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    send(&port, "<14>end\n").await.unwrap();
+    let reader = bed.client(0).clone().with_key(&reader);
+    let bodies = async || {
+        reader
+            .sql("SELECT body FROM logs")
+            .await
+            .map(|it| it.rows)
+            .unwrap_or_default()
+    };
+    let has_end = |it: &Vec<Vec<serde_json::Value>>| it.iter().any(|it| it[0] == "<14>end");
+    let bodies = eventually("a later one is stored", bodies, has_end).await;
+    assert_eq!(bodies.len(), 2, "the message is lost");
 }

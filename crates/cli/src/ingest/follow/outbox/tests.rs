@@ -28,7 +28,7 @@ fn fill(outbox: &mut Outbox) -> usize {
 async fn no_more_is_on_its_way_than_the_link_has_lately_carried() {
     let client = Connection::new("127.0.0.1:0".into(), None).open().unwrap();
     let folder = tempfile::tempdir().unwrap();
-    let set_aside = SetAside::in_folder(folder.path().into());
+    let set_aside = SetAside::new(folder.path(), "key", "logs".into());
     let mut outbox = Outbox::new(client, Handle::current(), Outage::default(), set_aside);
     assert_eq!([(); 6].map(|()| fill(&mut outbox)), [1, 1, 2, 4, 8, 8]);
     tokio::time::advance(TRANSFER_TIME_MAX).await;

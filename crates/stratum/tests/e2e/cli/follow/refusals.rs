@@ -176,3 +176,56 @@ async fn known_issue_forbidden_lines_without_room_go_with_a_deleted_file() {
         "the deleted file's line is lost"
     );
 }
+
+#[tokio::test]
+async fn forbidden_lines_outlive_another_tenants_follower_and_a_change_of_patterns() {
+    let keys = KeyFile::new();
+    let writer = keys.add_with("shop", "write", &["--services", "cart,spare"]);
+    let (reader, other) = (keys.add("shop", "read"), keys.add("security", "read,write"));
+    let shell = Shell {
+        bed: crate::bed::Bed::start([keys.node("all")]).await,
+        folder: tempfile::TempDir::new().unwrap(),
+    };
+    let stored = async |key: &str| {
+        shell
+            .run(&["search", "--key", key])
+            .await
+            .out
+            .lines()
+            .count()
+    };
+
+    let follower = shell.follow(&["*.log", "--key", &writer], "said");
+    shell.append("cart.log", "a\n{\"msg\":\"up\",\"service\":\"pay\"}\nb\n");
+    eventually(
+        "the others are stored",
+        async || stored(&reader).await,
+        |it| *it == 2,
+    )
+    .await;
+    terminate(follower).await;
+
+    let follower = shell.follow(&["*.log", "--key", &other], "said");
+    eventually(
+        "the other tenant has all",
+        async || stored(&other).await,
+        |it| *it == 3,
+    )
+    .await;
+    terminate(follower).await;
+
+    let draft = keys.path().with_extension("new");
+    let widened = fs::read_to_string(keys.path())
+        .unwrap()
+        .replace("spare", "pay");
+    fs::write(&draft, widened).unwrap();
+    fs::rename(draft, keys.path()).unwrap();
+    let follower = shell.follow(&["*.log", "*.txt", "--key", &writer], "said");
+    eventually(
+        "that of pay is stored",
+        async || stored(&reader).await,
+        |it| *it == 3,
+    )
+    .await;
+    terminate(follower).await;
+}
