@@ -242,6 +242,8 @@ processors:
           - *take-less
           # Attributes that may pass their room become text. If that passes it, they are cut, in steps.
           - &judge-size set(cache["may not fit"], true) where cache["size"] > cache["room"]
+          # So do those of thousands of values, if the body might otherwise be cut: their bound may be four times their size.
+          - set(cache["may not fit"], true) where cache["values"] > 4096 and cache["size"] + cache["body size"] > cache["free"]
           - &flatten-nans flatten(attributes, resolveConflicts = true) where cache["may not fit"] == true and cache["json"] == nil
           - &make-text stringify_all(attributes) where cache["may not fit"] == true
           - &measure-text set(cache["size"], Len(Concat(Keys(attributes), "")) + Len(Concat(Values(attributes), "")) + 16 * Len(attributes)) where cache["may not fit"] == true

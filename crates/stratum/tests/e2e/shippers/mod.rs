@@ -372,13 +372,13 @@ async fn a_retry_under_a_wider_or_narrower_key_stores_each_record_once() {
     let client = |key: &str| bed.client(0).clone().with_key(key);
     let began = now() / SECOND * SECOND - 60 * SECOND;
     let mut expected = 0;
-    for (round, tries) in (0..).zip([
+    for (round, tries) in (0_u64..).zip([
         [&shop, &wide, &wide],
         [&wide, &shop, &cron],
         [&shop, &cron, &wide],
     ]) {
-        let time = |it| began + round * SECOND + it * 1_234_567 + 13;
-        let service = |it| if it % 2 == 0 { "shop" } else { "cron" };
+        let time = |it: u64| -> u64 { began + round * SECOND + it * 1_234_567 + 13 };
+        let service = |it: u64| if it % 2 == 0 { "shop" } else { "cron" };
         let line = |it| json!({ "service": service(it), "msg": format!("{round} {it}") });
         let values = Vec::from_iter((0..40).map(|it| [time(it).to_string(), line(it).to_string()]));
         let loki = json!({ "streams": [{ "stream": { "host": "web" }, "values": values }] });

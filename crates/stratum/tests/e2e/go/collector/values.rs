@@ -256,6 +256,30 @@ async fn known_issue_thousands_of_values_that_just_fit_are_cut() {
     assert_eq!(rig.bed.count(CUT).await, 0, "a record that fits is cut");
 }
 
+/// Each takes four bytes as protobuf.
+fn with_small_integers(count: usize) -> Value {
+    with(&json!({ "arrayValue": { "values": vec![json!({ "intValue": "42" }); count] } }))
+}
+
+#[tokio::test]
+async fn a_body_is_not_cut_for_small_integers_beside_it() {
+    let rig = Rig::start().await;
+    let mut odd = with_small_integers(65_000);
+    odd["body"] = json!({ "stringValue": "a".repeat(200_000) });
+    assert_eq!(rig.stored("logs", odd).await, 2);
+    assert_eq!(rig.bed.count("logs WHERE length(body) = 200000").await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a span that fits is cut")]
+async fn known_issue_events_with_many_small_integers_are_cut_though_they_fit() {
+    let rig = Rig::start().await;
+    let odd = json!({ "events": vec![with_small_integers(700); 128] });
+    assert_eq!(rig.stored("spans", odd).await, 2);
+    let cut = "spans WHERE CAST(events AS VARCHAR) LIKE '%stratum.truncated%'";
+    assert_eq!(rig.bed.count(cut).await, 0, "a span that fits is cut");
+}
+
 /// A value of some kind that takes about so many bytes as protobuf.
 fn random_value(random: &mut SmallRng, bytes: usize) -> Value {
     let text = |it: &str| json!({ "stringValue": it.repeat(bytes / it.len()) });
