@@ -378,7 +378,7 @@ async fn a_retry_under_a_wider_or_narrower_key_stores_each_record_once() {
         [&shop, &cron, &wide],
     ]) {
         let time = |it: u64| -> u64 { began + round * SECOND + it * 1_234_567 + 13 };
-        let service = |it: u64| if it % 2 == 0 { "shop" } else { "cron" };
+        let service = |it: u64| ["shop", "cron"][it as usize % 2];
         let line = |it| json!({ "service": service(it), "msg": format!("{round} {it}") });
         let values = Vec::from_iter((0..40).map(|it| [time(it).to_string(), line(it).to_string()]));
         let loki = json!({ "streams": [{ "stream": { "host": "web" }, "values": values }] });
