@@ -1,8 +1,7 @@
 //! Makes a dedicated worker yield to its node's writes and small queries, and not to other programs.
 //!
 //! Its operators know nothing of turns. So the node takes them in its place, and pauses the process
-//! while it waits for one. If the node is killed meanwhile, the kernel hangs up on the worker, as on any
-//! stopped process group that becomes an orphan.
+//! while it waits for one. If the node is killed meanwhile, the kernel wakes the worker, which then ends.
 
 use std::{pin::pin, sync::Arc, task::Poll, time::Duration};
 

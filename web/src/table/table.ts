@@ -10,6 +10,7 @@ export const cellText = (cell: unknown) =>
 
 /** As the server sorts them. */
 const LEVELS = ["TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"];
+const NUMBER = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 const TEXTS = new Intl.Collator("en", { numeric: true });
 
 /** A number too long for a double is given as its digits. */
@@ -24,7 +25,7 @@ function compareNumbers(a: unknown, b: unknown): number {
 /** An attribute is text, even if it holds a number or a length of time. As in a `sort` step, those come first. */
 function compareTexts(a: unknown, b: unknown): number {
   const [one, other] = [cellText(a), cellText(b)];
-  const rank = (text: string) => (/^-?\d+(\.\d+)?$/.test(text) ? 0 : lengthNanos(text) === undefined ? 2 : 1);
+  const rank = (text: string) => (NUMBER.test(text) ? 0 : lengthNanos(text) === undefined ? 2 : 1);
   const own = rank(one);
   if (own !== rank(other)) return own - rank(other);
   if (own === 1) return lengthNanos(one)! - lengthNanos(other)!;

@@ -30,6 +30,9 @@ const STACK_BYTES: usize = 16 << 20;
 
 /// Serves the node at the other end of standard input.
 pub fn serve() -> io::Result<()> {
+    // A worker that its node has paused could not see that the node is gone.
+    #[cfg(target_os = "linux")]
+    nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGCONT)?;
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     // Before there is a second thread, which would stay unconfined.
     let Ok(Order::Limit { memory_bytes, dir }) = read(&mut socket) else {
