@@ -126,7 +126,7 @@ No Python test changed. The tests of `accidents/salvage.rs` moved into five file
 | Two tests of events that are written ahead | Rightly changed | They expected `?` for the document's name, which was [the fault](bugs/TQ6-an-unknown-outcome-hides-the-document.md). They are still exact |
 | `widths.slt` | Stricter | A shift after `array_sort` must now be answered, and another case keeps the refusal |
 | `a_search_for_a_variable_is_refused…`, the sidebar's values, the web's units | Stricter | Each has more cases |
-| Known issues that now pass: a shared search, a late row of another group, a held log key, a held list of unknown objects, a block in pieces, a purged document without a time, an upload under another key, a span's large events, a foreign document, syslog without a leader, a long preview of a count | Stricter | Each demands what it was expected to miss. Where a part of the bug is left, a known issue with a narrower input shows it, and fails with its own message |
+| Known issues that now pass: a shared search, a late row of another group, a held log key, a held list of unknown objects, a block in pieces, a purged document without a time, an upload under another key, a span's large events, syslog without a leader, a long preview of a count | Stricter | Each demands what it was expected to miss. Where a part of the bug is left, a known issue with a narrower input shows it, and fails with its own message |
 | `known_issue_a_flood_keeps_out_the_large_requests_of_a_new_connection` | Renamed | It has the same load and assertion |
 
 ### The model of dropped rows
@@ -160,13 +160,12 @@ The ids are those of an independent list of what 0.2's manual promised.
 
 ### Weakened
 
-Each has a line in the changelog, and what is left of it has a row in the README's known issues, but for V14.
+Each has a line in the changelog, and what is left of it has a row in the README's known issues.
 
 | promise | verdict | reason |
 |---|---|---|
 | K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one among too many rows. One beside a damaged file now gets a 503. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not too many rows, where a lasting 503 would lose the request's new logs |
 | K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
-| V14: a limited write with a foreign record gets a 403, and none of it is stored | **Newly weakened, to end a loss** | A bulk or Loki request without an `Idempotency-Key`, and OTLP with `Stratum-Acknowledged`, [keep their other records](bugs/N-a-foreign-document-costs-its-batch.md). A program that sends the batch again can double those. The foreign record is still never stored, and the changelog has the step. Beside a node of 0.2 the refusal is a 503. `winston-loki` now gets a 204 and loses the foreign entry, which it used to send until the key was widened |
 | V69, V70: once a purge is `erased`, no object has its records | **A new exception** | Syslog that a stopping node left in `cluster/syslog/` is not reached, even if its last try was committed. The manual did not say so, and now does. Mend: a purge waits while that folder has an object of its tenant |
 | V61: a purge removes what its search finds | Narrowed | A pattern such as `user.id:/^\d+$/` is refused. `FIELD:*` is wider, and no pattern says just "digits" |
 | J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent` or `Accept` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
@@ -190,6 +189,7 @@ Each has a line in the changelog, and what is left of it has a row in the README
 | J48: the Collector loses nothing that it acknowledged | Restored, and wider | A span from the future is moved back by whole days. A refused key and a deep value of a resource lose nothing |
 | V73: a retry does not undo a purge | Restored | Tombstones count for pieces whose ids 0.2 has deleted, and for very small ones. The exceptions are above |
 | V1, V150: a bad key gets a 401 or a 403, and a write that is refused for good raises an alert | Changed, and not weakened | With `Stratum-Acknowledged` over gRPC it gets `UNAVAILABLE`, so nothing is dropped. The alert for refused writes then comes after ten minutes, where `StratumDataDropped` came at once. The log still names the sender |
+| V14: a limited write with a foreign record gets a 403, and none of it is stored | Restored | [A change that stored the other records](bugs/N-a-foreign-document-costs-its-batch.md) was undone. Beside a node of 0.2 the refusal is a 503 |
 | V14, over syslog | Changed | Syslog passes over messages of a service that the key may not write, and reports them. It used to stop |
 | J22: idle senders of syslog take a sixteenth of the open files | Changed | They may take a quarter, so that fewer wait. The changelog says so |
 | V133: `serve` creates a store where there is none | Changed | Beside a similar name it needs `--new-store`. The changelog says so |

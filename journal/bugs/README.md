@@ -554,7 +554,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-few-open-files-admit-few-syslog-senders.md) | A limit of 1,024 open files admits only 64 senders of syslog | fixed; caused by a fix |
 | [N](N-lokis-rejections-get-a-204.md) | Loki's shippers are not told of rejected entries | fixed, but for one client, where that is proved impossible; caused by a fix |
 | [N](N-a-card-number-after-a-point.md) | Masking misses a card number after a number and a point | partly fixed; caused by a fix |
-| [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | fixed |
+| [N](N-a-foreign-document-costs-its-batch.md) | Under a limited key, one document of another service costs a shipper its batch | tried and failed |
 | [N](N-rsyslog-drops-what-a-proxy-refuses.md) | rsyslog drops the lines that a proxy refuses | tried and failed |
 | [N](N-syslog-repeats-a-write-that-is-too-large.md) | Syslog would try a write that is too large for ever | fixed |
 | [N](N-syslog-that-ends-with-nul-is-joined.md) | Messages of syslog that end with NUL are held up and joined | fixed |

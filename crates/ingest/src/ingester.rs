@@ -194,17 +194,6 @@ impl Ingester {
         envelope: Envelope,
         decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
     ) -> Result<Ack, WriteError> {
-        (self.write_if_limit_holds(memory, envelope, decode, async { Ok(()) })).await
-    }
-
-    /// As [`Self::write`]. If some records were rejected for their service, nothing is stored unless `limit_holds`.
-    pub async fn write_if_limit_holds(
-        &self,
-        memory: Reservation,
-        envelope: Envelope,
-        decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
-        limit_holds: impl Future<Output = Result<(), WriteError>> + Send + 'static,
-    ) -> Result<Ack, WriteError> {
         let ingester = self.clone();
         let write = self.batcher.tasks.spawn(
             async move {
@@ -215,13 +204,6 @@ impl Ingester {
                     .decode(memory, &envelope, decode)
                     .instrument(span!("decode"))
                     .await?;
-                if request
-                    .rejections
-                    .count(stratum_model::Rejection::Forbidden)
-                    > 0
-                {
-                    limit_holds.await?;
-                }
                 Ok::<_, WriteError>(if RejectionCheck::is_needed(&request) {
                     let tasks = ingester.batcher.tasks.clone();
                     let answer = ingester.answer_once_checked(envelope.tenant, request);

@@ -51,8 +51,6 @@ pub struct Intake {
     pub(crate) sender: Option<Sender>,
     is_allowed: Option<ServiceTest>,
     rejects_forbidden_singly: bool,
-    /// The first that was rejected so.
-    forbidden_service: Option<String>,
     parts: Vec<Rows>,
     memory: Reservation,
     part_bytes: usize,
@@ -122,7 +120,6 @@ impl Intake {
             sender: None,
             is_allowed: None,
             rejects_forbidden_singly: false,
-            forbidden_service: None,
             parts: Vec::new(),
             memory,
             part_bytes: 0,
@@ -136,25 +133,17 @@ impl Intake {
         self.is_allowed = Some(Box::new(services));
     }
 
-    /// For a sender that cannot take a record out of its request. One of a service that is not
+    /// For a sender that cannot take a record out of its request. A log of a service that is not
     /// allowed is then counted as rejected, and the others are stored.
     pub fn reject_forbidden_services_singly(&mut self) {
         self.rejects_forbidden_singly = true;
     }
 
-    /// Fails as the whole request otherwise would, if some records were rejected so, and none is left.
-    pub fn require_an_allowed_record(&mut self) -> Result<(), WriteError> {
-        let service = self.forbidden_service.take().filter(|_| !self.has_rows());
-        service.map_or(Ok(()), |it| Err(WriteError::ForbiddenService(it)))
-    }
-
-    /// Counts such a rejection. The record still has its place in the request's identity, since a retry may come
-    /// under a wider key.
+    /// Counts such a rejection. It comes before the log has an identity, since a receipt can tell
+    /// only of rejections by time.
     fn judge_service(&mut self, origin: &Origin) -> Verdict {
         let test = (self.is_allowed.as_ref()).filter(|_| self.rejects_forbidden_singly);
         if test.is_some_and(|is_allowed| !is_allowed(&RowsBuilder::service_of(origin))) {
-            self.forbidden_service
-                .get_or_insert_with(|| RowsBuilder::service_of(origin).to_string());
             self.reject(Rejection::Forbidden);
             return Err(Rejection::Forbidden);
         }
@@ -240,6 +229,9 @@ impl Intake {
         log: &mut Log,
         additions: &Additions,
     ) -> Result<(), WriteError> {
+        if self.judge_service(origin).is_err() {
+            return Ok(());
+        }
         let (time, verdict) = self.begin_log(origin, log, additions.level)?;
         self.identity.add_log(origin, log, time, verdict);
         stratum_dedup::strip_line(log);
@@ -258,6 +250,9 @@ impl Intake {
         origin: &Origin,
         mut row: Log,
     ) -> Result<Verdict, WriteError> {
+        if let verdict @ Err(_) = self.judge_service(origin) {
+            return Ok(verdict);
+        }
         let (time, verdict) = self.begin_log(origin, &row, None)?;
         let sent = match sent {
             Sent::Named(name) => stratum_dedup::named_line(name, row.time),
@@ -284,14 +279,18 @@ impl Intake {
         self.unstamped_logs += Nanos::from(stated.is_none());
         self.pace.count(observed.unwrap_or(time));
         let level = || Level::of(log.severity_number, &log.severity_text).or(parsed_level);
-        let verdict = self.judge_record(time, origin, level)?;
+        let verdict = self
+            .judge(time)?
+            .and_then(|()| self.judge_by_rules(time, origin, level));
         Ok((time, verdict))
     }
 
     pub fn push_span(&mut self, origin: &Origin, span: &Span) -> Result<(), WriteError> {
         self.give_ids_to_ended_block()?;
         let time = stated(span.start).unwrap_or(0);
-        let verdict = self.judge_record(time, origin, || None)?;
+        let verdict = self
+            .judge(time)?
+            .and_then(|()| self.judge_by_rules(time, origin, || None));
         self.pace.count(time.saturating_add(span.duration_ns));
         self.identity.add_span(origin, span, time, verdict);
         self.push(origin, time, verdict, |builder| builder.push_span(span))
@@ -360,20 +359,6 @@ impl Intake {
             newest_too_old,
             memory,
         })
-    }
-
-    /// Counts the first reason for a rejection.
-    fn judge_record(
-        &mut self,
-        time: Nanos,
-        origin: &Origin,
-        level: impl Fn() -> Option<Level>,
-    ) -> Result<Verdict, WriteError> {
-        if let verdict @ Err(_) = self.judge_service(origin) {
-            return Ok(verdict);
-        }
-        let verdict = self.judge(time)?;
-        Ok(verdict.and_then(|()| self.judge_by_rules(time, origin, level)))
     }
 
     /// Counts a rejection. Fails the whole request, for a retry, if the clock is too doubtful for one.

@@ -83,9 +83,6 @@ fn decode(
         (request, skipped_in_json) = (converted.into(), skipped);
     }
     intake.hold_buffers(request.len())?;
-    if options.is_acknowledged {
-        intake.reject_forbidden_services_singly();
-    }
     let (mut logs, mut resource) = (0, OnceCell::new());
     protobuf::decode(signal, &request, |decoded| {
         match decoded {

@@ -27,8 +27,8 @@ pub struct IdentityBuilder {
     /// Of one that vouches for the rest of its request.
     has_block_with_identity: bool,
     all_name_themselves: bool,
-    /// Whether a record was refused for its service, or for a time that only a parser found in it.
-    pub(super) refused_by_no_stated_time: bool,
+    /// Whether a record was refused for a time that only a parser found in it.
+    pub(super) refused_a_parsed_time: bool,
     pub(super) block: Block,
     /// A very large block and all after it, which get their ids only once the request's bytes are freed.
     waiting: Vec<Block>,
@@ -51,7 +51,7 @@ impl IdentityBuilder {
             accepted_records: 0,
             has_block_with_identity: false,
             all_name_themselves: true,
-            refused_by_no_stated_time: false,
+            refused_a_parsed_time: false,
             block: Block::default(),
             waiting: Vec::new(),
             waiting_bytes: 0,
@@ -281,8 +281,7 @@ impl IdentityBuilder {
     }
 
     pub(super) fn add(&mut self, mut row: Row, record: Record, verdict: Result<(), Rejection>) {
-        self.refused_by_no_stated_time |=
-            verdict.is_err_and(|it| row.is_stamped || it == Rejection::Forbidden);
+        self.refused_a_parsed_time |= row.is_stamped && verdict.is_err();
         let Self {
             block, identity, ..
         } = self;

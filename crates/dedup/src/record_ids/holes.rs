@@ -1,7 +1,7 @@
 //! The ids of a try that has *holes*: its refused records cannot be told from its rows by their times.
 //!
-//! A retention rule refuses by service and level, and a limited key by service. So either may refuse a record and
-//! accept an older one. And a line is refused for the time that a parser finds in it, which may be another in the next try.
+//! A retention rule refuses by service and level, so it may refuse a record and accept an older one. And
+//! a line is refused for the time that a parser finds in it, which may be another in the next try.
 //!
 //! 1. Such a try gives each row that has no name an id for its *place* in its block, or else in its
 //!    request. Places count the refused records too, so they are the same in every try.
@@ -26,7 +26,7 @@ impl IdentityBuilder {
             refused,
             ..
         } = &self.identity;
-        self.refused_by_no_stated_time
+        self.refused_a_parsed_time
             || !refused.is_empty() && rows.iter().any(|row| !accepted.contains(&row.time))
     }
 }
@@ -136,7 +136,7 @@ mod tests {
     use super::*;
     use crate::{FileIds, Selection};
 
-    /// Four logs out of the order of their times, of which a rule or a key refuses those that are not in the `mask`.
+    /// Four logs out of the order of their times, of which a rule refuses those that are not in the `mask`.
     fn attempt(way: &str, mask: usize) -> Identity {
         let key = way.contains("key").then_some(&b"key"[..]);
         let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, key);
@@ -154,27 +154,19 @@ mod tests {
                 ..Log::default()
             };
             let verdict = (mask >> at & 1 == 1).then_some(());
-            let rejection = match way.contains("forbidden") {
-                true => Rejection::Forbidden,
-                false => Rejection::TooOld,
-            };
-            builder.add_log(&Origin::default(), &log, time, verdict.ok_or(rejection));
+            builder.add_log(
+                &Origin::default(),
+                &log,
+                time,
+                verdict.ok_or(Rejection::TooOld),
+            );
         }
         builder.finish().unwrap()
     }
 
     #[test]
     fn each_record_is_stored_by_the_first_try_that_accepts_it() {
-        let ways = [
-            "plain",
-            "uids",
-            "key",
-            "key, coarse",
-            "key, parsed",
-            "forbidden",
-            "key, coarse, forbidden",
-            "key, parsed, forbidden",
-        ];
+        let ways = ["plain", "uids", "key", "key, coarse", "key, parsed"];
         for (way, first, second, is_recovered) in iproduct!(ways, 1..16, 1..16, [false, true]) {
             let (mut ids, mut stored) = (Ids::default(), 0);
             for mask in [first, second, 15] {

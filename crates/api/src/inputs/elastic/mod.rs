@@ -110,10 +110,6 @@ async fn handle(
     let input = index.map_err(Failure::invalid).and_then(|index| {
         let index = index.map(|it| it.0).unwrap_or_default();
         let decoder = move |body: bytes::Bytes, intake: &mut Intake| {
-            // A shipper sends no key, and cannot take a document out of a batch that is refused.
-            if !has_key {
-                intake.reject_forbidden_services_singly();
-            }
             let is_known = has_key || bulk::has_certain_times_only_once_parsed(&body);
             let names = is_known.then(|| LineNames::of(&index, &body));
             Reply::new(bulk::decode(&body, &index, names, intake)?, intake)

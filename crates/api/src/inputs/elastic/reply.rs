@@ -8,9 +8,8 @@ use axum::body::Body;
 use bytes::Bytes;
 use serde_json::json;
 use stratum_ingest::{Intake, Reservation, WriteError};
-use stratum_model::Rejection;
 
-use super::bulk::{Fault, Item};
+use super::bulk::Item;
 
 /// So many items are written at once.
 const ITEMS_PER_CHUNK: usize = 5000;
@@ -85,14 +84,11 @@ fn chunk(items: &[Item], numbers: Range<usize>) -> String {
                 r#"{comma}{{"{action}":{{"status":201,"result":"created"}}}}"#
             ),
             Some(fault) => {
-                let (status, kind) = match fault {
-                    Fault::Rejected(Rejection::Forbidden) => (403, "security_exception"),
-                    _ => (400, "illegal_argument_exception"),
-                };
-                let error = json!({ "type": kind, "reason": fault.reason() });
+                let error =
+                    json!({ "type": "illegal_argument_exception", "reason": fault.reason() });
                 write!(
                     reply,
-                    r#"{comma}{{"{action}":{{"status":{status},"error":{error}}}}}"#
+                    r#"{comma}{{"{action}":{{"status":400,"error":{error}}}}}"#
                 )
             }
         };

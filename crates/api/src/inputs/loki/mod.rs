@@ -43,12 +43,7 @@ pub async fn handle(
 ) -> Response {
     let (head, body) = request.into_parts();
     let is_json = export::media_type(&head.headers) == "application/json";
-    let has_key = export::idempotency_key(&head.headers).is_some();
     let decoder = move |body: Bytes, intake: &mut Intake| {
-        // A shipper sends no key, and cannot take an entry out of a batch that is refused.
-        if !has_key {
-            intake.reject_forbidden_services_singly();
-        }
         if is_json {
             json::decode(&body, intake)?;
         } else {
