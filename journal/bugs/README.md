@@ -100,7 +100,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [TR3](TR3-mcp-draws-zipkins-spans-wrongly.md) | MCP gives a wrong tree where a client and a server span share an id | fixed |
 | [TQ1](TQ1-the-judge-leaves-out-the-trail.md) | The outside judge leaves the audit trail out of a backup's count | no bug |
 | [TR4](TR4-the-sidebar-counts-a-lines-own-service.md) | After `parse json`, the sidebar counts a line's own `service`, and a click finds nothing | fixed |
-| [TT7](TT7-a-killed-node-leaves-a-paused-worker.md) | A killed node can leave an SQL worker paused for ever | fixed; caused by a fix |
+| [N](N-larger-receipts-pass-a-small-nodes-memory.md) | A retry of 800,000 logs takes a node of 512 MiB just past its memory | open; caused by a fix |
+| [TT7](TT7-a-killed-node-leaves-a-paused-worker.md) | A killed node can leave an SQL worker paused for ever | partly fixed; caused by a fix |
 | [TT9](TT9-a-header-sorts-exponents-as-text.md) | A table's header sorts `1e-05` as text | fixed |
 | [TT4](TT4-the-page-joins-two-ratios.md) | With two ratios, a rule's page still draws another measure | fixed |
 | [TR13](TR13-a-pasted-name-revokes-nobody.md) | A name that is pasted from the audit trail revokes nobody | fixed |
