@@ -166,7 +166,6 @@ Each has a line in the changelog, and what is left of it has a row in the README
 |---|---|---|
 | K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one among too many rows. One beside a damaged file now gets a 503. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not too many rows, where a lasting 503 would lose the request's new logs |
 | K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
-| V69, V70: once a purge is `erased`, no object has its records | **A new exception** | Syslog that a stopping node left in `cluster/syslog/` is not reached, even if its last try was committed. The manual did not say so, and now does. Mend: a purge waits while that folder has an object of its tenant |
 | V61: a purge removes what its search finds | Narrowed | A pattern such as `user.id:/^\d+$/` is refused. `FIELD:*` is wider, and no pattern says just "digits" |
 | J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent` or `Accept` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
 | J151: like rules share one search | **Restored since** | It was one on each query node. [One node now searches for all](bugs/N-a-shared-search-runs-on-each-node.md) |
@@ -189,6 +188,7 @@ Each has a line in the changelog, and what is left of it has a row in the README
 | J48: the Collector loses nothing that it acknowledged | Restored, and wider | A span from the future is moved back by whole days. A refused key and a deep value of a resource lose nothing |
 | V73: a retry does not undo a purge | Restored | Tombstones count for pieces whose ids 0.2 has deleted, and for very small ones. The exceptions are above |
 | V1, V150: a bad key gets a 401 or a 403, and a write that is refused for good raises an alert | Changed, and not weakened | With `Stratum-Acknowledged` over gRPC it gets `UNAVAILABLE`, so nothing is dropped. The alert for refused writes then comes after ten minutes, where `StratumDataDropped` came at once. The log still names the sender |
+| V69, V70: once a purge is `erased`, no object has its records | Restored | A purge waits while `cluster/syslog/` has an object ([TT5](bugs/TT5-a-purge-is-erased-beside-left-syslog.md)) |
 | V14: a limited write with a foreign record gets a 403, and none of it is stored | Restored | [A change that stored the other records](bugs/N-a-foreign-document-costs-its-batch.md) was undone. Beside a node of 0.2 the refusal is a 503 |
 | V14, over syslog | Changed | Syslog passes over messages of a service that the key may not write, and reports them. It used to stop |
 | J22: idle senders of syslog take a sixteenth of the open files | Changed | They may take a quarter, so that fewer wait. The changelog says so |
