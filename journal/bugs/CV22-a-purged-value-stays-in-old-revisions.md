@@ -15,7 +15,7 @@ The purge also marks, in each shard of alerts, the groups whose alerts quote suc
 The search is never stored, so a later edit cannot look for the value. Instead the purge marks a current revision that quotes it, and whoever replaces that empties it. A save of the same content takes the mark over. So a mistaken deletion of such a document can be undone only from a backup.
 A revision is now often emptied just after it is replaced, so a reader that finds it empty lists again, and [so does a folder's listing](N-an-emptied-revision-passes-for-a-deletion.md).
 
-**What is left.** A regular expression is looked for as text. An edit that keeps the value and changes something else is a new text, which is not marked. Backups do not hold marks, and a node of 0.2 leaves them to the next save or purge.
+**What is left.** A regular expression is looked for as text. An edit that keeps the value and changes something else is a new text, which is not marked. A node of 0.2 leaves marks to the next save or purge.
 An alert keeps its labels until it has ended, since receivers know it by them. A group that is watched for silence keeps them too, and an alert that it raises later is not erased. A state that a node of 0.2 owns is not reached.
 
 **Cost.** A purge reads all its tenant's earlier revisions, and its alerts' states.

@@ -442,6 +442,12 @@ A row without a file of its own links to where it was first described. Where suc
 | [TP5](TP5-a-held-object-stops-a-restore.md) | One object that cannot be deleted keeps a backup from being restored | fixed |
 | [TP7](TP7-a-repeated-purge-overtakes-a-held-one.md) | A purge that is sent again says `erased` beside a held copy of a commit | fixed; caused by a fix |
 | [TP8](TP8-a-held-file-expires-unsearched.md) | A purge says `erased` while a held file has matching records that had expired | fixed; caused by a fix |
+| [TS1](TS1-a-narrowing-term-is-erased-uncounted.md) | A term that only narrows a purge is erased where nothing matches, or beside a term without a value | fixed |
+| [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | fixed, but for a purge that is being listed |
+| [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
+| [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | partly fixed |
+| [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) | When a rule's state is readable again, an edit has earlier windows judged anew | open |
+| [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | partly fixed; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |

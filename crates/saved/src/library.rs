@@ -550,6 +550,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the value is still stored")]
+    async fn known_issue_an_edit_that_keeps_a_purged_value_is_not_marked() {
+        let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
+        put(&library, "a", 4111, Expected::Anything).await.unwrap();
+        let values = ["4111", "4112"].map(String::from);
+        library.erase(&tenant, &values).await.unwrap();
+        for value in [4112, 0] {
+            put(&library, "a", value, Expected::Anything).await.unwrap();
+        }
+        let stored = stored_values(&library).await;
+        assert_eq!(stored, ["0"], "the value is still stored");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_revision_that_is_emptied_after_its_listing_gives_way_to_the_next() {
         let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
         put(&library, "a", 4111, Expected::Anything).await.unwrap();

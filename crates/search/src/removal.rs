@@ -48,7 +48,7 @@ impl Search {
         }
     }
 
-    /// The parts of a search for removal that look for texts, any of which may be the secret.
+    /// The parts of a search for removal, any of which may be what it is after. Some have no values, as `password:*`.
     pub fn sought(&self) -> Vec<Sought> {
         let Statement { filter, steps, .. } = &self.statement;
         let of_part = |part: &Query, steps: &[Step], at: Option<&Step>| {
@@ -85,7 +85,6 @@ impl Search {
                     .filter(|it| !typed_values.contains(it)),
             );
             let typed = typed.into_iter().map(|it| (values_of(it), it));
-            let typed = typed.filter(|it| !it.0.is_empty());
             parts.extend(typed.map(|(values, it)| (values, of_part(it, before, step))));
         }
         let all = Predicate::all(parts.iter().map(|it| it.1.clone()));

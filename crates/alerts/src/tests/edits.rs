@@ -171,3 +171,24 @@ async fn known_issue_a_long_outage_has_a_lowered_limit_judge_earlier_windows() {
     world.until(2100).await;
     assert!(world.heard().is_empty(), "the old burst pages");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old burst pages")]
+async fn known_issue_so_does_a_state_that_is_readable_again() {
+    let world = World::new(&[("cart", 200..210)]);
+    world.save("busy", json!({ "above": 100 })).await;
+    let node = world.start("a");
+    world.until(100).await;
+    node.stop().await;
+    let states = crate::stored::list(&world.bucket).await.unwrap();
+    (world.bucket).fail_only(states.keys().next().unwrap().as_ref());
+    let _node = world.start("a");
+    world.until(300).await;
+    world.save("busy", json!({ "above": 5 })).await;
+    world.until(400).await;
+    let has_paged = || world.heard().iter().any(|it| it == "firing busy cart");
+    assert!(!has_paged());
+    world.bucket.fail_only("nothing");
+    world.until(800).await;
+    assert!(!has_paged(), "the old burst pages");
+}

@@ -14,7 +14,7 @@ use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, TimeRange};
 use stratum_plan::{Output, ScanRequest};
 use stratum_query::{Matches, QueryError, QueryOptions};
 use stratum_search::{
-    Search, Sought, format_time, parse_time,
+    Search, format_time, parse_time,
     purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated},
 };
 
@@ -196,6 +196,8 @@ async fn begin(
 
 /// The values of a `search` that are to be erased from documents and alerts too. Of several terms, those are the
 /// ones that leave the fewest records behind. The others, such as `env:prod`, only narrow it.
+///
+/// Terms that are equally rare in its range, as all are in an empty one, are compared in all of the tenant's records.
 async fn secrets(
     queries: &crate::Queries,
     search: &Search,
@@ -204,22 +206,57 @@ async fn secrets(
 ) -> Result<Vec<String>, Failure> {
     /// A term that leaves so many is no secret.
     const COUNT_MAX: usize = 10_000;
-    let (mut secrets, mut counted) = (Vec::new(), Vec::new());
-    for Sought { values, spared } in search.sought() {
-        let Some(spared) = spared else {
-            secrets.extend(values);
-            continue;
-        };
-        let rows = ScanRequest::new(search.signal(), times, spared, Output::Rows(Vec::new()));
-        let count = (queries.engine).count_to_purge(&queries.tenant, (rows, COUNT_MAX), options());
-        counted.push((count.await?.value, values));
+    let parts = search.sought();
+    let (alone, mut rarest): (Vec<_>, Vec<_>) =
+        (0..parts.len()).partition(|&at| parts[at].spared.is_none());
+    let everywhere = [Signal::Logs, Signal::Spans].map(|signal| {
+        let search = Search::for_removal(signal, search.text()).ok()?;
+        Some((signal, TimeRange::since(0), search.sought()))
+    });
+    let in_range = vec![(search.signal(), times, search.sought())];
+    for places in [in_range, everywhere.into_iter().flatten().collect()] {
+        if rarest.iter().all(|&at| parts[at].values.is_empty()) {
+            break;
+        }
+        let mut counted = Vec::new();
+        for at in rarest {
+            let mut count = 0;
+            for (signal, times, parts) in &places {
+                if let Some(spared) = parts.get(at).and_then(|it| it.spared.clone()) {
+                    let rows = ScanRequest::new(*signal, *times, spared, Output::Rows(Vec::new()));
+                    count += count_readable(queries, (rows, COUNT_MAX), &options).await?;
+                }
+            }
+            counted.extend((count < COUNT_MAX).then_some((count, at)));
+        }
+        let least = counted.into_iter().min_set_by_key(|it| it.0);
+        rarest = least.into_iter().map(|it| it.1).collect();
+        if rarest.len() < 2 {
+            break;
+        }
     }
-    let rarest = counted
-        .into_iter()
-        .filter(|it| it.0 < COUNT_MAX)
-        .min_set_by_key(|it| it.0);
-    secrets.extend(rarest.into_iter().flat_map(|it| it.1));
-    Ok(secrets)
+    let secrets = alone.into_iter().chain(rarest);
+    Ok(secrets.flat_map(|at| parts[at].values.clone()).collect())
+}
+
+/// A file that is lost has no say, or it would stop a purge that is not of its records. An outage does stop it.
+async fn count_readable(
+    queries: &crate::Queries,
+    rows: (ScanRequest, usize),
+    options: impl Fn() -> QueryOptions,
+) -> Result<usize, QueryError> {
+    let count = |allow_partial| {
+        let options = QueryOptions {
+            allow_partial,
+            ..options()
+        };
+        (queries.engine).count_to_purge(&queries.tenant, rows.clone(), options)
+    };
+    let counted = match count(false).await {
+        Err(QueryError::Damaged(_)) => count(true).await,
+        counted => counted,
+    };
+    Ok(counted?.value)
 }
 
 fn dry_run(matches: &Matches, times: TimeRange, now: Nanos) -> Begun {

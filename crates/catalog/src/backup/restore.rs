@@ -131,6 +131,7 @@ pub async fn restore(
 }
 
 /// A store needs none of what a restore deletes, and is no backup once it has a version of its own.
+/// No purge is erased there until the snapshot is gone.
 fn leave_if_held(deleted: Result<()>) {
     if let Err(error) = deleted {
         tracing::warn!(%error, "could not delete objects that the restored store does not need");

@@ -251,7 +251,13 @@ impl Collector {
             [],
         );
         let (erasure, undeleted) = (&self.garbage.erasure, copies.undeleted());
-        let finish = erasure.finish_sweep(&self.context, purges, &leftovers, &undeleted);
+        let finish = erasure.finish_sweep(
+            &self.context,
+            &self.leadership,
+            purges,
+            &leftovers,
+            &undeleted,
+        );
         if has_seen_all && finish.await? {
             self.garbage.want_checkpoint(true);
             copies.release_old_ones();

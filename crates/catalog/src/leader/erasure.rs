@@ -8,7 +8,8 @@
 //! 2. A small file may also lie in its commit. So the keys of the metadata DB's logged files are deleted,
 //!    and older copies of commits must be gone, as must the [`Leftovers`]. A copy that the bucket refuses
 //!    to delete counts only if a file in it may have the rows. Syslog that a stopping node left in the bucket may be a
-//!    copy of them too, so the ingesters must have taken all of it.
+//!    copy of them too, so the ingesters must have taken all of it. A backup's snapshot that its restore has
+//!    left goes too, since it has the documents and alerts of its time.
 //! 3. No query can read them any more, so each node empties its caches and says so in its heartbeats.
 
 use std::{
@@ -22,9 +23,15 @@ use stratum_store::StoreFolder;
 
 use super::{
     carried_files::CarriedFiles, commit_copies::UndeletedCopies, commit_copy::CopyName,
-    context::Context,
+    context::Context, leadership::Leadership,
 };
-use crate::{error::Result, rebuild::may_share_rows, state::State};
+use crate::{
+    backup::folder::{Folder, Name},
+    error::Result,
+    rebuild::may_share_rows,
+    state::State,
+    superseded,
+};
 
 /// What this leader has learnt. The next one learns it again.
 #[derive(Default)]
@@ -45,6 +52,7 @@ impl Erasure {
     pub async fn finish_sweep(
         &self,
         context: &Context,
+        leadership: &Leadership,
         due: Due,
         leftovers: &Leftovers,
         undeleted: &UndeletedCopies,
@@ -60,6 +68,15 @@ impl Erasure {
         carried_files.delete_keys().await.inspect_err(|error| {
             tracing::warn!(%error, "a purge cannot be erased until the keys of logged files are deleted: see docs/retention.md");
         })?;
+        for name in Folder::list(&*context.bucket).await?.names {
+            if let Name::Snapshot(_) = name {
+                let path = name.path();
+                leadership.until_seen_afresh().await;
+                superseded::destroy(&*context.bucket, &path).await.inspect_err(|error| {
+                    tracing::warn!(%error, path, "a purge cannot be erased until the snapshot of the restored backup is deleted: see docs/retention.md");
+                })?;
+            }
+        }
         let copies = CopyName::list(&*context.bucket).await?;
         let syslog = context.bucket.list(StoreFolder::Syslog.name()).await?;
         let is_swept = |(entry, unlisted): &(Arc<Entry>, Version)| {

@@ -129,11 +129,17 @@ impl Recovery {
             let known = known
                 .and_then(|it| it.purge_state())
                 .unwrap_or(PurgeState::Running);
+            // A purge is listed only after it is named, so the writer of such an upload knew nothing of it.
+            let lost_try = |origin: &ObjectName| {
+                (lost_tries.get(origin)).filter(|_| origin.began <= object.began)
+            };
             // A record that equals a purged one may have been sent since, and is not to be lost.
             let is_clean = |file: &Entry| {
                 let origin = self.origin_of(file);
                 known != PurgeState::Running && saved.contains(origin)
-                    || flushes.contains(origin) && origin.began >= tombstones.as_of()
+                    || flushes.contains(origin)
+                        && origin.began >= tombstones.as_of()
+                        && lost_try(origin).is_none()
             };
             let mut state = match known {
                 PurgeState::Erased(_) => known,
@@ -145,9 +151,7 @@ impl Recovery {
             for input in Vec::from_iter(inputs.filter(|it| !is_clean(it))) {
                 let output = new_name(&object.tenant, surviving, context);
                 let origin = self.origin_of(&input).clone();
-                let lost_try =
-                    (lost_tries.get(&origin)).filter(|_| origin.began < tombstones.as_of());
-                if let Some(rewrite) = tombstones.apply(&input, lost_try, output).await? {
+                if let Some(rewrite) = tombstones.apply(&input, lost_try(&origin), output).await? {
                     rewrite::apply(&mut draft, &rewrite);
                     self.origins.extend(
                         rewrite

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use itertools::iproduct;
-use stratum_model::{Entry, Kind, Lineage};
+use stratum_model::{Entry, Kind, Lineage, SnapshotNumber};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -19,6 +19,8 @@ use super::{
 };
 use crate::{
     CarriedFile, InDoubt, Recovery, Settings,
+    backup::folder::Name,
+    env::Bucket,
     leader::{UNKNOWN_PATH, rows},
     rebuild::Checkpoint,
     state::Level,
@@ -241,6 +243,23 @@ fn a_backup_is_restored_beside_what_is_held() {
         });
         assert_eq!(run.failure, None, "{folder}");
     }
+}
+
+#[test]
+fn no_purge_is_erased_beside_a_snapshot_that_a_restore_has_left() {
+    check(|cluster| async move {
+        let (universe, worker) = (&cluster.universe, restart(&cluster).await);
+        let path = Name::Snapshot(SnapshotNumber(1)).path();
+        worker.bucket.write(&path, "4111".into()).await.unwrap();
+        hold(&cluster, "backup/");
+        universe.stored.lock().holds_are_immutable = true;
+        purge_a_new_row(&worker).await;
+        assert!(!universe.seen.lock().contains("erased purge"), "erased");
+        universe.stored.lock().held_paths.clear();
+        work_on_purges(&worker).await;
+        assert!(universe.seen.lock().contains("erased purge"), "not erased");
+        assert!(!universe.stored.lock().control.contains_key(&path));
+    });
 }
 
 #[test]

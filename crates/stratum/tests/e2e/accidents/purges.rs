@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use stratum_lab::{client::Export, s3::Faults};
+use stratum_model::ObjectName;
 
 use super::{copy_of, lose_all, node_with_grace, put_all, stop};
 use crate::bed::{Bed, eventually, node};
@@ -199,6 +200,35 @@ async fn a_file_that_is_put_back_keeps_equal_logs_from_after_a_purge() {
     assert_eq!(bed.count("logs").await, 190);
 }
 
+#[tokio::test]
+async fn a_lost_file_of_another_service_stops_no_purge() {
+    let mut bed = Bed::start([node("ingest,query,catalog")]).await;
+    let store =
+        async |bed: &Bed, service, body| bed.store(&logs_of(service, [log(now(), body)])).await;
+    store(&bed, "batch", "bob prod").await;
+    stop(&mut bed).await;
+    let lost = copy_of(&bed, "data/").await;
+    assert_eq!(lost.len(), 1);
+    bed.cluster.start_stopped().await.unwrap();
+    store(&bed, "web", "alice prod").await;
+    stop(&mut bed).await;
+    let mut kept = copy_of(&bed, "data/").await;
+    kept.retain(|path, _| !lost.contains_key(path));
+    lose_all(&bed, "data/").await;
+    put_all(&bed, &kept).await;
+    // A new node has no local copy.
+    bed.cluster.add(node("ingest,query,catalog")).unwrap();
+    bed.cluster.nodes.remove(0);
+    bed.cluster.start_stopped().await.unwrap();
+    let purge = async |query| {
+        let request = json!({ "query": query });
+        call(bed.client(0).post("/api/v1/purges").json(&request)).await
+    };
+    assert_eq!(purge("bob").await.0, 503);
+    let (status, answer) = purge("service:web alice prod").await;
+    assert!(status == 200 && answer["rows"] == 1, "{answer}");
+}
+
 /// Purges a named document, loses all ids, and sends it again.
 async fn check_a_document_stays_purged(has_time: bool, is_recovered: bool) {
     let mut document = json!({ "message": SECRETS[0] });
@@ -334,6 +364,29 @@ async fn so_does_one_when_that_upload_is_put_back_after_a_recovery() {
     stop(&mut bed).await;
     put_all(&bed, &copy_of(&other, "data/").await).await;
     recover(&mut bed, &[], &["--keep-all"]).await;
+    assert_eq!(bed.count("logs").await, 0);
+}
+
+#[tokio::test]
+async fn so_does_one_when_that_upload_was_named_at_the_version_that_it_searched() {
+    let second = (now() - HOUR) / 1_000_000_000 * 1_000_000_000;
+    let export = logs_of("pay", [log(second, SECRETS[0])]);
+    let start = || Bed::start([node("ingest,query,catalog")]);
+    let (mut bed, other) = tokio::join!(start(), start());
+    other.store(&export).await;
+    bed.store(&export).await;
+    let request = json!({ "query": SECRETS[0], "signal": "logs", "from": "now-7d" });
+    call(bed.client(0).post("/api/v1/purges").json(&request)).await;
+    bed.cluster.kill_all();
+    let name = |objects: super::Objects| {
+        let mut objects = objects.into_iter();
+        let named = objects.find_map(|(path, bytes)| Some((ObjectName::parse(&path)?, bytes)));
+        named.unwrap()
+    };
+    let (mut upload, bytes) = name(copy_of(&other, "data/").await);
+    upload.began = name(copy_of(&bed, "tombstones/").await).0.began;
+    bed.put(&upload.to_string(), bytes).await;
+    recover(&mut bed, &["catalog/"], &["--keep-all"]).await;
     assert_eq!(bed.count("logs").await, 0);
 }
 

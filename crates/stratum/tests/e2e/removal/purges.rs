@@ -277,6 +277,46 @@ async fn a_term_that_only_narrows_it_is_not_erased() {
     }
 }
 
+#[tokio::test]
+async fn nor_is_it_beside_a_term_without_a_value_or_where_nothing_matches() {
+    for (request, erased) in [
+        (
+            json!({ "query": "alice prod", "signal": "spans" }),
+            vec!["alice"],
+        ),
+        (
+            json!({ "query": "alice prod", "to": "now-1d" , "from": "now-2d"}),
+            vec!["alice"],
+        ),
+        (json!({ "query": "service:web prod" }), vec![]),
+        (
+            json!({ "query": "| parse logfmt | where user:* prod" }),
+            vec![],
+        ),
+        (json!({ "query": "prod -bob" }), vec![]),
+        (json!({ "query": "service:web alice" }), vec!["alice"]),
+    ] {
+        let bed = Bed::single().await;
+        bed.store(&logs_of("web", [log(now(), "user=alice prod")]))
+            .await;
+        bed.store(&logs_of(
+            "shop",
+            [0, 1].map(|it| log(now() - it, "bob prod")),
+        ))
+        .await;
+        let words = ["alice", "prod"];
+        for query in words.into_iter().chain(["mended"]) {
+            let request = bed.client(0).put("/api/v1/saved/searches/leak");
+            assert_eq!(call(request.json(&json!({ "query": query }))).await.0, 200);
+        }
+        let purge = bed.client(0).post("/api/v1/purges").json(&request);
+        assert_eq!(call(purge).await.0, 200, "{request}");
+        let stored = saved_text(&bed).await;
+        let gone = Vec::from_iter(words.into_iter().filter(|it| !stored.contains(it)));
+        assert_eq!(gone, erased, "{request}");
+    }
+}
+
 async fn saved_text(bed: &Bed) -> String {
     let folder = format!("{}saved/", stratum_lab::cluster::Store::S3_PREFIX);
     let mut stored = String::new();
