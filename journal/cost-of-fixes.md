@@ -1,6 +1,6 @@
 # What the bug fixes cost
 
-Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each. [The fixes since 040acfe7](#the-fixes-since-040acfe7) are timed at the end, and [again up to 746b3c5d](#up-to-746b3c5d).
+Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each. [The fixes since 040acfe7](#the-fixes-since-040acfe7) are timed at the end, and [again up to 746b3c5d](#up-to-746b3c5d). So are [those from 46e06746 to 9eff9212](#from-46e06746-to-9eff9212).
 
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
@@ -579,3 +579,55 @@ The method, the commands and the table's rules are those above, with three runs 
 | the node's CPU, s | 5.44 (5.27–5.64) | 6.25 (5.11–6.40) | +15% |
 
 Not timed: purges, alerts, recoveries, and the commits after 746b3c5d.
+
+### From 46e06746 to 9eff9212
+
+These commits change each poll of a query, the admission of writes, the receipts of ids and each commit of logs.
+**On idle cores, `overload` failed in two of six runs of 9eff9212, and in one of six of 46e06746.** So [that bug](bugs/N-acks-fall-under-overload.md) stays open.
+On `dense`, the largest node takes 17% more memory. No other pair of ranges there lies apart. The cause was not looked for.
+
+The commits took turns, the older first, three runs each with no warm-up, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Its cores waited 0.7 to 1.6 s a run for their host.
+Both were built with `cargo build --release --locked --workspace --bin stratum --bin stratum-lab`, and each was driven by its own `stratum-lab`. Those differ only in how the checker judges a missing trace. A run is these at once:
+
+    taskset -c 0-7 stratum-lab check --scenario overload --duration 60s --seed 8471      # then 8473 and 8475
+    taskset -c 22-29 stratum-lab check --scenario overload --duration 60s --seed 8472    # then 8474 and 8476
+    taskset -c 10-19 stratum-lab bench --benchmark dense --records 5M --span 7m --rate 25k --cores 6 \
+        --duration 50s --timeout 15s --alone 0 --check-each 2 --settle-max 12s
+
+So each had cores of its own, but shared the machine's memory and caches with the others. Every run follows, and each ran to its end. Rates are thousands of records a second.
+
+| seed | 46e06746: peak | under overload | share | 9eff9212: peak | under overload | share |
+|---|--:|--:|--:|--:|--:|--:|
+| 8471 | 126 | 112 | 89% | 143 | 118 | 82% |
+| 8472 | 124 | 118 | 95% | 123 | 99 | **79.9%, failed** |
+| 8473 | 123 | 119 | 97% | 111 | 116 | 105% |
+| 8474 | 152 | 114 | **75%, failed** | 125 | 117 | 93% |
+| 8475 | 111 | 102 | 92% | 121 | 88 | **73%, failed** |
+| 8476 | 102 | 118 | 116% | 109 | 112 | 102% |
+
+The failures broke `OverloadRate` alone. No node passed 792 MiB of its 1,024. In each run of either commit 512 to 575 of the checker's queries failed, in ways that it allows, and 271 to 472 answers were checked.
+The median rate under overload is 116,000 before and 114,000 after. The older commit failed by a high peak. The newer failed by the two lowest rates of the twelve, and six runs each cannot tell whether that is chance.
+
+On `dense` no query failed, and no checked answer was wrong or stale. About a quarter of its 1,880 answers a run were checked. The table's rules are those above.
+
+| `dense`, 200 people, 25,000 records/s | 46e06746 | 9eff9212 | change |
+|---|--:|--:|--:|
+| one term: p50, ms | 137 (136–140) | 135 (131–140) | −1% |
+| one term: p99, ms | 398 (376–441) | 408 (351–420) |  |
+| one service: p50, ms | 129 (123–129) | 124 (120–130) |  |
+| one service: p99, ms | 328 (248–428) | 287 (271–325) |  |
+| rows: p50, ms | 203 (197–205) | 205 (189–205) |  |
+| rows: p99, ms | 519 (426–567) | 465 (437–538) |  |
+| needles: p50, ms | 144 (131–144) | 139 (133–140) |  |
+| needles: p99, ms | 327 (277–407) | 308 (295–330) |  |
+| scans: p50, ms | 293 (256–301) | 281 (225–281) |  |
+| scans: p99, ms | 814 (610–816) | 809 (449–810) |  |
+| ack p50, ms | 275 (270–283) | 276 (272–287) |  |
+| ack p99, ms | 631 (630–640) | 648 (583–672) | +3% |
+| PUTs | 2,212 (2,195–2,229) | 2,192 (2,183–2,264) | −1% |
+| nodes' cores in use | 3.62 (3.35–3.63) | 3.43 (3.20–3.72) |  |
+| µs of CPU a live record, with the queries' | 147 (136–147) | 140 (130–152) |  |
+| largest node, MB | 927 (923–993) | 1,082 (1,044–1,109) | **+17%** |
+| history: µs of CPU a record | 14.4 (13.4–14.9) | 13.3 (13.0–14.5) | −8% |
+
+Not timed: ingest alone, `acks`, `stratum ingest`, the commits from 746b3c5d to 46e06746, and those after 9eff9212.

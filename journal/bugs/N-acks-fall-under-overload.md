@@ -140,7 +140,7 @@ c766d504, lightly optimised, on four cores of a machine that was not idle. One r
 | share | 90% | 116% | **45%** |
 
 The third **failed** `OverloadRate`, and no other promise broke in any. Decoding and encoding rank below other programs, so a load that rises after the peak lowers the share. That fits, but was not shown to be the cause.
-No run of this code was made on idle cores, or fully optimised.
+Fully optimised and on idle cores, [six runs of 9eff9212](../cost-of-fixes.md#from-46e06746-to-9eff9212) had 73 to 105%, and **two failed**. In turn with them, 46e06746 had 75 to 116%, and one failed. So a busy machine is not the only cause.
 
 Beside those runs, `failover` passed with seeds 8451 and 8452, and `sickness` with 8461 and 8463. With 8462 it **failed** `PassesOn`, while the load went from 83 to 233:
 one count of 108, asked 2 s after its node had lost the bucket, got a 504 at 5 s. Its cause was not found.
