@@ -414,6 +414,15 @@ A row without a file of its own links to where it was first described. Where suc
 | [TN3](TN3-fresh-writes-wait-for-a-retrys-search.md) | Under a rule, fresh writes wait for the reads of a retry in their batch | fixed; caused by a fix |
 | [TN4](TN4-registrars-of-one-node-refuse-a-large-request.md) | A node with several registrars refuses one large request for ever | fixed |
 | [TP2](TP2-a-recovery-moves-the-time-of-a-dropped-log.md) | After a recovery, a resend of logs that a rule has dropped is acknowledged and not stored | fixed |
+| [TU1](TU1-purged-lines-return-in-another-reading.md) | Under a rule, purged lines return if they come again in another reading | partly fixed; caused by a fix |
+| [TU2](TU2-a-piece-takes-an-older-blocks-stamps.md) | Under a rule, a cut retry doubles logs without a time if an older block had the same lines | open; caused by a fix |
+| [TU3](TU3-purged-logs-without-a-time-return.md) | Under a rule, purged logs with neither a uid nor a time return if 0.2 stored them, or in another order | partly fixed; caused by a fix |
+| [TU4](TU4-an-older-leader-strips-the-stamps.md) | Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored | partly fixed |
+| [TU5](TU5-a-service-name-of-bytes.md) | Under a rule, logs that 0.1 stored with a service name of bytes are doubled, or return from a purge | fixed; caused by a fix |
+| [TU6](TU6-a-lost-race-describes-the-row.md) | After a recovery, a resend that had lost a race decides whether a log counts as dropped | partly fixed; caused by a fix |
+| [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) | Under a rule, fresh writes that share old lines without a time take turns | open; caused by a fix |
+| [TU8](TU8-a-large-resend-gets-a-413.md) | A large request gets a 413 when it is resent after a rule has dropped its logs | open; caused by a fix |
+| [TU9](TU9-a-piece-without-times-between-rejected-logs.md) | A cut retry doubles logs without a time, and undoes their purge, if a rule rejects their neighbours | open |
 | [TQ2](TQ2-purged-logs-return-between-refused-ones.md) | Purged logs come back in a cut retry if a rule rejects their neighbours | fixed |
 | [TQ7](TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | open |
 | [N](N-counts-make-up-for-stored-ids.md) | A file can name other ids than its commit added | fixed; caused by a fix |

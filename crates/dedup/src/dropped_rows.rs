@@ -20,7 +20,7 @@ use itertools::izip;
 use stratum_model::{Expiry, Nanos};
 
 pub(crate) use self::copies::StoredCopy;
-use crate::{Cutoff, Identity, Known, Receipt, RowClass};
+use crate::{Cutoff, Id, IdKind, Identity, Known, Receipt, RowClass, Shape};
 
 /// A row whose stored copy may have been dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +108,13 @@ impl Identity {
     /// Has these `rows`, which are in order, stored again whatever their ids say.
     pub fn set_dropped_rows(&mut self, rows: Vec<u32>) {
         self.dropped_rows = rows;
+    }
+
+    /// The names that cover no time, each with its row. A purge keeps such ids beside its tombstones.
+    pub fn timeless_names(&self) -> impl Iterator<Item = (u32, Id)> {
+        let parts = self.parts.iter();
+        let names = parts.filter(|it| it.shape == Shape::Named && it.kind == IdKind::Block);
+        names.map(|it| (it.rows.start, it.id))
     }
 
     pub(crate) fn is_dropped(&self, row: u32) -> bool {

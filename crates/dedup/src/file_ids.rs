@@ -229,6 +229,19 @@ impl FileIds {
         ids
     }
 
+    /// The same, for a file of which no row is kept. It has no say in how a `stored` record is stored.
+    pub fn into_ids_of_repeats(mut self, stored: &Ids) -> Ids {
+        let is_new = |kind, id| !stored[kind].contains(id);
+        self.revised = Ids::from_fn(|kind| self.revised[kind].filtered(|it| is_new(kind, it.0)));
+        let parts = self.requests.iter().flat_map(RequestIds::strong_ids);
+        let records = parts.filter(|it| it.is_of_one_record() && it.kind == IdKind::Block);
+        let records = BTreeSet::from_iter(records.map(|it| it.id));
+        let mut ids = self.to_ids_beside(stored);
+        ids[IdKind::Block] = ids[IdKind::Block]
+            .filtered(|it| is_new(IdKind::Block, it.0) || !records.contains(&it.0));
+        ids
+    }
+
     /// Forgets the ids that also stand for rows of earlier files, which may be lost.
     pub fn forget_shared(&mut self) {
         self.revised = Ids::default();

@@ -43,6 +43,20 @@ impl StoredRowIds {
         value_of(&log.attributes, Self::UID_KEY).is_some()
     }
 
+    /// The one id that [`Self::add_log`] gives a `log` whatever its service, time and body.
+    pub fn id_by_uid(tenant: &Tenant, log: &Log) -> Option<Id> {
+        let uid = value_of(&log.attributes, Self::UID_KEY)?.clone();
+        let mut builder = IdentityBuilder::new(tenant, Signal::Logs, None);
+        let mark = (line::KEY.into(), Value::Array(vec![Value::Empty]));
+        let line = Log {
+            attributes: vec![(Self::UID_KEY.into(), uid), mark],
+            ..Log::default()
+        };
+        builder.add_log(&Origin::default(), &line, 0, Ok(()));
+        let parts = builder.finish().ok()?.parts;
+        Some(parts.iter().find(|it| it.shape == Shape::Named)?.id)
+    }
+
     pub fn add_span(&mut self, origin: &Origin, span: &Span) {
         (self.builder).add_span(origin, span, span.start, Ok(()));
         self.end_record(RowClass::default());

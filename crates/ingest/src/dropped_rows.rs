@@ -97,6 +97,10 @@ pub(crate) async fn settle(
     }
     spared.sort_unstable();
     rows.retain(|it| spared.binary_search(&it.row).is_err());
+    let left = sought(&rows, &|it| it.time < horizon.purged_before);
+    let mut purged = (finder.purged_by_name(tenant, history, request, &left)).await?;
+    purged.sort_unstable();
+    rows.retain(|it| purged.binary_search(&it.row).is_err());
     (request.identity).set_dropped_rows(rows.iter().map(|it| it.row).collect());
     Ok(())
 }

@@ -43,16 +43,18 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use stratum_catalog::{Catalog, Revision, RowRange};
 use stratum_dedup::{BlockTimes, EqualRows, Fingerprint, IdHorizon, Known, Suspect};
-use stratum_model::{Entry, Expiry, Kind, Signal, Tenant, TimeRange, TimeRanges, Version};
+use stratum_model::{
+    Entry, Expiry, Kind, MINUTE, Nanos, Signal, Tenant, TimeRange, TimeRanges, Version,
+};
 use stratum_store::{Store, StoreError};
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub(crate) use self::wanted::fingerprint;
 use self::{
     reader::{Hit, Reader},
-    wanted::{LateRows, Wanted},
+    wanted::{LateRows, Name, Wanted},
 };
-use crate::{Config, WriteError, intake::Request, retry_check::refusal};
+use crate::{Config, WriteError, intake::Request, retry_check::refusal, times::Times};
 
 /// Outlasts a takeover. Reads that have begun by then go on, and are cached for the next try.
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -64,6 +66,8 @@ const READS_AT_ONCE_MAX: usize = 128;
 const SLICE_ROWS: usize = if cfg!(test) { 1 << 12 } else { 1 << 17 };
 /// The cache may take this fraction of the memory for writes, on top of that.
 const CACHE_DIVISOR: usize = 8;
+/// Of two tries that raced, a recovery may keep the receipt of one and the tombstone of the other.
+const RACE_MAX: Nanos = MINUTE;
 const SLOW: &str = "this node is still looking for these late records among the stored ones";
 
 pub(crate) struct RowFinder {
@@ -214,6 +218,39 @@ impl RowFinder {
         Ok(spared)
     }
 
+    /// The rows of those `suspects` of a request whose names a purge keeps. A tombstone itself is found only by the
+    /// service, the time and the body of its row, which a name need not cover.
+    pub async fn purged_by_name(
+        &self,
+        tenant: &Tenant,
+        history: Option<Revision>,
+        request: &Request,
+        suspects: &[Suspect],
+    ) -> Result<Vec<u32>, WriteError> {
+        let (names, mut purged) = (Name::all(tenant, request, suspects), Vec::new());
+        if names.is_empty() {
+            return Ok(purged);
+        }
+        let around = |it: &Suspect| TimeRange {
+            min: it.time.saturating_sub(RACE_MAX),
+            max: it.time.saturating_add(RACE_MAX),
+        };
+        let times = Times::of(suspects.iter().map(around).collect());
+        let rows = RowRange {
+            tenant: tenant.clone(),
+            signal: request.signal,
+            times: TimeRanges::covering(times.iter()),
+            services: Vec::new(),
+            stored_by: Some(Version(0)),
+        };
+        let files = self.catalog.files_overlapping(rows, history).await;
+        let files = files.map_err(WriteError::unavailable)?;
+        let purges = files.iter().filter(|it| it.object.kind == Kind::Tombstones);
+        let reads = purges.map(|it| (it, self.reader.purged_names(it, &names, &times).boxed()));
+        (self.read_or_refuse(reads.collect(), |it| purged.extend(it))).await?;
+        Ok(purged)
+    }
+
     /// Every service that has a row or a tombstone at the time of any of the `suspects`, and perhaps others.
     pub async fn services_at(
         &self,
@@ -238,14 +275,20 @@ impl RowFinder {
         let reads = files
             .iter()
             .map(|it| (it, self.reader.services(it).boxed()));
-        let reads = read_all(reads.collect(), |it| services.extend(it));
-        let unreadable = timeout(TIMEOUT, reads).await;
-        match unreadable
-            .map_err(|_| WriteError::unavailable(SLOW))?
-            .first()
-        {
+        (self.read_or_refuse(reads.collect(), |it| services.extend(it))).await?;
+        Ok(services)
+    }
+
+    async fn read_or_refuse<T: Send>(
+        &self,
+        reads: Vec<Read<'_, T>>,
+        take: impl FnMut(T),
+    ) -> Result<(), WriteError> {
+        let unreadable = timeout(TIMEOUT, read_all(reads, take)).await;
+        let unreadable = unreadable.map_err(|_| WriteError::unavailable(SLOW))?;
+        match unreadable.first() {
             Some((_, error)) => Err(refusal(&self.reader.store, "may have been", error)),
-            None => Ok(services),
+            None => Ok(()),
         }
     }
 }

@@ -40,6 +40,8 @@ pub struct Flushed<'a> {
     /// theirs counts as stored only if all its rows are kept. Each has its final `repeats`, or `None`
     /// if no row of it is kept.
     pub set_aside: HashMap<ObjectName, Option<Vec<bool>>>,
+    /// Those in question whose rows are all repeats.
+    pub left_out: HashSet<ObjectName>,
     /// Whether a file's id counts only if that file has all its rows.
     pub may_lack_rows: bool,
 }
@@ -249,6 +251,7 @@ fn keep(
 ) {
     if !repeats.is_empty() && !repeats.contains(&false) {
         plan.repeats += entry.rows;
+        plan.flushed.left_out.insert(entry.object.clone());
         return;
     }
     if !repeats.contains(&true) || !inventory.is_sound(&entry.object) {

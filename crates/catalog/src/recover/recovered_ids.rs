@@ -234,6 +234,9 @@ impl RecoveredIds {
     }
 
     async fn add_flushed(&mut self, flushed: &Flushed<'_>, lineages: &dyn Lineages) -> Result<()> {
+        // Those that keep no row come last, so that the others have said how each is stored.
+        let mut in_question = flushed.in_question.clone();
+        in_question.sort_by_key(|it| flushed.left_out.contains(&it.entry.object));
         let ids_of = |files| {
             ids_of(lineages, files).map_ok(|mut file| {
                 flushed.may_lack_rows.then(|| file.forget_shared());
@@ -245,8 +248,8 @@ impl RecoveredIds {
             self.add(&file.to_ids()).await?;
         }
         // Two tries of a request may have had different records refused, and now both are kept.
-        let mut files = ids_of(&flushed.in_question);
-        let mut uploads = flushed.in_question.iter();
+        let mut files = ids_of(&in_question);
+        let mut uploads = in_question.iter();
         while let Some((mut file, upload)) = files.try_next().await?.zip(uploads.next()) {
             match flushed.set_aside.get(&upload.entry.object) {
                 Some(Some(repeats)) => file.forget_requests(|row| repeats.get(row) == Some(&true)),
@@ -266,7 +269,11 @@ impl RecoveredIds {
                         .unwrap_or_default(),
                 );
             }
-            self.add(&file.to_ids_beside(&known.stored)).await?;
+            let ids = match flushed.left_out.contains(&upload.entry.object) {
+                true => file.into_ids_of_repeats(&known.stored),
+                false => file.to_ids_beside(&known.stored),
+            };
+            self.add(&ids).await?;
         }
         Ok(())
     }

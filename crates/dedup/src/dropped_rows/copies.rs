@@ -85,7 +85,8 @@ impl Identity {
         let mut all = vec![Evidence::default(); self.rows.len()];
         if let Some(receipt) = self.request.and_then(|id| stored(IdKind::Request, id)?.1) {
             all.iter_mut().for_each(|it| it.share(receipt, true));
-            note_stamps(&mut all, receipt, self.arrivals_in_no_block());
+            let (rows, arrivals) = (0..self.rows.len(), self.arrivals_in_no_block());
+            self.note_stamps(&mut all, (receipt, rows), arrivals);
         }
         for part in self.parts.iter().filter(|it| !it.is_count()) {
             let (item, first) = (stored(part.kind, part.id), &mut all[part.range().start]);
@@ -98,7 +99,8 @@ impl Identity {
                 Some(receipt) => {
                     (all[part.range()].iter_mut())
                         .for_each(|it| it.share(receipt, part.is_block()));
-                    note_stamps(&mut all, receipt, self.arrivals_in(part.range()));
+                    let arrivals = self.arrivals_in(part.range());
+                    self.note_stamps(&mut all, (receipt, part.range()), arrivals);
                 }
                 None => {}
             }
@@ -135,6 +137,38 @@ impl Identity {
             }
         };
         all.iter().enumerate().map(copy).collect()
+    }
+
+    /// For the `arrivals` among the `rows` of a receipt. Under one with holes, each has an id of its own.
+    fn note_stamps(
+        &self,
+        all: &mut [Evidence],
+        (receipt, rows): (Receipt, Range<usize>),
+        arrivals: impl Iterator<Item = (usize, Nanos)>,
+    ) {
+        let first = receipt.notes.stored_as;
+        let shift = (!first.is_known()).then(|| self.shift_since(receipt, rows));
+        for (at, offset) in arrivals.take_while(|_| !receipt.notes.has_holes) {
+            let stamp = match shift {
+                None => first.time.saturating_add(offset),
+                Some(Some(shift)) => self.rows[at].time.saturating_sub(shift),
+                Some(None) => receipt.newest_row,
+            };
+            all[at].stamp = all[at].stamp.max(Some(stamp));
+        }
+    }
+
+    /// How much later these `rows` are stamped than in the first try under a receipt that describes none. Its times
+    /// tell that only if every row is stamped on arrival. Unless it was revised, they must lie as far apart too.
+    fn shift_since(&self, receipt: Receipt, rows: Range<usize>) -> Option<Nanos> {
+        let rows = &self.rows[rows];
+        if !(rows.iter()).all(|it| it.is_stamped && self.arrivals.contains(&it.time)) {
+            return None;
+        }
+        let (own, stored) = (Receipt::of(rows).times(), receipt.times());
+        let (own_span, span) = (own.max - own.min, stored.max.saturating_sub(stored.min));
+        let fits = span == own_span || span > own_span && receipt.notes.revision > 0;
+        (fits && stored.min > 0).then(|| own.min.saturating_sub(stored.min))
     }
 
     /// Of a row that this try stores.
@@ -183,21 +217,5 @@ impl Evidence {
     fn share(&mut self, receipt: Receipt, is_whole: bool) {
         self.newest_row = self.newest_row.max(Some(receipt.newest_row));
         self.is_in_described |= is_whole && receipt.notes.stored_as.is_known();
-    }
-}
-
-/// Under a receipt with holes, each has an id of its own.
-fn note_stamps(
-    all: &mut [Evidence],
-    receipt: Receipt,
-    arrivals: impl Iterator<Item = (usize, Nanos)>,
-) {
-    let first = receipt.notes.stored_as;
-    for (at, offset) in arrivals.take_while(|_| !receipt.notes.has_holes) {
-        let stamp = match first.is_known() {
-            true => first.time.saturating_add(offset),
-            false => receipt.newest_row,
-        };
-        all[at].stamp = all[at].stamp.max(Some(stamp));
     }
 }

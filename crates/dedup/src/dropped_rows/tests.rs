@@ -463,3 +463,172 @@ fn known_issue_a_receipt_of_release_0_2_does_not_tell_its_level() {
     let suspects = suspects_under_older_receipts(Kind::Uid, Some("INFO"));
     assert!(!suspects.is_empty(), "they pass for stored");
 }
+
+impl Model {
+    /// Of a request with a key, whose logs have no names and are DEBUG and INFO in turn. The first is of that `kind`.
+    fn of_bare_logs(kind: Kind) -> Self {
+        let mut model = Self::new(Cut::Never, Choices(0));
+        for (number, it) in model.kinds.iter_mut().enumerate() {
+            *it = (Kind::Bare, LEVELS[number % 2]);
+        }
+        model.kinds[0] = (kind, None);
+        model
+    }
+
+    fn send_once(&mut self) {
+        self.now += MINUTE;
+        let mut batch = [self.any_try()];
+        let (selection, _) = self.select(&mut batch);
+        self.commit(&batch, &selection);
+    }
+
+    fn drop_level(&mut self, level: &str, before: Nanos) {
+        let selector = Selector::Level(level.into());
+        self.floors.push(Expiry { selector, before });
+    }
+
+    /// As a leader of release 0.2 does.
+    fn forget_descriptions(&mut self) {
+        let strip =
+            |(id, receipt): crate::Item| (id, receipt.map(|it| it.stored_as(Default::default())));
+        self.known.stored =
+            Ids::from_fn(|kind| self.known.stored[kind].iter().map(strip).collect());
+    }
+}
+
+fn resend_after_release_0_2_has_led(first: Kind) {
+    let mut model = Model::of_bare_logs(first);
+    model.send_once();
+    let before = model.now;
+    model.drop_level("DEBUG", before);
+    model.send_once();
+    model.forget_descriptions();
+    model.drop_level("INFO", before);
+    model.send_once();
+}
+
+#[test]
+fn a_second_resend_stores_what_was_dropped_though_release_0_2_has_led() {
+    resend_after_release_0_2_has_led(Kind::Bare);
+}
+
+#[test]
+#[should_panic(expected = "lost: ")]
+fn known_issue_release_0_2_forgets_the_stamps_of_logs_beside_one_with_a_time() {
+    resend_after_release_0_2_has_led(Kind::TimeOnly);
+}
+
+fn resend_of_purged_logs_of_release_0_2(first: Kind) {
+    let mut model = Model::of_bare_logs(first);
+    model.send_once();
+    model.forget_descriptions();
+    model.tombstones = std::mem::take(&mut model.rows);
+    model.drop_level("DEBUG", model.now);
+    model.send_once();
+}
+
+#[test]
+fn purged_logs_that_release_0_2_stamped_stay_purged_under_a_rule() {
+    resend_of_purged_logs_of_release_0_2(Kind::Bare);
+}
+
+#[test]
+#[should_panic(expected = "doubled or back: ")]
+fn known_issue_purged_logs_that_release_0_2_stamped_beside_one_with_a_time_return() {
+    resend_of_purged_logs_of_release_0_2(Kind::TimeOnly);
+}
+
+#[test]
+fn a_try_that_lost_a_race_does_not_describe_the_row_after_a_recovery() {
+    let mut model = Model::of_bare_logs(Kind::Uid);
+    model.kinds.fill((Kind::Uid, None));
+    model.send_once();
+    let (selector, before) = (Selector::ALL, model.now);
+    model.floors.push(Expiry { selector, before });
+    let (mut winner, mut loser) = ([model.any_try()], [model.any_try()]);
+    let [won, lost] = [&mut winner, &mut loser].map(|it| model.select(it).0);
+    model.commit(&winner, &won);
+    let (stored, loser) = (&model.known.stored, &loser[0].identity);
+    let file = || FileIds::of(&[loser], &lost, None);
+    let copies = |added: Ids| {
+        let all = stored.merged(&added);
+        loser.copies(|kind, id| all[kind].get(id), true)
+    };
+    let expected = copies(Ids::default());
+    assert_eq!(copies(file().into_ids_of_repeats(stored)), expected);
+    assert_ne!(copies(file().to_ids_beside(stored)), expected);
+}
+
+/// Of a block that has uids of its own around six lines without a time, which every block has.
+fn piece(block: &str, places: Range<usize>, now: Nanos) -> Identity {
+    let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+    for (time, place) in (now..).zip(places.clone()) {
+        let uid = Value::Text(format!("{block} {place}").into());
+        let uid = (!(2..8).contains(&place)).then_some(("log.record.uid".into(), uid));
+        let log = Log {
+            body: Value::Text(format!("line {place}").into()),
+            attributes: Vec::from_iter(uid),
+            ..Log::default()
+        };
+        builder.add_log(&Origin::default(), &log, time, Ok(()));
+    }
+    let mut identity = builder.finish().unwrap();
+    let classes = places.map(|_| RowClass::of("cart", Some("DEBUG")));
+    identity.note_rows(now..now + 10, classes);
+    identity
+}
+
+/// Two such blocks are stored, and a rule has dropped the first.
+fn suspects_beside_a_dropped_block(block: &str, places: Range<usize>) -> Vec<Suspect> {
+    let mut known = Known::default();
+    for (block, now) in [("first", START), ("second", START + 2 * MINUTE)] {
+        let added = Selection::of(&[&piece(block, 0..10, now)], &known.stored).ids;
+        known.stored = known.stored.merged(&added);
+    }
+    let (selector, before) = (Selector::Level("DEBUG".into()), START + MINUTE);
+    let request = piece(block, places, START + 3 * MINUTE);
+    let rows = std::iter::repeat(("cart", Some("DEBUG")));
+    known.suspects(&request, &[Expiry { selector, before }], rows)
+}
+
+#[test]
+#[should_panic(expected = "they pass for dropped")]
+fn known_issue_a_piece_takes_the_stamps_of_an_older_block_with_the_same_lines() {
+    let suspects = suspects_beside_a_dropped_block("second", 1..9);
+    assert!(suspects.is_empty(), "they pass for dropped");
+}
+
+#[test]
+#[should_panic(expected = "they pass for resent")]
+fn known_issue_new_logs_with_the_lines_of_a_dropped_block_are_suspects() {
+    let suspects = suspects_beside_a_dropped_block("third", 0..10);
+    assert!(suspects.is_empty(), "they pass for resent");
+}
+
+#[test]
+#[should_panic(expected = "they pass for new")]
+fn known_issue_a_piece_without_times_is_unknown_if_a_rule_rejects_its_neighbours() {
+    let piece = |places: Range<Nanos>, of_named: Result<(), Rejection>| {
+        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        for place in places {
+            let mut log = Log {
+                body: Value::Text(format!("line {place}").into()),
+                ..Log::default()
+            };
+            let mut verdict = Ok(());
+            if !(2..5).contains(&place) {
+                log.attributes = vec![("log.record.uid".into(), log.body.clone())];
+                (log.time, verdict) = (START + place, of_named);
+            }
+            builder.add_log(&Origin::default(), &log, START + place, verdict);
+        }
+        builder.finish().unwrap()
+    };
+    let stored = Selection::of(&[&piece(0..7, Ok(()))], &Ids::default()).ids;
+    let is_known = |verdict| {
+        let kept = Selection::of(&[&piece(1..6, verdict)], &stored).kept_rows;
+        kept[0].as_ref().is_some_and(|it| !it.contains(&true))
+    };
+    assert!(is_known(Ok(())));
+    assert!(is_known(Err(Rejection::TooOld)), "they pass for new");
+}

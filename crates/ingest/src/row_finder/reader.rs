@@ -60,6 +60,8 @@ enum Part {
     Blocks(usize, bool),
     /// Of one block.
     Tombstones(usize),
+    /// One of the sets that a purge keeps.
+    PurgedIds(usize),
 }
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use stratum_catalog::RowRange;
-use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Known, Suspect};
+use stratum_dedup::{Fingerprint, Fingerprinter, Gap, Id, Known, StoredRowIds, Suspect};
 use stratum_format::{Footer, Restored, Row, Rows, Severities, TombstoneBlock, TombstoneFooter};
 use stratum_model::{
     Delivery, Entry, Expiry, Log, Nanos, Signal, Tenant, TimeRange, TimeRanges, UNKNOWN_SERVICE,
@@ -47,13 +47,45 @@ fn fingerprint_with(
     })
 }
 
+/// An id that a purge may keep for the stored copy of a row.
+pub(super) struct Name {
+    pub row: u32,
+    pub id: Id,
+    /// That of the copy, if other records may have this id too.
+    pub time: Option<Nanos>,
+}
+
+impl Name {
+    /// Those of the `suspects` of a request, which are in order.
+    pub fn all(tenant: &Tenant, request: &Request, suspects: &[Suspect]) -> Vec<Self> {
+        let own = request.identity.timeless_names();
+        let own = own.filter(|own| suspects.binary_search_by_key(&own.0, |it| it.row).is_ok());
+        let own = BTreeSet::from_iter(own);
+        let rows = BTreeSet::from_iter(own.iter().map(|it| it.0));
+        let late = LateRows::at_times(request, suspects);
+        // A line's name is not stored if it has a uid of its program's.
+        let by_uid = late.iter().filter(|it| rows.contains(&it.0));
+        let by_uid = by_uid.filter_map(|(number, row)| match row.restore()? {
+            (_, Restored::Log(log)) => Some(Self {
+                row: number,
+                id: StoredRowIds::id_by_uid(tenant, &log)?,
+                time: Some(late.time(number, row)),
+            }),
+            (_, Restored::Span(_)) => None,
+        });
+        let time = None;
+        let own = own.iter().map(|&(row, id)| Self { row, id, time });
+        own.chain(by_uid).collect()
+    }
+}
+
 /// The rows of one request that must be sought.
 pub(super) struct LateRows {
     parts: Vec<Rows>,
     /// In order.
     numbers: Vec<u32>,
-    /// The services that a node has named, since their resources did not.
-    inferred: BTreeSet<String>,
+    /// The services that a node has named, since their resources did not in text. Each has the names that they had.
+    inferred: BTreeMap<String, BTreeSet<String>>,
     /// With which they are compared, if not with their own.
     delivery: Option<Option<Delivery>>,
     /// By number, the times at which they are sought, if not at their own.
@@ -105,14 +137,17 @@ impl LateRows {
         let late = Self {
             parts,
             numbers,
-            inferred: BTreeSet::new(),
+            inferred: BTreeMap::new(),
             delivery: None,
             times: BTreeMap::new(),
         };
-        let is_inferred = |row: &Row| {
-            row.restore().is_some_and(|(origin, _)| {
-                attribute(&origin.resource, "service.name").is_none_or(|it| *it == Value::Empty)
-            })
+        let former_service = |row: Row| {
+            let (origin, _) = row.restore()?;
+            match attribute(&origin.resource, "service.name") {
+                None | Some(Value::Empty) => Some(UNKNOWN_SERVICE.to_owned()),
+                Some(name @ Value::Bytes(_)) => Some(name.to_text()),
+                Some(_) => None,
+            }
         };
         let rows = late
             .iter()
@@ -121,20 +156,19 @@ impl LateRows {
         let firsts = rows.dedup_by(|a, b| {
             (a.service(), a.resource_identity()) == (b.service(), b.resource_identity())
         });
-        let inferred = firsts
-            .filter(is_inferred)
-            .map(|it| it.service().to_owned())
-            .collect();
+        let mut inferred = BTreeMap::<_, BTreeSet<_>>::new();
+        for row in firsts {
+            if let Some(former) = former_service(row).filter(|it| it != row.service()) {
+                (inferred.entry(row.service().to_owned()).or_default()).insert(former);
+            }
+        }
         Self { inferred, ..late }
     }
 
     /// Under which a `row` may be stored. Formats 3 and 4 have no inferred services.
-    fn services<'a>(&self, row: Row<'a>) -> impl Iterator<Item = &'a str> + use<'a> {
-        let former = self
-            .inferred
-            .contains(row.service())
-            .then_some(UNKNOWN_SERVICE);
-        std::iter::once(row.service()).chain(former)
+    fn services<'a>(&'a self, row: Row<'a>) -> impl Iterator<Item = &'a str> {
+        let former = self.inferred.get(row.service()).into_iter().flatten();
+        std::iter::once(row.service()).chain(former.map(String::as_str))
     }
 
     /// Up to `count` of them, after the `first`.
@@ -332,5 +366,18 @@ mod tests {
                 expected
             );
         }
+    }
+
+    #[test]
+    fn a_row_whose_service_came_as_bytes_is_also_sought_under_their_base64() {
+        let mut rows = RowsBuilder::new(Signal::Logs);
+        rows.set_origin(&Origin {
+            resource: vec![("service.name".into(), Value::Bytes(b"shop"[..].into()))],
+            ..Origin::default()
+        });
+        rows.push_log(&Log::default());
+        let late = LateRows::new(vec![rows.finish()], vec![0]);
+        let services = Vec::from_iter(Wanted::of_rows(&[late]).0.into_keys());
+        assert_eq!(services, ["c2hvcA==", "shop"]);
     }
 }

@@ -109,3 +109,40 @@ async fn a_fresh_write_does_not_wait_out_the_search_for_a_row_that_may_be_droppe
     fresh_answer.expect("it waits for no read").unwrap();
     assert_eq!(retry_answer.wait().await.unwrap().known_rows(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_line_stays_purged_however_it_is_read() {
+    use stratum_model::Value;
+
+    let cluster = with_a_short_grace().await;
+    // All have one time. Every other has a name beside its program's uid.
+    let line = |service, (severity_number, body): (i32, &'static str), number: usize| {
+        let name = [Value::Empty, Value::Text(format!("line {number}").into())];
+        let name = Value::Array(vec![name[number % 2].clone()]);
+        let uid = Value::Text(format!("uid {number}").into());
+        let log = Log {
+            time: cluster.now - 5 * DAY,
+            severity_number,
+            body: body.into(),
+            attributes: vec![
+                ("log.record.uid".into(), uid),
+                ("stratum.line".into(), name),
+            ],
+            ..Log::default()
+        };
+        cluster.member_of(service, [log])
+    };
+    for number in 0..8 {
+        let first = || line("cart", (5, "first"), number);
+        assert_eq!(cluster.known_rows(first()).await, 0);
+        if number < 4 {
+            cluster.purge_rows_of(&first().0).await;
+        }
+    }
+    (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
+    for number in 0..8 {
+        let retry = line(["cart", "shop"][number / 2 % 2], (9, "second"), number);
+        let known = cluster.known_rows(retry).await;
+        assert_eq!(known, u32::from(number < 4), "{number}");
+    }
+}

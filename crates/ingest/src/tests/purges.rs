@@ -9,8 +9,12 @@ use super::*;
 impl Cluster {
     /// Begins the purge of a block of logs at these `times`.
     async fn purge(&self, times: &[Nanos]) {
-        let (tenant, mut writer) = (Tenant::default(), TombstoneWriter::default());
         let (member, _) = self.member_at(self.catalog.clock().unwrap(), times);
+        self.purge_rows_of(&member).await;
+    }
+
+    pub(super) async fn purge_rows_of(&self, member: &Member) {
+        let (tenant, mut writer) = (Tenant::default(), TombstoneWriter::default());
         for rows in &member.request.parts {
             add_tombstones(&mut writer, &tenant, rows);
         }

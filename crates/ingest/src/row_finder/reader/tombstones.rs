@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stratum_dedup::Fingerprint;
+use stratum_dedup::{Fingerprint, IdKind, Ids};
 use stratum_format::{TombstoneBlock, TombstoneFooter};
 use stratum_model::Entry;
+use stratum_store::StoreError;
 
 use super::{Hit, Part, Reader, Result};
 use crate::{
     retry_check::unreadable,
-    row_finder::wanted::{Key, Wanted},
+    row_finder::wanted::{Key, Name, Wanted},
+    times::Times,
 };
 
 /// With its service's name and its times.
@@ -45,6 +47,35 @@ impl Reader {
             .iter()
             .filter(|it| hit.keys.binary_search(&it.0).is_ok());
         Ok(found.map(|it| it.1).collect())
+    }
+
+    /// The rows of those `names` whose ids a purge keeps, if it has any tombstone at these `times`.
+    pub async fn purged_names(
+        &self,
+        file: &Arc<Entry>,
+        names: &[Name],
+        times: &Times,
+    ) -> Result<Vec<u32>> {
+        let (footer, mut rows) = (self.footer_of_tombstones(file).await?, Vec::new());
+        if !footer.blocks.iter().any(|it| times.meet(&it.times)) {
+            return Ok(rows);
+        }
+        for (number, &extent) in footer.ids.iter().enumerate() {
+            let object = file.object.clone();
+            let load = move |fetched: Vec<Bytes>| {
+                let ids: Ids =
+                    stratum_wire::decode(&fetched[0]).map_err(|_| StoreError::Damaged(object))?;
+                Ok((ids.memory_bytes(), ids))
+            };
+            let part = Part::PurgedIds(number);
+            let ids = self.cached(&file.object, part, vec![extent], load).await?;
+            let is_purged = |name: &&Name| {
+                let receipt = ids[IdKind::Block].get(name.id).and_then(|it| it.1);
+                receipt.is_some_and(|it| name.time.is_none_or(|time| time == it.newest_row))
+            };
+            rows.extend(names.iter().filter(is_purged).map(|it| it.row));
+        }
+        Ok(rows)
     }
 
     pub(super) async fn footer_of_tombstones(
