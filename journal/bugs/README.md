@@ -9,7 +9,7 @@ The table names one test for each, and its file has the rest. A test named `know
 
 ## Since 040acfe7
 
-Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TH come from later independent testing.
+Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TU come from later independent testing.
 A row without a file of its own links to where it was first described. Where such a row says "proved impossible", that is the earlier argument, and was not examined again.
 
 | | bug | state |
@@ -408,7 +408,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TH1](TH1-a-cut-retry-of-older-logs-undoes-a-purge.md) | A cut retry of logs that 0.2 stored brings purged ones back | partly fixed; caused by a fix |
 | [TH2](TH2-a-copy-of-a-store-with-a-mount-is-refused.md) | A full copy of a store whose `data/` is a mount is refused | fixed; caused by a fix |
 | [TH3](TH3-the-fix-of-a-disk-outage-does-nothing.md) | The fix of TC7 does nothing in the merged build | same as TC7 |
-| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | fixed, but for what 0.2 stored; caused by a fix |
+| [TI1](TI1-a-retry-with-another-level.md) | Under a rule, a retry with another level is judged by the wrong rule | partly fixed; caused by a fix |
 | [TN1](TN1-a-recovered-receipt-hides-its-row.md) | After a recovery, under a rule, a retry doubles logs with a uid and undoes a purge | fixed; caused by a fix |
 | [TN2](TN2-a-retry-without-its-observed-time.md) | Under a rule, a log that comes again without its observed time is doubled or undoes a purge | fixed; caused by a fix |
 | [TN3](TN3-fresh-writes-wait-for-a-retrys-search.md) | Under a rule, fresh writes wait for the reads of a retry in their batch | fixed; caused by a fix |
@@ -452,7 +452,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TP7](TP7-a-repeated-purge-overtakes-a-held-one.md) | A purge that is sent again says `erased` beside a held copy of a commit | fixed; caused by a fix |
 | [TP8](TP8-a-held-file-expires-unsearched.md) | A purge says `erased` while a held file has matching records that had expired | fixed; caused by a fix |
 | [TS1](TS1-a-narrowing-term-is-erased-uncounted.md) | A term that only narrows a purge is erased where nothing matches, or beside a term without a value | fixed |
-| [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | fixed, but for a purge that is being listed |
+| [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | partly fixed |
 | [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
 | [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | partly fixed |
 | [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) | When a rule's state is readable again, an edit has earlier windows judged anew | open |

@@ -1,6 +1,6 @@
 # TI1: Under a rule, a retry with another level is judged by the wrong rule
 
-- **State:** fixed, but for logs without a time that release 0.2 stored
+- **State:** partly fixed: not for logs without a time that release 0.2 stored
 - **Test:** `removal::rules::a_retry_with_another_level_is_judged_by_its_stored_row`, and the model `dropped_rows::tests::an_acknowledged_log_is_live_exactly_once_or_purged` in `stratum-dedup`; open: `known_issue_a_receipt_of_release_0_2_does_not_tell_its_level`
 - **Caused by a fix:** ID2, for the double
 

@@ -1,6 +1,6 @@
 # TS2: A recovery brings purged logs back from the upload of an ingester that had not heard of the purge
 
-- **State:** fixed, but for a purge that is being listed
+- **State:** partly fixed: not for a purge that is being listed
 - **Test:** `accidents::purges::so_does_one_when_that_upload_was_named_at_the_version_that_it_searched`
 
 Independent testing took [TN6](TN6-a-cut-off-ingester-undoes-a-purge.md)'s set-up, and killed the ingester as its upload landed, and then the leader. `stratum recover` kept the upload, and ten purged logs were served again.
