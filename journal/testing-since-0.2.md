@@ -84,20 +84,21 @@ New leads:
 ## From 46e06746 on
 
 Independent testing of 46e06746 found TP1 to TP8, TQ2 to TQ8 and TR1 to TR13. That of the next fixes found TS1 to TS6, TT1 to TT10 and TU1 to TU9. Thirteen of those 25 were caused by the fixes under test. One fix was undone: [that for a foreign record](bugs/N-a-foreign-document-costs-its-batch.md).
-The mends of TS, TT and TU have had no independent test and no second reader. Nor have the fixes of TR6, TR7, TR11 and TQ6, or the later ones of alerts, been tested from outside. The load was mostly between 50 and 100, and passed 200.
+A short test of the mends, on 0bfc936c, found TV1 to TV5. Three of those were caused by fixes. The mends' tests have had no second reader, and the later fixes of alerts no independent test. The load was mostly between 50 and 100, and passed 200.
 
 | run | build | result |
 |---|---|---|
 | The 256 older outside scripts | 46e06746 | 241 hold, as on 040acfe7. The other 15 are those that did not hold there |
 | The 204 newer ones | Before the mends, lightly optimised | 197 hold. KN41, KN44, AX9 and KN64 are broken as above. OP15 is broken with 0.1 as the earlier release, as [its file](bugs/OP15-upgrade-overlooks-nodes-without-a-leader.md) expects. ID11's control [passed its memory](bugs/N-larger-receipts-pass-a-small-nodes-memory.md). FW7 broke, as below |
 | A judged record, seed 9306, at 8,000 records a second | 9eff9212 | 17.8 million records and 60 faults. Two retries were counted as rejected after both copies of the ids were lost (D12, D13), and documents known only by their `_id` were then doubled (G2). `stratum recover` ended with 3 for an unconfirmed upload, where the judge demands 0 (A7). G1 and G3 broke as always. V82 held, with [the mended judge](bugs/TQ1-the-judge-leaves-out-the-trail.md) |
+| The same, seed 9307 | 0bfc936c | 21.5 million records and 60 faults. A7 broke in the same way, and so did G1 to G3 |
 | The sweep of SQL's forms | 46e06746 | Two of 231,562 compared statements differed. A node had parsed a JSON body without a severity, so one log had an attribute that the reference lacked. With `Stratum-Parse: off` that part holds |
 | The sweep of random statements, seed 31907 | 46e06746 | It ended twice with a segmentation fault of the script's process, and showed nothing |
-| The same, seed 31911 | 9eff9212 | 4,990 agree with DuckDB, and one does not (`nested:31911003367`). It keeps the unmatched rows of a `RIGHT JOIN … AND t1.name IS NULL`. The node gave one group and DuckDB none. By reading, the node is right; no third database was asked |
+| The same, seed 31911 | 9eff9212 | 4,990 agree with DuckDB, and one does not (`nested:31911003367`). It keeps the unmatched rows of a `RIGHT JOIN … AND t1.name IS NULL`. The node gave one group and DuckDB none. By reading, the node is right; DuckDB agrees with it on a small table, and no third database was asked |
 | The sweeps of restores and of faults, seeds 31908 and 31909 | 46e06746 | Both hold |
 | CI | 9eff9212 | One test failed, the fault checker on seed 8. The fix that it faulted was undone |
 
-Not run: a judged record on an odd seed, 1,000 faults, and 100,000 seeds of the catalog's simulation.
+Not run: 1,000 faults, and 100,000 seeds of the catalog's simulation.
 
 New leads:
 
@@ -108,6 +109,7 @@ New leads:
 - A row with both a flat and a nested `u.plan` is found by either value, and counted under one.
 - `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests.
 - Four rules failed with purges during takeovers. `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
+- A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, leaves its set-aside lines unsent.
 - Syslog merges a message that ends in a NUL with a counted one after it. ID tokens with two audiences are refused.
 
 ## Leads

@@ -9,7 +9,7 @@ The table names one test for each, and its file has the rest. A test named `know
 
 ## Since 040acfe7
 
-Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TU come from later independent testing.
+Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TV come from later independent testing.
 A row without a file of its own links to where it was first described. Where such a row says "proved impossible", that is the earlier argument, and was not examined again.
 
 | | bug | state |
@@ -452,6 +452,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [TP7](TP7-a-repeated-purge-overtakes-a-held-one.md) | A purge that is sent again says `erased` beside a held copy of a commit | fixed; caused by a fix |
 | [TP8](TP8-a-held-file-expires-unsearched.md) | A purge says `erased` while a held file has matching records that had expired | fixed; caused by a fix |
 | [TS1](TS1-a-narrowing-term-is-erased-uncounted.md) | A term that only narrows a purge is erased where nothing matches, or beside a term without a value | fixed |
+| [TV1](TV1-expired-warnings-pass-for-none.md) | "Find the cause" blames steady warnings that a rule keeps for less than a day | open; caused by a fix |
+| [TV2](TV2-an-hourly-job-of-warnings-is-blamed.md) | "Find the cause" blames an hourly job that logs only warnings | open; caused by a fix |
+| [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | open; caused by a fix |
+| [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | open |
+| [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | open |
 | [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | partly fixed |
 | [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
 | [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | partly fixed |
