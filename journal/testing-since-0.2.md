@@ -106,8 +106,8 @@ New leads:
 - On `dense`, the largest node [takes 17% more memory](cost-of-fixes.md) than with 46e06746.
 - Large scans now outrank merges, and nobody has run endless ones beside a backlog. A compactor that slows may have quiet services refused.
 - A purge that is sent to a query node on a backup gets a 503, yet writes tombstones and audit objects there.
-- A row with both a flat and a nested `u.plan` is found by either value, and counted under one.
-- `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests.
+- A row with both a flat and a nested `u.plan` is found by either value, and counted under one. That is [fixed](bugs/N-a-key-and-a-path-of-one-name.md).
+- `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests. That is [fixed](bugs/N-a-full-list-of-traces-differs.md).
 - Four rules failed with purges during takeovers. `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
 - A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, leaves its set-aside lines unsent.
 - Syslog merges a message that ends in a NUL with a counted one after it. ID tokens with two audiences are refused.

@@ -1,12 +1,19 @@
 # KN38: A sum whose width cannot be traced divides as an integer
 
 - **State:** partly fixed
-- **Test:** `sql::scripts::quotients`, `search_corners::known_issue_a_sum_of_a_maps_bigints_divides_as_an_integer`
+- **Test:** `sql::scripts::quotients`, `search_corners::known_issue_a_sum_of_a_bigint_behind_a_thousand_columns_divides_as_an_integer`
 
 An independent reading of the journal and the manual listed it. Where the source of a `BIGINT` is unknown, its sum drops the fraction of a quotient, which PostgreSQL may keep.
 
-**Fix.** The list of allowed functions was read for those that PostgreSQL has too, and that can pass on a `BIGINT`. Those that were not followed now are: appending to, joining, slicing, and removing from or replacing in a list, and `factorial`. So are sorting, reversing and the other functions that pick a list's items: on e4404e80 a sum over `array_sort` dropped its fraction.
+**Fix.** The list of allowed functions was read for those that can pass on a `BIGINT`, and each is followed: those that build, join, slice, sort or pick from a list, `factorial`, `generate_series`, and those of maps and structs. A map has the width of its values, and a struct the one that all its integers have.
 
-**Left.** The default still holds for a map's value, for a struct's field, and after 1,000 steps of the search. Refusing those would refuse statements that are answered rightly, such as a sum of differences of dates.
+Trying those showed another case. `sum(list[1]) / 2` dropped its fraction if the list came from a subquery, since only columns of integers were annotated with their width. Lists, maps and structs now are too.
+And only columns count towards the search's limit, so a long `VALUES` no longer uses it up.
 
-The other new cases were not run against the earlier server.
+**Tried and failed.** To give a struct the width of its widest field made quotients and shifts of its narrow fields wrong, which had been right.
+
+**Left.** A map's keys, and the `BIGINT`s of a struct that also has narrower integers, are not followed. PostgreSQL has no maps, and no structs with names. And the search gives up after 1,000 columns, which ten subqueries reach if each uses a column twice. That matters only if none of those was a `BIGINT`, and a later one is. Refusing there would refuse statements that are answered rightly.
+
+`widths.slt` took a map's value for its example of a shift that is refused for doubt. That is now answered, so the refusal is asserted of a map's key.
+
+The cases of lists, maps, structs and series from a subquery fail against the server of 9b607ce3.

@@ -198,7 +198,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN38](KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | partly fixed |
 | [KN39](KN39-a-negated-list-with-slashes.md) | `-region:eu/us` excludes nothing, and says nothing | fixed |
 | [KN40](KN40-short-pasted-lines.md) | Some short pasted lines do not find themselves | partly fixed |
-| [KN41](KN41-the-shown-sql-differs.md) | The SQL that is shown for a search gives another answer | partly fixed |
+| [KN41](KN41-the-shown-sql-differs.md) | The SQL that is shown for a search gives another answer | fixed |
 | [KN42](KN42-live-misses-a-row-stamped-ahead.md) | Live does not count a row that is stamped ahead, and an empty key finds nothing | fixed |
 | [KN43](KN43-logs-without-an-observed-time.md) | Among logs of one time, those without an observed time come first | partly fixed |
 | [KN44](KN44-a-dotted-capital-i.md) | A word search misses a dotted capital I | partly fixed |
@@ -452,8 +452,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [TP7](TP7-a-repeated-purge-overtakes-a-held-one.md) | A purge that is sent again says `erased` beside a held copy of a commit | fixed; caused by a fix |
 | [TP8](TP8-a-held-file-expires-unsearched.md) | A purge says `erased` while a held file has matching records that had expired | fixed; caused by a fix |
 | [TS1](TS1-a-narrowing-term-is-erased-uncounted.md) | A term that only narrows a purge is erased where nothing matches, or beside a term without a value | fixed |
-| [TV1](TV1-expired-warnings-pass-for-none.md) | "Find the cause" blames steady warnings that a rule keeps for less than a day | open; caused by a fix |
-| [TV2](TV2-an-hourly-job-of-warnings-is-blamed.md) | "Find the cause" blames an hourly job that logs only warnings | open; caused by a fix |
+| [TV1](TV1-expired-warnings-pass-for-none.md) | "Find the cause" blames steady warnings that a rule keeps for less than a day | fixed; caused by a fix |
+| [TV2](TV2-an-hourly-job-of-warnings-is-blamed.md) | "Find the cause" blames an hourly job that logs only warnings | fixed; caused by a fix |
+| [N](N-a-full-list-of-traces-differs.md) | "Find the cause" compares other traces each time, if over 8,000 match | fixed |
+| [N](N-a-key-and-a-path-of-one-name.md) | A name that is both a key and a path is found by either value, and listed under one | fixed |
+| [TY4](TY4-jaeger-misses-bytes-that-are-text.md) | Jaeger's API does not find a tag of bytes by the value that it shows, if they are text | fixed; caused by a fix |
 | [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | open; caused by a fix |
 | [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | open |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | open |

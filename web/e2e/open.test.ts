@@ -53,6 +53,17 @@ test("late rows that Live lists are in its CSV and behind its link", async () =>
   expect(ages(await results(linked).allInnerTexts())).toEqual([1, 20, 25, 30]);
 });
 
+test.fails("known issue: a link from Live has only the rows that are listed", async () => {
+  await send("further", [25]);
+  const page = await open(address("/logs", { q: "service:further", from: "now-15m", live: "1" }));
+  await page.getByText("0 arrived").waitFor();
+  await send("further", [30]);
+  await page.getByText("1 arrived").waitFor();
+  const linked = await open(await copyLink(page));
+  await results(linked).first().waitFor();
+  expect(ages(await results(linked).allInnerTexts())).toEqual([30]);
+});
+
 test("rows that Live's range has moved past stay in its CSV and behind its link", async () => {
   await send("passed", [20]);
   const path = address("/logs", { q: "service:passed", from: "now-30m", live: "1" });

@@ -17,6 +17,7 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema, split_conjunction},
     },
 };
+use itertools::Itertools;
 
 use super::{
     STORED_TABLES, cast_names::NAMED_CAST, planned_types::is_implied, recursion::reads_last_round,
@@ -79,16 +80,21 @@ pub(super) fn planned_width(integer: &Expr, schema: &DFSchema) -> Option<i64> {
     Search::default().width(integer, &over_rows)
 }
 
-/// The same table, with the width of each `BIGINT` column that may be of another type in PostgreSQL, and of
-/// each field of a time.
+/// The same table, with the width of each `BIGINT` column that may be of another type in PostgreSQL, of
+/// each field of a time, and of each list, map or struct of wide integers.
 pub(super) fn annotate(mut table: LogicalPlan) -> Result<LogicalPlan> {
     let own = table.schema().clone();
     let annotated = |(at, (qualifier, field)): (usize, (Option<&_>, &Arc<Field>))| {
         let mut field = Field::clone(field);
         field.metadata_mut().remove(WIDTH);
-        if let Some(bits @ (32 | 64)) = bits_of(field.data_type())
+        let (bits, is_nested) = (bits_of(field.data_type()), field.data_type().is_nested());
+        if (bits >= Some(32) || is_nested)
             && let width = Search::default().width_of_output(&table, at)
-            && (width == Some(NUMERIC) || bits == 64 && width != Some(64))
+            && match width {
+                Some(NUMERIC) => true,
+                Some(64) => is_nested,
+                _ => bits == Some(64),
+            }
         {
             let width = width.map_or(String::new(), |it| it.to_string());
             field.metadata_mut().insert(WIDTH.to_owned(), width);
@@ -130,7 +136,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn width(&mut self, expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
-        self.steps += 1;
+        self.steps += usize::from(matches!(expr, Expr::Column(_)));
         if self.steps > STEPS_MAX {
             return None;
         }
@@ -178,11 +184,13 @@ impl Search<'_> {
                         | "array_union"
                         | "coalesce"
                         | "gcd"
+                        | "generate_series"
                         | "greatest"
                         | "lcm"
                         | "least"
                         | "make_array"
                         | "mod"
+                        | "range"
                 ) =>
             {
                 it.args.iter().collect()
@@ -204,6 +212,22 @@ impl Search<'_> {
                         | "flatten"
                         | "nullif"
                 ) =>
+            {
+                vec![it.args.first()?]
+            }
+            // A map has the width of its values, and a struct the one that all its integers have.
+            Expr::ScalarFunction(it) if it.name() == "map" => vec![it.args.get(1)?],
+            Expr::ScalarFunction(it) if matches!(it.name(), "named_struct" | "row" | "struct") => {
+                let has_integers = |it: DataType| it.is_integer() || it.is_nested();
+                let fields = (it.args.iter()).filter(|it| type_of(it).is_none_or(has_integers));
+                return fields
+                    .map(|it| self.width(it, plan))
+                    .all_equal_value()
+                    .ok()?;
+            }
+            Expr::ScalarFunction(it)
+                if matches!(it.name(), "get_field" | "map_extract" | "map_values")
+                    && bits_of(&type_of(expr)?).is_none_or(|it| it == 64) =>
             {
                 vec![it.args.first()?]
             }

@@ -16,7 +16,8 @@ pub enum Scalar {
     Column(Column),
     /// The first of these that is not NULL. They are of one type.
     Coalesce(Vec<Scalar>),
-    /// The text that all of these have that are not NULL, or else a JSON list of them. SQL has no such function.
+    /// The text that all of these have that are not NULL, or else a JSON list of them. A [`Self::Member`]
+    /// among them gives what each of its roots has. SQL has no such function.
     Union(Vec<Scalar>),
     /// A text or an integer as an integer. NULL if it is not one.
     Integer(Box<Scalar>),

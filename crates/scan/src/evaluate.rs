@@ -167,7 +167,18 @@ impl Compiler {
         Ok(match scalar {
             Scalar::Column(column) => Node::Column(column.clone()),
             Scalar::Coalesce(choices) => Node::Coalesce(self.values(choices)?),
-            Scalar::Union(texts) => Node::Union(self.values(texts)?),
+            Scalar::Union(texts) => {
+                let each = texts.iter().map(|text| match text {
+                    Scalar::Member(members) => self.under_each_root(members),
+                    other => Ok(vec![self.value(other)?]),
+                });
+                Node::Union(
+                    each.collect::<Result<Vec<_>>>()?
+                        .into_iter()
+                        .flatten()
+                        .collect(),
+                )
+            }
             Scalar::Text(of) if of.data_type().is_temporal() => self.value(of)?.map(|times, _| {
                 let format = Some(Scalar::TIME_FORMAT);
                 let options = CastOptions {
@@ -227,20 +238,24 @@ impl Compiler {
                     extractor.apply_while(values, || interrupt.check())
                 })
             }
-            Scalar::Member(members) => {
-                let (find, mut choices) = (finder(members), Vec::new());
-                for (root, path) in members.roots().iter().rev() {
-                    let path = path.clone();
-                    choices.push(self.value(root)?.map(move |texts, _| {
-                        Ok(member_texts(texts.as_string_view(), find, &path))
-                    }));
-                }
-                Node::Coalesce(choices)
-            }
+            Scalar::Member(members) => Node::Coalesce(self.under_each_root(members)?),
             Scalar::Concat(first, second) => {
                 Node::Concat(self.value(first)?.into(), self.value(second)?.into())
             }
         })
+    }
+
+    /// The longest key first.
+    fn under_each_root(&mut self, members: &Members) -> Result<Vec<Node>> {
+        let (find, mut nodes) = (finder(members), Vec::new());
+        for (root, path) in members.roots().iter().rev() {
+            let path = path.clone();
+            nodes.push(
+                self.value(root)?
+                    .map(move |texts, _| Ok(member_texts(texts.as_string_view(), find, &path))),
+            );
+        }
+        Ok(nodes)
     }
 
     fn values(&mut self, scalars: &[Scalar]) -> Result<Vec<Node>> {

@@ -400,33 +400,34 @@ impl<'a> Field<'a> {
     /// What it has in all its places: one value if they agree, and otherwise a list.
     pub fn all_values(self) -> Scalar {
         match self {
-            Self::Either(signal, key) => {
-                Scalar::Union(Self::sources(signal, key).map(first_of).collect())
+            Self::Attribute(_) | Self::Resource(_) | Self::Either(..) => {
+                let members = self.members().into_iter().map(Scalar::Member);
+                let own = self.places().into_iter().map(|it| self.stored_in(it));
+                Scalar::Union(members.chain(own.map(first_of)).collect())
             }
             Self::Anywhere(prefix, key, formats) => {
                 let (path, stored) = prefix.readings(formats.signal, key);
-                first_of([formats.all_choices(&path), vec![stored.all_values()]].concat())
+                first_of(vec![
+                    Scalar::Union(formats.all_choices(&path)),
+                    stored.all_values(),
+                ])
             }
             _ => self.value(),
         }
     }
 
-    /// The choices of each map or column that may have a plain name. What a program has named itself
-    /// comes before a column that happens to have that name, as `flags` does.
-    fn sources(signal: Signal, key: &'a str) -> impl Iterator<Item = Vec<Scalar>> {
-        let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::choices);
-        let in_columns = members_of_columns(signal, key)
-            .into_iter()
-            .map(Scalar::Member);
-        let columns = minor_column_as_text(signal, key)
-            .into_iter()
-            .chain(in_columns);
-        maps.into_iter().chain(columns.map(|it| vec![it]))
-    }
-
     fn choices(self) -> Vec<Scalar> {
         match self {
-            Self::Either(signal, key) => Self::sources(signal, key).flatten().collect(),
+            // What a program has named itself comes before a column that happens to have that name, as
+            // `flags` does.
+            Self::Either(signal, key) => {
+                let maps = [Self::Attribute(key), Self::Resource(key)].map(Self::choices);
+                let in_columns = members_of_columns(signal, key).into_iter();
+                (maps.concat().into_iter())
+                    .chain(minor_column_as_text(signal, key))
+                    .chain(in_columns.map(Scalar::Member))
+                    .collect()
+            }
             Self::Anywhere(prefix, key, formats) => {
                 let (path, stored) = prefix.readings(formats.signal, key);
                 [formats.all_choices(&path), stored.choices()].concat()

@@ -285,12 +285,23 @@ impl Search {
             value => format!("{value} AS {}", identifier(&name)),
         };
         let columns = match fields.is_none() && names.parsed.is_empty() {
-            true => "*".to_owned(),
-            false => self.shown().into_iter().map(named).unique().join(", "),
+            true => vec!["*".to_owned()],
+            false => self.shown().into_iter().map(named).unique().collect(),
         };
-        let keys = order.iter().map(|form| form.sql() + ", ");
-        let (keys, limit) = (String::from_iter(keys), limit.unwrap_or(100));
-        format!("SELECT {columns} FROM {matches} ORDER BY {keys}time DESC LIMIT {limit}")
+        let mut keys = Vec::from_iter(order.iter().map(SortForm::sql));
+        keys.push("time DESC".to_owned());
+        // As in a page. Logs of one time need no such keys, since SQL too keeps them as they were sent.
+        match (self.signal, limit, fields) {
+            (Signal::Logs, ..) | (_, None, _) => {}
+            (.., Some(_)) => keys.extend((1..=columns.len()).map(|it| it.to_string())),
+            (.., None) => keys.extend(
+                field::columns(self.signal)
+                    .iter()
+                    .map(|it| it.name().into()),
+            ),
+        }
+        let (columns, keys, limit) = (columns.join(", "), keys.join(", "), limit.unwrap_or(100));
+        format!("SELECT {columns} FROM {matches} ORDER BY {keys} LIMIT {limit}")
     }
 
     /// The SQL that `show` makes of it, with each relation as a subquery of the spans in `reach`, in place of

@@ -144,12 +144,12 @@ impl<'a> Tally<'a> {
 
     pub fn add(&mut self, row: usize, source: Source, key: &'a str, value: &'a str) {
         if source != Source::Resource || !COLUMNS_KEYS.contains(&key) {
-            self.fields
-                .entry((source, key))
-                .or_default()
-                .entry(value)
-                .or_default()
-                .push(row);
+            let values = self.fields.entry((source, key)).or_default();
+            let rows = values.entry(value).or_default();
+            // A row may have it under a key with a dot, and in a map too.
+            if rows.last() != Some(&row) {
+                rows.push(row);
+            }
         }
     }
 

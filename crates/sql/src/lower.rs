@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::{Fields, Schema};
 use datafusion::{
     common::{
         NullEquality, Result,
@@ -9,11 +10,12 @@ use datafusion::{
     },
     datasource::provider_as_source,
     logical_expr::{
-        Aggregate, FetchType, Join, JoinType, Limit, LogicalPlan, SkipType, Sort, TableScan,
-        TableScanBuilder, execution_props::ExecutionProps,
+        Aggregate, FetchType, Join, JoinType, Limit, LogicalPlan, Projection, SkipType, Sort,
+        SortExpr, TableScan, TableScanBuilder, execution_props::ExecutionProps, ident,
     },
 };
-use stratum_plan::{Fixed, SELECTIVITY_DEFAULT};
+use stratum_model::Signal;
+use stratum_plan::{Column, Fixed, SELECTIVITY_DEFAULT, table};
 
 use crate::{
     Host,
@@ -83,6 +85,8 @@ struct Table<'a> {
     filtered: Filtered<'a>,
     /// A guess at how many pass its filters.
     rows: u64,
+    /// Columns that its leaf yields after the plan's own.
+    internal: &'static [Fixed],
 }
 
 /// What the plan does with a table's rows.
@@ -112,23 +116,8 @@ impl<'a> Lowering<'a> {
             return Ok(None);
         };
         let lowered = match node {
-            // The node stays: the scan only leaves out rows that cannot be among the first.
-            LogicalPlan::Sort(sort)
-                if let (Some(rows), Some(key)) = (sort.fetch, sort.expr.first())
-                    && let Some(by) = [Fixed::Time, Fixed::Duration]
-                        .into_iter()
-                        .find(|&by| table.pipeline.is(by, &key.expr, input.schema())) =>
-            {
-                let first = First {
-                    rows,
-                    by,
-                    descending: !key.asc,
-                };
-                let input = Arc::new(self.leaf(table, Use::First(first))?);
-                LogicalPlan::Sort(Sort {
-                    input,
-                    ..sort.clone()
-                })
+            LogicalPlan::Sort(sort) if let Some(rows) = sort.fetch => {
+                self.top(table, sort, rows)?
             }
             // Any rows would do, and the newest are the likeliest to be wanted and cached.
             LogicalPlan::Limit(limit)
@@ -165,6 +154,41 @@ impl<'a> Lowering<'a> {
             _ => return Ok(None),
         };
         Ok(Some(lowered))
+    }
+
+    /// The sort stays: the scan only leaves out rows that cannot be among the first. If logs are sorted by
+    /// their time, those that tie come in the order in which they were sent, as they do in a search.
+    fn top(&mut self, mut table: Table, sort: &Sort, rows: usize) -> Result<LogicalPlan> {
+        let schema = sort.input.schema();
+        let is = |by, key: &SortExpr| table.pipeline.is(by, &key.expr, schema);
+        let first = sort.expr.first().and_then(|key| {
+            let mut columns = [Fixed::Time, Fixed::Duration].into_iter();
+            Some(First {
+                rows,
+                by: columns.find(|&by| is(by, key))?,
+                descending: !key.asc,
+            })
+        });
+        let mut keys = sort.expr.clone();
+        if table.pipeline.signal == Signal::Logs
+            && let Some(time) = sort.expr.iter().find(|key| is(Fixed::Time, key))
+        {
+            table.internal = &[Fixed::Arrival, Fixed::Place];
+            // In a scan NULL is the greatest value.
+            let key = |&it| ident(name_of_internal(it)).sort(time.asc, !time.asc);
+            keys.extend(table.internal.iter().map(key));
+        }
+        let sorted = LogicalPlan::Sort(Sort {
+            expr: keys,
+            input: self.leaf(table, first.map_or(Use::All, Use::First))?.into(),
+            fetch: sort.fetch,
+        });
+        Ok(match sorted.schema() == schema {
+            true => sorted,
+            false => {
+                LogicalPlan::Projection(Projection::new_from_schema(sorted.into(), schema.clone()))
+            }
+        })
     }
 
     /// If two tables are joined on `trace_id`, and one side is much the smaller, it filters the
@@ -227,6 +251,7 @@ impl<'a> Lowering<'a> {
             pipeline,
             filtered,
             rows,
+            internal: &[],
         }))
     }
 
@@ -237,6 +262,7 @@ impl<'a> Lowering<'a> {
             pipeline,
             filtered,
             rows,
+            internal,
         } = table;
         let (first, aggregating) = match above {
             Use::All => (None, None),
@@ -250,7 +276,10 @@ impl<'a> Lowering<'a> {
             Some(_) => self.expected.states += rows / 16,
             None => self.expected.rows += rows,
         }
-        let (split, schema) = (filtered.rows(&pipeline.outputs, first)?, plan.schema());
+        let split = filtered.rows(&pipeline.outputs, internal, first)?;
+        let field = |&it| table::field(&Column::Fixed(it)).with_name(name_of_internal(it));
+        let more = Schema::new(Fields::from_iter(internal.iter().map(field)));
+        let schema = Arc::new(plan.schema().join(&more.try_into()?)?);
         let leaf = Leaf::new(
             self.host.clone(),
             self.cores,
@@ -265,8 +294,13 @@ impl<'a> Lowering<'a> {
         let name = format!("{}_{}", pipeline.signal.name(), self.leaves);
         let scan = TableScanBuilder::new(name, source).build()?;
         Ok(LogicalPlan::TableScan(TableScan {
-            projected_schema: schema.clone(),
+            projected_schema: schema,
             ..scan
         }))
     }
+}
+
+/// It is unlike the name of an output.
+fn name_of_internal(column: Fixed) -> String {
+    format!("#{}", column.name())
 }

@@ -106,12 +106,19 @@ impl<'a> Filtered<'a> {
         self.filters.len()
     }
 
-    pub fn rows(&self, outputs: &[Expr], first: Option<First>) -> Result<Split> {
+    /// One that yields the `outputs`, and then some `internal` columns, which no statement can name.
+    pub fn rows(
+        &self,
+        outputs: &[Expr],
+        internal: &[Fixed],
+        first: Option<First>,
+    ) -> Result<Split> {
         let (mut inputs, mut request) = (self.inputs.clone(), self.request.clone());
-        let outputs = outputs
+        let mut outputs = outputs
             .iter()
             .map(|it| inputs.restate(it))
             .collect::<Result<Vec<_>>>()?;
+        outputs.extend(internal.iter().map(|&it| input(inputs.place_of(it.into()))));
         if let Some(First {
             rows,
             by,

@@ -89,9 +89,7 @@ impl<'a> Anomaly<'a> {
     pub fn points(&self, seen: &Observations<'a>) -> Vec<Point> {
         match &self.points {
             Points::Listed(points) => points.clone(),
-            Points::Of(event) => {
-                (self.sides).points(&points_of(&seen.runs[&self.operation], *event))
-            }
+            Points::Of(event) => (self.sides).points(&points_of(seen, self.operation, *event)),
         }
     }
 }
@@ -129,7 +127,7 @@ pub(crate) fn detect<'a>(seen: &Observations<'a>) -> Vec<Anomaly<'a>> {
                 continue;
             }
             stratum_memory::checkpoint();
-            let points = points_of(runs, event);
+            let points = points_of(seen, operation, event);
             let test = |threshold: Threshold, points: Vec<Point>| {
                 let [_, usual] = Moments::split(&points, Point::is_selected);
                 let is_usual_end =
@@ -382,7 +380,8 @@ fn needs_all_calls(runs: &[Run], event: Event) -> bool {
 
 /// One for each run that could have had the event. One name may stand for many kinds of request, so
 /// an early end is measured only among the runs that got as far.
-fn points_of(runs: &[Run], event: Event) -> Vec<Point> {
+fn points_of<'a>(seen: &Observations<'a>, of: Operation<'a>, event: Event<'a>) -> Vec<Point> {
+    let (runs, known_from) = (&seen.runs[&of], seen.known_from(of.service, event));
     let needs_all_calls = needs_all_calls(runs, event);
     let could = |run: &&Run| match event {
         Event::EndedAfter(call) => run.span_of(Event::Called(call)).is_some(),
@@ -393,7 +392,8 @@ fn points_of(runs: &[Run], event: Event) -> Vec<Point> {
         let value = f64::from(point.is_hit() != is_missed(event));
         Point { value, ..point }
     };
-    runs.iter().filter(could).map(point).collect()
+    let known = runs.iter().filter(|run| run.point.time >= known_from);
+    known.filter(could).map(point).collect()
 }
 
 fn change_of<'a>(

@@ -72,6 +72,8 @@ pub struct Line<'a> {
     pub pattern: &'a str,
     /// For a line outside any trace, which [`Focus::selected`] cannot list: whether it counts as listed.
     pub is_listed: bool,
+    /// Retention rules hide the earlier lines of its service and level.
+    pub kept_from: Nanos,
 }
 
 /// Which of the traces are compared. By default, all.

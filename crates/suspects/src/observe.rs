@@ -136,11 +136,24 @@ pub(crate) struct Observations<'a> {
     pub callees: HashMap<Operation<'a>, Vec<&'a str>>,
     /// The start of each second in which a row would have been seen, and whether it is selected.
     pub seconds: Vec<(Nanos, bool)>,
+    /// For each error that a service has in the selection, the latest [`Line::kept_from`].
+    kept_from: HashMap<(&'a str, Event<'a>), Nanos>,
     /// A stretch of the selection may stand for it.
     pub may_narrow: bool,
     pub trusts_baseline: bool,
     pub selected: usize,
     pub baseline: usize,
+}
+
+impl<'a> Observations<'a> {
+    /// Before this time it is not known how often a service had the event.
+    pub fn known_from(&self, service: &'a str, event: Event<'a>) -> Nanos {
+        let event = match event {
+            Event::ErrorLike(_) => Event::AnyError,
+            other => other,
+        };
+        *self.kept_from.get(&(service, event)).unwrap_or(&Nanos::MIN)
+    }
 }
 
 /// Spans, and the lines of each.
@@ -432,10 +445,17 @@ impl<'a> Observer<'a, '_> {
     fn add(&mut self, trace: &Trace<'a>, index: usize, period: Period) {
         let time = trace.spans[0].origin.time;
         let mut logged = vec![Vec::new(); trace.spans.len()];
-        trace
-            .lines
-            .iter()
-            .for_each(|(place, line)| logged[*place].push((self.event_of(line), line.pattern)));
+        for (place, line) in &trace.lines {
+            let event = self.event_of(line);
+            logged[*place].push((event, line.pattern));
+            if let (Event::Error(_), Period::Selection(_)) = (event, period) {
+                for event in [event, Event::AnyError] {
+                    let key = (trace.spans[*place].origin.service, event);
+                    let latest = self.seen.kept_from.entry(key).or_insert(Nanos::MIN);
+                    *latest = line.kept_from.max(*latest);
+                }
+            }
+        }
         let mut sizes = HashMap::<Size, Vec<(f64, usize)>>::default();
         let mut runs = HashMap::<Operation, Run>::default();
         for place in trace.post_order() {

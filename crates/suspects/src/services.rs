@@ -71,6 +71,20 @@ impl<'a> Service<'_, 'a> {
         self.operations.iter().flat_map(|it| it.1)
     }
 
+    /// One for each of these runs of which it is known whether it had the event.
+    fn points_of<'r>(
+        &self,
+        runs: impl Iterator<Item = &'r Run<'a>>,
+        event: Event<'a>,
+    ) -> impl Iterator<Item = Point>
+    where
+        'a: 'r,
+    {
+        let known_from = self.seen.known_from(self.name, event);
+        let known = runs.filter(move |run| run.point.time >= known_from);
+        known.map(move |run| run.point_of(event))
+    }
+
     /// The message that the selection has most, for how often the baseline has it.
     fn newest_error(&self) -> Option<usize> {
         let counts = count_events(self.runs()).into_iter();
@@ -100,7 +114,7 @@ impl<'a> Service<'_, 'a> {
         if self.operations.len() == 1 || !self.runs().any(is_hit) {
             return None;
         }
-        let mut points = Vec::from_iter(self.runs().map(|run| run.point_of(event)));
+        let mut points = Vec::from_iter(self.points_of(self.runs(), event));
         points.sort_by_key(|it| (it.trace, !it.is_hit(), it.span));
         points.dedup_by_key(|it| it.trace);
         let rise = self.rise(&points)?;
@@ -116,7 +130,7 @@ impl<'a> Service<'_, 'a> {
     fn hits_expected(&self, event: Event<'a>, sides: &Sides) -> f64 {
         let mut chances_of_none = BTreeMap::new();
         for (_, runs) in &self.operations {
-            let points = runs.iter().map(|run| run.point_of(event));
+            let points = self.points_of(runs.iter(), event);
             let is_kept = |it: &Point| sides.selects(it) || !it.is_selected() && sides.is_usual(it);
             let points = points.filter(is_kept).collect_vec();
             let [now, usual] = Moments::split(&points, Point::is_selected);
@@ -131,6 +145,7 @@ impl<'a> Service<'_, 'a> {
     }
 
     /// Whether errors outside spans are most of what the service does, and come far faster than usually.
+    /// Each run of a job is far above the mean of all seconds, so they must be no habit either.
     fn flood(&self) -> Option<Anomaly<'a>> {
         let (_, lines) = self.operations.iter().find(|it| it.0.name.is_empty())?;
         let errors = lines.iter().map(|run| run.point_of(Event::AnyError));
@@ -148,13 +163,15 @@ impl<'a> Service<'_, 'a> {
         let rise = self.rise(&flooded.collect_vec())?;
         let [now, usual] = Moments::split(&rise.sides.points(&counts), Point::is_selected);
         let factor = now.mean / usual.mean;
-        (factor >= FLOOD_FACTOR)
+        (factor >= FLOOD_FACTOR && !rise.sides.is_habit(&counts))
             .then(|| Anomaly::of_service(self.name, Change::Floods { factor }, rise))
     }
 
     /// A point for each second that was watched. One with errors has the trace of its first.
     fn count_by_second(&self, errors: &[Point]) -> Vec<Point> {
+        let known_from = self.seen.known_from(self.name, Event::AnyError);
         let seconds = &self.seen.seconds;
+        let seconds = &seconds[seconds.partition_point(|it| it.0 < known_from)..];
         let selected = seconds.iter().filter(|it| it.1).count();
         let (mut ranks, sizes) = ([0, 0], [seconds.len() - selected, selected]);
         let counts = seconds.iter().map(|&(time, is_selected)| {

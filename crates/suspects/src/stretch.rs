@@ -117,6 +117,12 @@ impl Sides {
         placed.collect()
     }
 
+    /// Whether the other times have what these sides select, often or on a schedule.
+    pub fn is_habit(&self, points: &[Point]) -> bool {
+        let sides = self.clone().with_whole_baseline();
+        sides.without_bouts(points).is_none()
+    }
+
     fn weigh(&self, points: &[Point], evidence: Evidence) -> f64 {
         let [now, usual] = Moments::split(points, |it| self.selects(it));
         evidence(now, usual)

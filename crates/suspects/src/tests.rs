@@ -122,12 +122,14 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
             origin: pay,
             is_error: Some(it.pay_fails),
             is_listed: false,
+            kept_from: Nanos::MIN,
             pattern,
         });
         lines.extend(failed.then_some(Line {
             origin: web,
             is_error: None,
             is_listed: false,
+            kept_from: Nanos::MIN,
             pattern: "ERROR lost it",
         }));
     }
@@ -397,6 +399,7 @@ fn logs_alone_are_enough() {
             origin,
             is_error: Some(is_error),
             is_listed: false,
+            kept_from: Nanos::MIN,
             pattern: if is_error { "disk <*> is full" } else { "ok" },
         }
     };
@@ -485,6 +488,7 @@ fn hundreds_of_new_errors_take_memory_in_proportion_to_the_lines() {
             },
             is_error: Some(fails),
             is_listed: false,
+            kept_from: Nanos::MIN,
             pattern: if fails {
                 &errors[number as usize / 2 % 100]
             } else {
@@ -517,6 +521,7 @@ fn errors_that_each_have_a_word_of_their_own_are_found() {
             },
             is_error: Some(fails(second)),
             is_listed: false,
+            kept_from: Nanos::MIN,
             pattern: if fails(second) { message } else { "charged" },
         }));
         let selection = TimeRange {
@@ -564,6 +569,7 @@ impl Rows {
             is_error: Some(is_error),
             pattern: if is_error { "pool exhausted" } else { "ok" },
             is_listed: false,
+            kept_from: Nanos::MIN,
         });
         &mut self.lines.last_mut().unwrap().origin
     }
@@ -719,6 +725,32 @@ fn a_changing_mix_and_steady_errors_are_no_suspects() {
                 }
             });
             assert_eq!(rows.sentences(), [""; 0], "case {case}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn one_run_of_a_job_that_logs_only_errors_is_no_flood() {
+    // With `more` errors a second beside the selected run.
+    let sentences = |runs_before: i64, seconds: i64, more: usize| {
+        let mut rows = Rows::default();
+        for second in -3600 * runs_before..ORDERS {
+            if second % 5 == 0 {
+                rows.log("web", second, false);
+            }
+            if (second - 700).rem_euclid(3600) < seconds {
+                for _ in 0..=more * usize::from(SELECTED.contains(&second)) {
+                    rows.log("cron", second, true);
+                }
+            }
+        }
+        rows.sentences()
+    };
+    for runs_before in [2, 3, 4, 8, 23] {
+        for seconds in [30, 60, 130] {
+            let case = format!("{runs_before} runs of {seconds} s");
+            assert_eq!(sentences(runs_before, seconds, 0), [""; 0], "{case}");
+            assert_eq!(sentences(runs_before, seconds, 50).len(), 1, "{case}");
         }
     }
 }

@@ -22,7 +22,7 @@ use schemars::JsonSchema;
 use serde::{Serialize, de::DeserializeOwned};
 use stratum_catalog::Catalog;
 use stratum_memory::Meter;
-use stratum_model::{Nanos, SnapshotNumber, TimeRange};
+use stratum_model::{Expiry, Nanos, Signal, SnapshotNumber, TimeRange};
 use stratum_plan::{Fixed, Output, Predicate, ScanRequest};
 use stratum_query::{Answer, Engine, Pick, QueryError, QueryOptions, Stats, Table, Watch};
 use stratum_search::{Mistake, PossibleList, Search, Steps, TIME_STEPS_MAX, format_time};
@@ -267,6 +267,12 @@ impl SearchContext {
         default: TimeRange,
     ) -> Result<TimeRange, Failure> {
         read_range(from, to, default, self.now)
+    }
+
+    /// The rows that retention rules hide from its snapshot.
+    pub async fn hidden_by_rules(&self, signal: Signal) -> Result<Vec<Expiry>, Failure> {
+        let snapshot = (self.catalog.snapshot(self.snapshot).await).map_err(QueryError::from)?;
+        Ok(snapshot.hidden_by_rules(&self.queries.tenant, signal))
     }
 
     /// The request's whole answer.

@@ -4,6 +4,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use futures::TryStreamExt;
 use itertools::Itertools;
+use stratum_format::bytes_as_text;
 use stratum_model::{Signal, StoredSpan, TimeRange, TraceId, Value, attribute};
 use stratum_plan::{
     AttributeMap, Comparison, Fixed, MemberTest, Members, Output, Pattern, Predicate, Scalar,
@@ -93,15 +94,21 @@ async fn confirmed_spans(
     Ok(confirmed)
 }
 
-/// The stored text of the float that a tag's value spells, if that is another text. JSON writes `1e+21`
-/// for `1e21`. No float is shown as `2.0`, which is therefore another text than `2`.
+/// The stored text of the bytes or the float that a tag's value spells, if that is another text. Bytes are
+/// shown in base64, and JSON writes `1e+21` for `1e21`. No float is shown as `2.0`, which is therefore
+/// another text than `2`.
 fn respelled(value: &str) -> Option<String> {
+    if let Some(Value::Bytes(bytes)) = Value::restore(value, &mut "y")
+        && let Some(text) = bytes_as_text(&bytes)
+    {
+        return Some(text.to_owned());
+    }
     let is_as_shown = value.contains("e+") || value.contains("e-") || value == "-0.0";
     let float = value.parse().ok().filter(|_| is_as_shown)?;
     Some(Value::Double(float).to_text()).filter(|stored| stored != value)
 }
 
-/// False if the span has the tag's value only as it is [`respelled`], and not as a float.
+/// False if the span has the tag's value only as it is [`respelled`], and not as a float or as bytes.
 fn has_type_for((key, wanted): &(String, String), (origin, span): &StoredSpan) -> bool {
     let Some(stored) = respelled(wanted) else {
         return true;

@@ -675,3 +675,101 @@ async fn jaegers_ui_can_search_and_dependencies_are_estimated_only_if_asked() {
         "{answer}"
     );
 }
+
+#[tokio::test]
+async fn warnings_that_a_rule_has_hidden_do_not_pass_for_none() {
+    let (bed, end) = (Bed::single().await, now());
+    let every = |seconds: u64, length: u64, level: &'static str, body: &'static str| {
+        let ages = (0..length).step_by((seconds * SECOND) as usize);
+        ages.map(move |age| line(end - age, level, body, &[]))
+    };
+    let steady = |level, body| every(5, 23 * HOUR, level, body);
+    bed.store(&logs_of("noisy", steady("warn", "slow disk")))
+        .await;
+    let mixed = steady("info", "served").chain(steady("warn", "slow query"));
+    bed.store(&logs_of("web", mixed)).await;
+    let rule = |query| json!({ "query": query, "retention": "2h" });
+    let policy =
+        json!({ "retention": "30d", "rules": [rule("service:noisy"), rule("level:warn")] });
+    crate::removal::call(bed.client(0).put("/api/v1/retention").json(&policy)).await;
+    let old = json!({ "query": "level:warn", "from": "now-1d", "to": "now-3h" });
+    let count = async || ask(&bed, "/histogram", old.clone()).await["total"].take();
+    eventually("the rules apply", count, |it| *it == 0).await;
+    let named = async |from| {
+        let mut answer = ask(&bed, "/suspects", json!({ "from": from })).await;
+        let suspects = answer["suspects"].as_array_mut().unwrap().iter_mut();
+        Vec::from_iter(suspects.map(|it| it["service"].take()))
+    };
+    let ranges = ["now-10m", "now-1h", "now-6h"];
+    for from in ranges {
+        assert_eq!(named(from).await, [""; 0], "{from}");
+    }
+    let flood = (0..3).flat_map(|copy| {
+        let logs = every(1, 180 * SECOND, "warn", "slow disk");
+        logs.map(move |it| LogRecord {
+            time_unix_nano: it.time_unix_nano - 30 * SECOND - copy - 1,
+            ..it
+        })
+    });
+    bed.store(&logs_of("noisy", flood)).await;
+    for from in ranges {
+        assert_eq!(named(from).await, ["noisy"], "{from}");
+    }
+}
+
+#[tokio::test]
+async fn matching_traces_that_are_bunched_in_time_are_drawn_alike_for_each_request() {
+    let (bed, start) = (Bed::single().await, now() - 1200 * SECOND);
+    for first in (1..1_100_000).step_by(100_000) {
+        let one = |it: u64| {
+            child(
+                it.into(),
+                1,
+                0,
+                "GET /",
+                start + it * MS / 20,
+                it % 2 * SECOND,
+            )
+        };
+        bed.store(&spans_of("web", (first..first + 100_000).map(one)))
+            .await;
+    }
+    let [from, to] = [start - HOUR, start + 600 * SECOND].map(rfc3339);
+    let request = json!({
+        "signal": "spans", "query": "duration>500ms", "only_matching": true, "from": from, "to": to,
+    });
+    let mut sizes = Vec::new();
+    for _ in 0..3 {
+        let answer = ask(&bed, "/suspects", request.clone()).await;
+        sizes.push(["selection", "baseline"].map(|it| answer[it]["traces"].as_u64().unwrap()));
+    }
+    // A list that is cut off at its limit has any 8,000.
+    assert!((1500..2500).contains(&sizes[0][0]), "{sizes:?}");
+    assert_eq!(sizes, [sizes[0]; 3]);
+}
+
+/// A line is drawn by a hash of its time and its text, so these are fixed.
+#[tokio::test]
+#[should_panic(expected = "the sample has too few of its lines")]
+async fn known_issue_a_sample_misses_the_few_errors_of_a_quiet_service() {
+    let bed = Bed::start([crate::bed::node("all").flag("retention", "100years")]).await;
+    let start = 1_704_067_200 * SECOND;
+    for first in (0..900_000).step_by(100_000) {
+        let busy = (first..first + 100_000).map(|it| log(start + it * MS / 4, "served"));
+        bed.store(&logs_of("web", busy)).await;
+    }
+    let usual = (1..20).map(|it| line(start - it * 30 * SECOND, "info", "paid", &[]));
+    let failed = (0..6).map(|it| line(start + it * 30 * SECOND, "error", "no key", &[]));
+    bed.store(&logs_of("pay", usual.chain(failed))).await;
+    let [from, to] = [start, start + 240 * SECOND].map(rfc3339);
+    let first = async |query| {
+        let request = json!({ "query": query, "from": from, "to": to });
+        ask(&bed, "/suspects", request).await["suspects"][0]["service"].clone()
+    };
+    assert_eq!(first("service:pay").await, "pay");
+    assert_eq!(
+        first("").await,
+        "pay",
+        "the sample has too few of its lines"
+    );
+}

@@ -560,15 +560,31 @@ async fn known_issue_a_word_misses_a_dotted_capital_i() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "| limit 3 | fields body: SELECT")]
-async fn known_issue_the_sql_keeps_other_logs_of_one_time() {
+async fn the_sql_keeps_the_same_rows_of_one_time() {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
-    bed.store(&logs_of(
-        "app",
-        (0..50).map(|it| log(time, &format!("line {it}"))),
-    ))
-    .await;
-    table(&bed, "logs", "| limit 3 | fields body").await;
+    let text = |number: u64| format!("line {}", number * 37 % 150);
+    for first in [0, 50, 100] {
+        let numbers = first..first + 50;
+        let logs = numbers.clone().map(|it| log(time + it % 2, &text(it)));
+        bed.store(&logs_of("app", logs)).await;
+        let spans = numbers.map(|it| span((151 - it).into(), 1, &text(it), time + it % 2));
+        bed.store(&spans_of("app", spans)).await;
+    }
+    let newest = table(&bed, "logs", "| limit 3 | fields body").await;
+    assert_eq!(newest, json!([149, 147, 145].map(|it| [text(it)])));
+    for (signal, name) in [("logs", "body"), ("spans", "name")] {
+        for steps in ["", "| sort time", "| sort -time", "| sort service"] {
+            for limit in [1, 3, 80] {
+                let query = format!("{steps} | limit {limit}");
+                table(&bed, signal, &format!("{query} | fields {name}")).await;
+                let page = ask(&bed, "", json!({ "query": query, "signal": signal })).await;
+                let sql = format!("SELECT {name} FROM ({}) t", page["sql"].as_str().unwrap());
+                let texts = cells(&page, &format!("/{name}")).into_iter();
+                let texts = Value::from_iter(texts.map(|it| json!([it])));
+                assert_eq!(bed.rows(&sql).await, texts, "{sql}");
+            }
+        }
+    }
 }
 
 #[tokio::test]
@@ -657,10 +673,13 @@ async fn known_issue_a_short_pasted_line_is_read_as_a_search() {
 
 #[tokio::test]
 #[should_panic(expected = "the fraction is dropped")]
-async fn known_issue_a_sum_of_a_maps_bigints_divides_as_an_integer() {
-    let sql = "SELECT sum(n) / 2 = 1.5 FROM (SELECT (map('a', 3::bigint))['a'] AS n) AS t";
+async fn known_issue_a_sum_of_a_bigint_behind_a_thousand_columns_divides_as_an_integer() {
+    let doubled = (0..10).fold("SELECT 0 AS n, 3::bigint AS wide".to_owned(), |rows, _| {
+        format!("SELECT n + n AS n, wide FROM ({rows}) AS t")
+    });
+    let sql = format!("SELECT sum(n) / 2 = 1.5 FROM (SELECT n + wide AS n FROM ({doubled}) t) t");
     assert_eq!(
-        Bed::single().await.rows(sql).await,
+        Bed::single().await.rows(&sql).await,
         json!([[true]]),
         "the fraction is dropped"
     );

@@ -338,3 +338,60 @@ async fn a_negated_list_with_slashes_is_refused_unless_values_have_those() {
     );
     check_bodies(&bed, "-type:text/html -region:asia/tokyo", &["a", "b", "c"]).await;
 }
+
+#[tokio::test]
+async fn a_name_that_is_both_a_key_and_a_path_is_counted_under_each_value_that_finds_it() {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    let flat = [r#""a""#, r#"["a","b"]"#, r#"["c"]"#];
+    let nested = [r#""a""#, r#""d""#, r#"["b","e"]"#];
+    let rows = (flat.into_iter()).flat_map(|flat| nested.map(|nested| (flat, nested)));
+    let logs = rows.zip(0..).map(|((flat, nested), number)| {
+        let nested = format!(r#"{{"plan":{nested}}}"#);
+        let body = format!(r#"{{"v.plan":{flat},"v":{nested}}}"#);
+        let attributes = [("u.plan", flat.trim_matches('"')), ("u", &*nested)];
+        line(time + number, "", &body, &attributes)
+    });
+    bed.store(&logs_of("app", logs)).await;
+    let counts = [("a", 7), ("b", 5), ("c", 3), ("d", 3), ("e", 3)];
+    let expected = json!(counts.map(|(value, count)| json!({ "value": value, "count": count })));
+    for (steps, field) in [
+        ("", "u.plan"),
+        ("", "attributes.u.plan"),
+        ("", "body.v.plan"),
+        ("| parse json", "u.plan"),
+        ("| parse json", "v.plan"),
+    ] {
+        for (value, count) in counts {
+            let query = format!("{steps} | where {field}:{value} | stats count()");
+            assert_eq!(table(&bed, "logs", &query).await, json!([[count]]));
+        }
+        let listed = ask(&bed, "/values", json!({ "query": steps, "field": field })).await;
+        assert_eq!(listed["values"], expected, "{field} {steps}");
+    }
+    let fields = ask(&bed, "/fields", json!({})).await;
+    let mut fields = fields["fields"].as_array().unwrap().iter();
+    let plan = fields.find(|it| it["name"] == "u.plan").unwrap();
+    assert_eq!(plan["values"], expected);
+}
+
+#[tokio::test]
+async fn jaeger_finds_bytes_by_the_base64_that_it_shows() {
+    use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value::BytesValue};
+    let (bed, as_text) = (Bed::single().await, attributes(&[("key", "order-17x")]));
+    let mut as_bytes = as_text.clone();
+    as_bytes[0].value = Some(AnyValue {
+        value: Some(BytesValue(b"order-17x".into())),
+    });
+    let mut spans = [1, 2, 3].map(|trace| span(trace, 1, "send", now() - MINUTE));
+    (spans[0].attributes, spans[1].attributes) = (as_bytes.clone(), as_text);
+    spans[2].events = vec![Event {
+        attributes: as_bytes,
+        ..Event::default()
+    }];
+    bed.store(&spans_of("shop", spans)).await;
+    let reply = bed.client(0).get("/api/traces?tag=key:b3JkZXItMTd4").send();
+    let found: Value = reply.await.unwrap().json().await.unwrap();
+    let traces = found["data"].as_array().unwrap().iter();
+    let ids = traces.map(|it| u128::from_str_radix(it["traceID"].as_str().unwrap(), 16).unwrap());
+    assert_eq!(BTreeSet::from_iter(ids), [1, 3].into());
+}

@@ -54,7 +54,7 @@ impl Crashes {
                 .await?;
         }
         for table in context.scan_all(lines.collect()).await? {
-            let Some(line) = rows::lines(&table).next() else {
+            let Some(line) = rows::lines(&table, &[]).next() else {
                 continue;
             };
             let service = line.origin.service;
@@ -104,7 +104,7 @@ impl Crashes {
             .await?;
         let both = ends
             .iter()
-            .flat_map(rows::lines)
+            .flat_map(|it| rows::lines(it, &[]))
             .map(|it| it.origin.time)
             .collect_tuple();
         let Some((min, max)) = both.filter(|(min, max)| min < max && *max >= seen_from) else {
@@ -147,7 +147,7 @@ impl Crashes {
             .0
             .iter()
             .flat_map(|&(ref table, silent_until, repeats)| {
-                rows::lines(table).map(move |line| Crash {
+                rows::lines(table, &[]).map(move |line| Crash {
                     line,
                     silent_until,
                     repeats,

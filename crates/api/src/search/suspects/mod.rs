@@ -30,7 +30,6 @@ use self::{
     census::Sides,
     crashes::Crashes,
     evidence::{Evidence, evidence},
-    rows::count_in,
     sample::{RETURNED_ROWS_MAX, Rows, Sample},
 };
 use super::{
@@ -145,7 +144,7 @@ impl Route for SuspectsRequest {
             asked: selected,
             given: (!self.baseline.is_default()).then_some(around),
             settled: context.now.end - IN_FLIGHT,
-            matching_rows: only_matching.then(|| count_in(&matches)),
+            only_matching,
             focus,
             crashes: Crashes::default(),
         };
@@ -184,8 +183,8 @@ struct Question {
     settled: Nanos,
     /// If there are any, only the traces that pass through one of these services count.
     focus: Vec<String>,
-    /// How many rows match, if only their traces are selected.
-    matching_rows: Option<f64>,
+    /// Only the traces in which the search matches are selected.
+    only_matching: bool,
     crashes: Crashes,
 }
 
@@ -250,7 +249,7 @@ impl Question {
             trusts_baseline: self.given.is_some(),
         };
         let spans: Box<[_]> = tables.spans.iter().flat_map(rows::spans).collect();
-        let lines = sample.lines(&tables.logs).into_boxed_slice();
+        let lines = sample.lines(tables).into_boxed_slice();
         let mut verdict = stratum_suspects::find(&spans, &lines, &sample.windows, selected, focus);
         if self.settled(&[self.asked]) != [selected] {
             for finding in verdict.suspects.iter_mut().flat_map(|it| &mut it.findings) {
@@ -299,8 +298,8 @@ async fn compare(
 ) -> Result<SuspectsReply, Failure> {
     let mut sample = Sample::choose(context, sides, wanted).await?;
     sample.add_traces_through(context, &question.focus).await?;
-    if let Some(rows) = question.matching_rows {
-        sample.list_matching(context, rows).await?;
+    if question.only_matching {
+        sample.list_matching(context).await?;
     }
     // Traces that are half read would look broken, so a preview names nobody.
     let (tables, permit) = match context.is_preview() || sample.windows.is_empty() {

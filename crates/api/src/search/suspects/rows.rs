@@ -4,7 +4,7 @@ use arrow::{
     array::{Array, AsArray, RecordBatch},
     datatypes::{Int64Type, TimestampNanosecondType},
 };
-use stratum_model::Signal;
+use stratum_model::{Expiry, Nanos, Signal};
 use stratum_plan::{AttributeMap, Extraction, Fixed, Measure, Output, Predicate, Scalar};
 use stratum_suspects::{Line, Origin, Span};
 
@@ -75,12 +75,18 @@ pub fn spans(table: &RecordBatch) -> impl Iterator<Item = Span<'_>> {
     })
 }
 
-pub fn lines(table: &RecordBatch) -> impl Iterator<Item = Line<'_>> {
-    origins(table).map(move |(row, origin)| Line {
-        origin,
-        is_error: text(table, 6, row).map(|level| ["WARN", "ERROR", "FATAL"].contains(&level)),
-        pattern: text(table, 7, row).unwrap_or_default(),
-        is_listed: is_true(table, IS_LISTED, row),
+/// `hidden` are the logs that retention rules hide.
+pub fn lines<'t>(table: &'t RecordBatch, hidden: &[Expiry]) -> impl Iterator<Item = Line<'t>> {
+    origins(table).map(move |(row, origin)| {
+        let level = text(table, 6, row);
+        let own = (hidden.iter()).filter(|it| it.selector.matches(origin.service, level));
+        Line {
+            origin,
+            is_error: level.map(|level| ["WARN", "ERROR", "FATAL"].contains(&level)),
+            pattern: text(table, 7, row).unwrap_or_default(),
+            is_listed: is_true(table, IS_LISTED, row),
+            kept_from: own.map(|it| it.before).max().unwrap_or(Nanos::MIN),
+        }
     })
 }
 

@@ -20,7 +20,7 @@ use arrow::{
     datatypes::TimestampNanosecondType,
 };
 use itertools::Itertools;
-use stratum_model::{Signal, TimeRange};
+use stratum_model::{Expiry, Signal, TimeRange};
 use stratum_plan::{
     Extraction, Fixed, LOTS, Literal, Output, Predicate, Scalar, ScanRequest, SortKey,
 };
@@ -54,6 +54,8 @@ const STORM_ROWS_MIN: f64 = 5.0;
 pub struct Rows {
     pub spans: Vec<RecordBatch>,
     pub logs: Vec<RecordBatch>,
+    /// The logs that retention rules hide from it.
+    hidden: Vec<Expiry>,
 }
 
 /// Which rows to compare.
@@ -139,25 +141,16 @@ impl Sample {
         Ok(())
     }
 
-    /// Lists the traces that have a row which matches the search. There are `rows` in its range.
-    pub async fn list_matching(
-        &mut self,
-        context: &mut SearchContext,
-        rows: f64,
-    ) -> Result<(), Failure> {
-        let (times, windows) = (context.times, &self.windows);
-        let (_, among) = self.bounds(self.services.as_deref());
-        let length = |it: TimeRange| (it.max as f64 - it.min as f64).max(0.0);
-        let read: f64 = windows
-            .iter()
-            .map(|it| length(it.intersection(times)))
-            .sum();
-        let share = LISTED_TRACES_MAX / (rows * read / length(times));
-        let request = move |search: &Search| {
+    /// Lists a share of the traces that have a row which matches the search.
+    pub async fn list_matching(&mut self, context: &mut SearchContext) -> Result<(), Failure> {
+        let (times, (_, among)) = (context.times, self.bounds(self.services.as_deref()));
+        let matches = move |search: &Search| {
             let mut request = search.request(times, count([]));
             request.predicate = Predicate::all([among.clone(), request.predicate]);
-            a_share_of(request, share)
+            request
         };
+        let share = LISTED_TRACES_MAX / count_in(&context.scan_matches(matches.clone()).await?);
+        let request = move |search: &Search| a_share_of(matches(search), share);
         self.matching = Some(ids_in(&context.scan_matches(request).await?));
         self.is_partial |= share < 1.0;
         let search = &context.search;
@@ -220,18 +213,24 @@ impl Sample {
     pub async fn read(&self, context: &mut SearchContext) -> Result<Rows, Failure> {
         let requests = [Signal::Spans, Signal::Logs].map(|it| self.request(it));
         let [spans, logs] = scan_in_pieces(context, requests).await?;
-        Ok(Rows { spans, logs })
+        let hidden = context.hidden_by_rules(Signal::Logs).await?;
+        Ok(Rows {
+            spans,
+            logs,
+            hidden,
+        })
     }
 
-    /// The lines of `logs`, which [`Self::read`] gave, with each storm at its due share.
-    pub fn lines<'t>(&'t self, logs: &'t [RecordBatch]) -> Vec<Line<'t>> {
-        let read = logs.iter().flat_map(rows::lines);
+    /// The lines of `tables`, which [`Self::read`] gave, with each storm at its due share.
+    pub fn lines<'t>(&'t self, tables: &'t Rows) -> Vec<Line<'t>> {
+        let lines = |table| rows::lines(table, &tables.hidden);
+        let read = tables.logs.iter().flat_map(lines);
         let Some(storms) = &self.storms else {
             return read.collect();
         };
         let share = self.untraced.as_ref().map_or(self.share, |it| it.1);
-        let counted: HashSet<_> = rows::lines(storms).collect();
-        let due = rows::lines(storms).zip(counts_in(storms));
+        let counted: HashSet<_> = lines(storms).collect();
+        let due = lines(storms).zip(counts_in(storms));
         let due =
             due.flat_map(|(line, &rows)| repeat_n(line, (rows as f64 * share).round() as usize));
         let others = read.filter(|it| !counted.contains(it));
@@ -300,7 +299,7 @@ fn a_share_of(mut request: ScanRequest, share: f64) -> ScanRequest {
     let sampled = trace_sample::share_of_traces(Signal::Spans, share);
     request.predicate = Predicate::all([request.predicate, sampled]);
     request.output = count([Fixed::TraceId.into()]);
-    // The share was worked out as if the rows were spread evenly.
+    // A share is worked out from a count of these very rows, and has at most half as many on average.
     request.limited_to(4 * LISTED_TRACES_MAX as usize)
 }
 

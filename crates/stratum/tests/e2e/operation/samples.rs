@@ -238,6 +238,19 @@ async fn known_issue_a_retry_of_what_format_3_stored_is_left_out() {
     assert_eq!(bed.count("spans").await, before, "they are doubled");
 }
 
+/// Release 0.1 stored a span whose resource has only `k8s.deployment.name`, and a log whose body is bytes.
+#[tokio::test]
+#[should_panic(expected = "they keep their old reading")]
+async fn known_issue_rows_of_release_0_1_keep_their_reading() {
+    let mut bed = restore(&read_sample(&samples().join("../readings/0.1.json.zst"))).await;
+    bed.cluster.start_stopped().await.unwrap();
+    let rows = bed.rows("SELECT s.service, l.body FROM spans s, logs l");
+    let rows = rows.await;
+    assert_eq!(rows.as_array().unwrap().len(), 1);
+    let expected = json!([["cart", "card declined"]]);
+    assert_eq!(rows, expected, "they keep their old reading");
+}
+
 #[tokio::test]
 async fn a_retry_that_is_regrouped_across_an_upgrade_is_stored_once() {
     let mut bed = restore(&read_sample(&samples().join("format-4.json.zst"))).await;
