@@ -275,50 +275,73 @@ processors:
           - set(attributes["stratum.truncated"], true) where cache["may not fit"] == true and Len(body) > cache["room"]
           - set(body, Substring(body, 0, cache["room"] - 64, true)) where cache["may not fit"] == true and Len(body) > cache["room"]
     trace_statements:
-      # Links cannot be measured. 1 KiB is kept for each of the first 128, and 128 bytes for each further one. So it is for the
-      # names of up to 1,024 events that are yet to come.
-      - context: span
-        conditions:
-          - Len(ToKeyValueString(attributes)) + Len(name) + Len(status.message) > 16384
-          - *may-have-a-nan
-        statements:
-          ['set(cache["part"], {"r":resource.attributes, "s":scope.attributes, "t":[name, status.message, trace_state]})',
-           *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part, *count-paths,
-           *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
-           'set(cache["room"], 1048576 - 2048 - cache["size"] - 128 * (Len(links) + Len(events)))',
-           'set(cache["room"], cache["room"] + 128 * (Len(events) - 1024)) where Len(events) > 1024',
-           'set(cache["room"], cache["room"] - 896 * Len(events)) where Len(events) <= 128',
-           'set(cache["room"], cache["room"] - 896 * 128) where Len(events) > 128',
-           'set(cache["room"], cache["room"] - 896 * Len(links)) where Len(links) <= 128',
-           'set(cache["room"], cache["room"] - 896 * 128) where Len(links) > 128',
-           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
-           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size, *flatten-nans,
-           *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
-           *measure-text, *keep-many, *measure-text, *keep-few, *measure-text, *keep-none, *measure-text]
-      # Each event has the room that its span and the events before it have left.
+      # A span's events are measured first. If they are large, its attribute stratum.sizes tells the next two steps.
       - context: spanevent
         shared_cache: true
         statements:
-          ['set(cache["part"], {})',
-           'set(cache["part"], {"r":resource.attributes, "s":scope.attributes, "t":[span.name, span.status.message, span.trace_state], "a":span.attributes}) where cache["left"] == nil',
+          ['set(cache["events"], {"names":0, "attributes":0}) where cache["left"] == nil',
+           &count-events 'set(cache["left"], Len(span.events)) where cache["left"] == nil',
+           &count-down 'set(cache["left"], cache["left"] - 1)',
+           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
+           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
+           'set(cache["events"]["names"], cache["events"]["names"] + 18 + Len(name))',
+           'set(cache["events"]["attributes"], cache["events"]["attributes"] + cache["size"]) where Len(attributes) > 0',
+           'set(span.attributes["stratum.sizes"], cache["events"]) where cache["left"] == 0 and cache["events"]["names"] + cache["events"]["attributes"] > 16384',
+           &end-count 'delete_key(cache, "left") where cache["left"] == 0']
+      # Its names have room first, then its own attributes, and then those of its events.
+      - context: span
+        conditions:
+          - attributes["stratum.sizes"] != nil
+          - Len(ToKeyValueString(attributes)) + Len(name) + Len(status.message) > 16384
+          - *may-have-a-nan
+        statements:
+          ['set(cache["events"], {"names":0, "attributes":0})',
+           'set(cache["events"], attributes["stratum.sizes"]) where attributes["stratum.sizes"] != nil',
+           'delete_key(attributes, "stratum.sizes")',
+           'set(cache["part"], {"r":resource.attributes, "s":scope.attributes})',
            *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part, *count-paths,
            *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
-           'set(cache["free"], 1048576 - 1024 - cache["size"] - 128 * Len(span.links)) where cache["left"] == nil',
-           'set(cache["free"], cache["free"] - 896 * Len(span.links)) where cache["left"] == nil and Len(span.links) <= 128',
-           'set(cache["free"], cache["free"] - 896 * 128) where cache["left"] == nil and Len(span.links) > 128',
-           'set(cache["left"], Len(span.events)) where cache["left"] == nil',
-           'set(cache["left"], cache["left"] - 1)',
-           'set(cache["free"], cache["free"] - 18 - Len(name))',
-           'set(cache["room"], cache["free"] - 128 * cache["left"])',
-           'set(cache["room"], cache["free"] - 128 * 1024) where cache["left"] > 1024',
-           'set(cache["room"], cache["room"] - 896 * cache["left"]) where cache["left"] <= 128',
-           'set(cache["room"], cache["room"] - 896 * 128) where cache["left"] > 128',
+           # Links cannot be measured. 1 KiB is kept for each of the first 128, and 128 bytes for further ones.
+           'set(cache["links"], 1024 * Len(links))',
+           'set(cache["links"], 128 * Len(links) + 896 * 128) where Len(links) > 128',
+           'set(cache["links"], 524288) where cache["links"] > 524288',
+           # Its other fields take under 1 KiB, and events that were too small to be noted up to 16.
+           'set(cache["room"], 1048576 - 1024 - cache["size"] - cache["links"] - Len(trace_state))',
+           'set(cache["room"], cache["room"] - 16384) where cache["events"]["names"] == 0 and Len(events) > 0',
+           'set(cache["has long names"], true) where Len(name) + Len(status.message) + cache["events"]["names"] > cache["room"]',
+           'set(attributes["stratum.truncated"], true) where cache["has long names"] == true',
+           'set(name, Substring(name, 0, 65536, true)) where cache["has long names"] == true and Len(name) > 65536',
+           'set(status.message, Substring(status.message, 0, 65536, true)) where cache["has long names"] == true and Len(status.message) > 65536',
+           'set(cache["room"], cache["room"] - Len(name) - Len(status.message))',
+           # Events' names that do not fit share half of the room. Events that are too many even for that are left out.
+           'set(cache["events"]["name"], cache["room"] / 2 / Len(events) - 18) where cache["events"]["names"] > cache["room"]',
+           'set(cache["events"]["names"], cache["room"] / 2) where cache["events"]["name"] != nil',
+           'set(dropped_events_count, dropped_events_count + Len(events)) where cache["events"]["name"] != nil and cache["events"]["name"] < 1',
+           'set(events, nil) where cache["events"]["name"] != nil and cache["events"]["name"] < 1',
+           'set(cache["room"], cache["room"] - cache["events"]["names"])',
            *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
-           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size, *flatten-nans,
-           *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
+           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size,
+           'set(cache["may not fit"], true) where cache["values"] > 4096 and cache["size"] + cache["events"]["attributes"] > cache["room"]',
+           *flatten-nans, *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
            *measure-text, *keep-many, *measure-text, *keep-few, *measure-text, *keep-none, *measure-text,
-           'set(cache["free"], cache["free"] - cache["size"])',
-           'delete_key(cache, "left") where cache["left"] == 0']
+           'set(cache["events"]["room"], cache["room"] - cache["size"])',
+           'set(attributes["stratum.sizes"], cache["events"]) where Len(events) > 0 and (cache["events"]["name"] != nil or (cache["events"]["attributes"] > 0 and cache["events"]["attributes"] > cache["events"]["room"]))']
+      # Only for events that may not fit. Each has the room that those before it have left, and is text if that takes less.
+      - context: spanevent
+        shared_cache: true
+        conditions: ['span.attributes["stratum.sizes"] != nil']
+        statements:
+          ['set(cache["room"], span.attributes["stratum.sizes"]["room"]) where cache["left"] == nil', *count-events, *count-down,
+           'set(name, Substring(name, 0, span.attributes["stratum.sizes"]["name"], true)) where span.attributes["stratum.sizes"]["name"] != nil and Len(name) > span.attributes["stratum.sizes"]["name"]',
+           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
+           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size,
+           'set(cache["may not fit"], true) where cache["json"] != nil and Len(String(attributes)) + 16 * Len(attributes) < cache["size"]',
+           *flatten-nans, *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
+           *measure-text, *keep-many, *measure-text, *keep-few, *measure-text, *keep-none, *measure-text,
+           'set(span.attributes["stratum.truncated"], true) where attributes["stratum.truncated"] == true',
+           'clear(attributes) where cache["size"] > cache["room"]',
+           'set(cache["room"], cache["room"] - cache["size"]) where Len(attributes) > 0',
+           'delete_key(span.attributes, "stratum.sizes") where cache["left"] == 0', *end-count]
 
 exporters:
   otlp_grpc:

@@ -102,15 +102,15 @@ Not run: 1,000 faults, and 100,000 seeds of the catalog's simulation.
 
 New leads:
 
-- FW7's script stored a log twice in 2 of 19 runs, and in none of 18 with 46e06746. The follower may have read the last lines in two pieces, which [its file](bugs/FW7-a-power-cut-stores-a-log-again.md) excepts. That was not confirmed.
+- FW7's script stored a log twice in 2 of 19 runs, and in none of 18 with 46e06746. [Its harness had killed the wrong process](bugs/FW7-a-power-cut-stores-a-log-again.md#the-scripts-rare-failure).
 - On `dense`, the largest node [takes 17% more memory](cost-of-fixes.md) than with 46e06746.
 - Large scans now outrank merges, and nobody has run endless ones beside a backlog. A compactor that slows may have quiet services refused.
 - A purge that is sent to a query node on a backup gets a 503, yet writes tombstones and audit objects there.
 - A row with both a flat and a nested `u.plan` is found by either value, and counted under one. That is [fixed](bugs/N-a-key-and-a-path-of-one-name.md).
 - `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests. That is [fixed](bugs/N-a-full-list-of-traces-differs.md).
 - Four rules failed with purges during takeovers. `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
-- A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, leaves its set-aside lines unsent.
-- Syslog merges a message that ends in a NUL with a counted one after it. ID tokens with two audiences are refused.
+- A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, [left its set-aside lines unsent](bugs/N-set-aside-lines-after-two-changes.md).
+- Syslog [joined a message that ends in a NUL with a counted one after it](bugs/N-a-nul-before-a-counted-message.md). ID tokens with two audiences are refused.
 
 ## Leads
 

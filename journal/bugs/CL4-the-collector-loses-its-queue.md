@@ -38,3 +38,5 @@ A fourth attacked the rewinding in six runs of 80 s, with kills of the script an
 
 ## How it ended
 The Collector is supported only through the script. Its tests now assert the limit, so that they fail if a later Collector lifts it.
+
+No setting and no node can cure the rest. The Collector deletes those requests from its own file before it has sent them, so nothing of them ever reaches a node.

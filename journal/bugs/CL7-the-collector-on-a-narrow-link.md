@@ -30,3 +30,4 @@ A third drained 7.7 MB of spans over 160 kbit/s with no byte wasted. With logs a
 
 ## How it ended
 All that is in flight shares one timeout. Its tests now assert the limit, so that they fail if a later Collector lifts it.
+The number in flight is fixed at the start, when the link's width is unknown, and a node cannot lower it: a refusal still costs the request's bytes. To supply a lower one would drain every wide link slower than it fills.

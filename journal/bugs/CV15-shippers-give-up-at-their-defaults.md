@@ -1,7 +1,7 @@
 # CV15: Other shippers give up at their defaults
 
 - **State:** partly fixed
-- **Test:** `shippers::rsyslog_loses_nothing_that_was_refused`, `shippers::elasticsearchs_client_loses_nothing_that_was_refused`
+- **Test:** `shippers::rsyslog_loses_nothing_that_was_refused`, `shippers::elasticsearchs_client_loses_nothing_that_was_refused`, `shippers::known_issue_a_shipper_at_its_defaults_gives_up_in_an_outage`
 
 Found by reading the manual. A stock Collector drops a batch after five minutes of refusals, Promtail after ten retries, and Fluent Bit after one.
 
@@ -11,6 +11,6 @@ Found by reading the manual. A stock Collector drops a batch after five minutes 
 
 **Still open.** Fluent Bit, Vector, Filebeat and Promtail have not been run. No reply can make a shipper keep what its settings tell it to drop.
 
-No test shows it. Those shippers are not among the tests' tools, and a stock Collector gives up only after five minutes.
+The last test shows that with Python's client, since those shippers are not among the tests' tools.
 
 Neither Debian nor conda-forge, as far as it was within reach, has Fluent Bit, Filebeat, Promtail or that Vector, so they still have not been run.

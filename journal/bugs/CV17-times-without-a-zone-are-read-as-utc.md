@@ -1,6 +1,6 @@
 # CV17: Times without a zone are read as UTC on a node's routes, with no notice
 
-- **State:** partly fixed
+- **State:** fixed as far as is possible; the rest is proved impossible
 - **Test:** `shippers::a_time_without_a_zone_is_in_that_of_rsyslogs_machine`, `inputs::tests::envelopes::a_reply_says_if_the_zone_of_its_lines_was_assumed`, `known_issue_a_local_time_without_a_zone_is_read_as_utc`
 
 Found by reading the manual. With the manual's configuration for rsyslog, the logs of a machine in New York were stored five hours early.

@@ -1,6 +1,6 @@
 # CV7: `stratum ingest` leaves out the first lines of a file that equals a known one
 
-- **State:** partly fixed
+- **State:** fixed as far as is possible; the rest is proved impossible
 - **Test:** `ingest::file_identity::tests::histories::each_history_stores_what_it_says`
 
 Found by reading the manual's caveats, which name two cases.

@@ -1,7 +1,7 @@
 # CV8: The follower loses files that only it held, or that were moved out of its patterns
 
 - **State:** partly fixed
-- **Test:** `cli::follow::restarts::a_file_that_is_deleted_in_an_outage_outlives_the_follower`, `known_issue_a_generation_outside_the_patterns_that_it_never_opened_is_missed`
+- **Test:** `cli::follow::restarts::a_file_that_is_deleted_in_an_outage_outlives_the_follower`, `generations_outside_the_patterns_are_read_if_they_are_named_as_the_followed_one`, `known_issue_a_generation_outside_the_patterns_that_it_never_opened_is_missed`
 
 Found by reading the manual's caveats. A file that was deleted during an outage lived only in the follower's descriptor, and went with the process. A file that was renamed to `app.1.log` or into an `olddir` while the follower was down was not read to its end.
 
@@ -10,13 +10,17 @@ At its start it also looks for each unfinished file's inode in that file's folde
 
 **Turned down.** To follow every name that rotation could give. `app.2.log` may be another program's, which the patterns leave out on purpose.
 
+**Later generations.** That they cannot be told from another program's file was only half true. If the followed file has become `app.2.log`, then that is how its log is rotated, and another program's `app.1.log` would be written over. So the follower also reads the later files beside it whose names differ only in the numbers that rotation added, and in their packing.
+A followed file that was packed, as Logback and Log4j do, is found by its text, if that is timed and the archive's name extends the log's. With the former command the test of that was still waiting for its lines after 200 s. The test of a moved file had such an `app.2.log` as another program's; it now has `app-2.log` and `job.2.log`.
+
 **What remains.**
 
 - A file that is deleted while no follower runs cannot be read by anyone. Neither can what `copytruncate` cuts off.
-- A generation outside the patterns that no follower ever opened, or that was packed, needs a pattern.
+- Generations outside the patterns need a pattern if the followed file is not found: it was deleted, empty, copied by `copytruncate`, moved further than one folder down, or packed without times.
+- The copies and the moved files are sought only by a follower with the same patterns.
 - A kill before the copy is whole, or a disk without room for it, still loses the file. The next start names it.
 - Refused lines are passed over, and the follower has no metrics to count them.
 
-Both tests fail with the command of 040acfe7, and pass now.
+The tests of a deleted and of a moved file fail with the command of 040acfe7, and pass now.
 
-**No fix exists for the first two.** A deleted file leaves nothing. An `app.1.log` that no follower opened has the same name, inode and times whether rotation made it or a program that the patterns leave out.
+**No fix exists for a deleted file,** which leaves nothing. And once the followed file has gone, an `app.1.log` that no follower opened has the same name, inode and times whether rotation made it or a program that the patterns leave out.

@@ -14,3 +14,7 @@ Found by independent testing. The follower had read a log's last 5 lines from th
 **What remains.** Text without times, and a file that lost more than its last checkpoint, are stored again. Both may be another run with the same opening.
 
 The test and the outside script fail with the command of 040acfe7, and pass now.
+
+## The script's rare failure
+It later stored the access log twice in 2 of 19 runs, and then in 1 of 105. That is the script's own fault. It starts four followers from four threads, and its harness returns the last process of a shared list, which may be another thread's. So one follower is not killed. It sees its file cut, which no power cut lets it do, and stores that as a new one, beside the second follower.
+The failed run's output has both followers' messages. With the kill left out, the script gives the same rows and the same messages in 2 of 2 runs.

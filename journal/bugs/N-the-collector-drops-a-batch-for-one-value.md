@@ -26,3 +26,4 @@ A second engineer sent 13,221 records with random values through it and straight
 
 ## How it ended
 Its JSON reader refuses the batch, and its queue drops what it cannot read back, before or after every stage that can be configured. Its tests now assert the limit, so that they fail if a later Collector lifts it.
+No node sees such a batch, so none can store it. A reset by nginx likewise ends between the two programs.

@@ -66,8 +66,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV4](CV4-new-logs-that-equal-a-stored-run.md) | New logs that equal a stored run are left out | proved impossible |
 | CV5 | Syslog loses a write at a restart | same as KN11 |
 | [CV6](../testing-loader.md) | A touched or copied file is stored again | same as KN23 |
-| [CV7](CV7-lines-that-a-load-leaves-out.md) | `stratum ingest` leaves out the first lines of a file that equals a known one | partly fixed |
+| [CV7](CV7-lines-that-a-load-leaves-out.md) | `stratum ingest` leaves out the first lines of a file that equals a known one | fixed as far as is possible; the rest is proved impossible |
 | [CV8](CV8-what-the-follower-loses.md) | The follower loses files that only it held, or that were moved out of its patterns | partly fixed |
+| [N](N-a-moved-file-is-found-only-once.md) | A file that was moved out of the patterns is found by one start only | fixed |
+| [N](N-set-aside-lines-after-two-changes.md) | Set-aside lines stay unsent after a follower's key and then its patterns have changed | fixed |
 | [CV9](CV9-a-purge-leaves-older-logs-and-spans.md) | A purge says `erased`, and leaves older logs and all spans | fixed |
 | [CV10](CV10-a-rule-without-a-value-says-ok.md) | A rule on a misspelt field says `ok` | partly fixed |
 | [CV11](CV11-a-dead-service-resolves-after-a-day.md) | A service that stays dead resolves after a day | partly fixed |
@@ -76,7 +78,7 @@ A row without a file of its own links to where it was first described. Where suc
 | CV14 | The Collector drops a batch for one value | same as KN14 |
 | [CV15](CV15-shippers-give-up-at-their-defaults.md) | Other shippers give up at their defaults | partly fixed |
 | [CV16](CV16-a-rounded-range-ends-early.md) | A rounded range that ends before now is not marked | fixed |
-| [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | partly fixed |
+| [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | fixed as far as is possible; the rest is proved impossible |
 | [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | open |
 | [CV19](CV19-keys-alone-keep-no-trail.md) | With keys alone, a purge has no author | partly fixed |
 | [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | open |
@@ -158,7 +160,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [IN17](IN17-the-collector-trusts-a-coarse-clock.md) | The supplied Collector takes the times of a coarse clock for certain | fixed |
 | [IN18](IN18-the-collector-empties-a-deep-value-with-a-nan.md) | The supplied Collector empties a deep value that has a NaN | fixed |
 | [IN19](IN19-a-retry-of-lines-with-certain-times-is-doubled.md) | An unchanged retry of lines with certain times is stored twice | fixed |
-| [KN1](KN1-an-sdk-drops-what-outruns-its-acks.md) | An SDK that sends straight to a node drops what it logs faster than acks return | partly fixed |
+| [KN1](KN1-an-sdk-drops-what-outruns-its-acks.md) | An SDK that sends straight to a node drops what it logs faster than acks return | fixed for the README's settings; at an SDK's defaults no fix is possible |
 | [KN2](KN2-a-reused-key-after-the-window.md) | New logs under a reused key are dropped after the id window | fixed |
 | [KN3](KN3-late-logs-that-equal-scattered-rows.md) | Late new logs are dropped if each equals some stored row | fixed; proved impossible where ids are lost |
 | [KN4](KN4-a-flood-of-retries-is-acknowledged-unread.md) | A flood of retries is acknowledged against damaged files | fixed |
@@ -170,8 +172,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN10](../following.md) | The follower loses what rotation deletes while it is down | same as CV8 |
 | [KN11](../testing-inputs.md) | Syslog has no ack, so a killed node loses what it had only read | proved impossible |
 | [KN12](KN12-a-million-logs-in-a-large-block.md) | A node of 512 MiB refuses a million logs in a large block and a small one | fixed |
-| [KN13](CL4-the-collector-loses-its-queue.md) | The Collector can lose its queue to a full disk, a very small queue or a reload | open |
-| [KN14](N-the-collector-drops-a-batch-for-one-value.md) | The Collector drops a JSON batch for one odd value, and a request that nginx resets | open |
+| [KN13](CL4-the-collector-loses-its-queue.md) | The Collector can lose its queue to a full disk, a very small queue or a reload | no fix is possible outside the Collector |
+| [KN14](N-the-collector-drops-a-batch-for-one-value.md) | The Collector drops a JSON batch for one odd value, and a request that nginx resets | no fix is possible outside the Collector |
 | [KN15](N-endpoint-pointed-at-a-copy.md) | A leader cannot tell its bucket from an exact clone | proved impossible |
 | [KN16](../last-commit.md) | A restore that rolls back only `data/commits/` looks like a crash | proved impossible |
 | [KN17](RC3-recover-drops-one-of-two-histories.md) | `recover --keep-all` cannot tell apart equal records of release 0.1 in two histories | proved impossible |
@@ -228,7 +230,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN68](KN68-two-leaders-without-conditions.md) | If the bucket ignores conditional PUTs, two leaders can write, and the store needs `stratum recover` | open |
 | [KN69](KN69-a-tiny-disks-reserve.md) | On a tiny full disk, the catalog can use up its reserve | fixed |
 | [KN70](KN70-quiet-services-outrun-the-compactors.md) | A sudden backlog of small requests outruns the compactors, and most senders are then refused for 20 s | partly fixed |
-| [KN71](CL7-the-collector-on-a-narrow-link.md) | A Collector's backlog may never drain over a link of under 140 kbit/s for each queue | open |
+| [KN71](CL7-the-collector-on-a-narrow-link.md) | A Collector's backlog may never drain over a link of under 140 kbit/s for each queue | no fix is possible outside the Collector |
 | [KN72](U09-unexplained-runs.md) | A few slow requests and panics in old runs were never explained | not reproduced |
 | [KN73](../real-machines.md) | At the full design load, a trace by its id can take over 2 s | open |
 | [KN74](N-acks-fall-under-overload.md) | Under fivefold overload, acks fall to 64 to 74% of their peak, against a promise of 80% | open |
@@ -384,7 +386,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TF3](TF3-rsyslogs-disk-queue-cuts-a-line-at-a-nul.md) | rsyslog's new settings cut a line at a NUL | fixed; caused by a fix |
 | [TF4](TF4-an-older-follower-skips-rotated-files.md) | The follower of 0.2 skips rotated files if a new one made its state | fixed; caused by a fix |
 | [TK1](TK1-a-stop-loses-a-steady-senders-syslog.md) | A clean stop loses many of a steady syslog sender's messages | fixed |
-| [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | fixed, but for an outage of the bucket, where that is proved impossible |
+| [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md) | A node that stops while it cannot store goes on accepting syslog | fixed, but for a node that loses its disk too, where that is proved impossible |
 | [TK2](TK2-a-loki-line-beats-its-labels.md) | A Loki line destroys the labels `service.name` and `host.name`, and beats its metadata's ids | fixed |
 | [TK9](TK9-a-time-without-seconds.md) | A time of ISO 8601 without seconds is not read | fixed |
 | [TM1](TM1-the-collector-drops-logs-that-it-used-to-cut.md) | The supplied Collector drops large logs that it used to cut | fixed; caused by a fix |
@@ -503,16 +505,17 @@ A row without a file of its own links to where it was first described. Where suc
 | WP17 | A lost data file goes unnoticed behind a local copy | same as KN19 |
 | WP18 | A partial restore loses logs without an identity | same as KN16 |
 | [WP19](../testing-loader.md) | The loader stores more files twice | same as KN23 |
-| [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | open |
+| [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | proved impossible |
 | [TR5](TR5-an-indented-array-is-never-timed.md) | An indented JSON array never counts as timed or unique | partly fixed |
 | [TR12](TR12-a-rotated-files-last-line-waits-an-hour.md) | The follower holds a rotated file's last line without a line break for an hour | fixed |
-| [TT1](TT1-links-and-names-beside-a-cut.md) | The supplied Collector drops a large span beside small links or names | partly fixed |
+| [TT1](TT1-links-and-names-beside-a-cut.md) | The supplied Collector drops a large span beside small links or names | fixed, but for links, which the Collector gives no way to measure |
 | [TT2](TT2-another-follower-takes-forbidden-lines.md) | The follower never stores its forbidden lines after a second follower starts, or a pattern is added | fixed; caused by a fix |
 | [TT3](TT3-left-syslog-is-stored-slowly.md) | Syslog that a stop left in the bucket takes minutes to come in | fixed; caused by a fix |
 | [TT5](TT5-a-purge-is-erased-beside-left-syslog.md) | A purge becomes `erased` while `cluster/syslog/` holds the purged logs | fixed; caused by a fix |
 | [TT6](TT6-a-retry-under-a-wider-key-is-doubled.md) | A retry across the widening of a key is doubled, though it has an `Idempotency-Key` or certain times | fixed; caused by a fix |
-| [TT8](TT8-a-revoked-syslog-key-loses-what-was-read.md) | Replacing a revoked or expired `--syslog-key` loses the syslog that the node had read | partly fixed |
-| [TT10](TT10-the-collector-cuts-beside-small-numbers.md) | The supplied Collector cuts records of a third of the limit, if they have many small numbers | partly fixed; caused by a fix |
+| [TT8](TT8-a-revoked-syslog-key-loses-what-was-read.md) | Replacing a revoked or expired `--syslog-key` loses the syslog that the node had read | fixed |
+| [N](N-a-nul-before-a-counted-message.md) | Syslog joins a message that ends in a NUL with a counted one after it | fixed |
+| [TT10](TT10-the-collector-cuts-beside-small-numbers.md) | The supplied Collector cuts records of a third of the limit, if they have many small numbers | fixed; caused by a fix |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
 | WP23 | Retries of format 3 are doubled | same as KN35 |
@@ -555,7 +558,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [WT21](../id-window.md) | A judge allows more rejections, and is tested at that bound | as strict |
 | [WT22](KN50-a-rare-job-is-blamed.md) | A test of suspects lost a case | same as KN50 |
 | [WT23](WT23-a-slow-bucket-gets-more-reads.md) | The limit on hedged reads was raised | fixed |
-| [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | partly fixed |
+| [WT24](WT24-the-loader-without-birth-times.md) | The loader's tests have not run without birth times | the losses are fixed; the double is proved impossible to avoid |
 | [WT25](../testing-registrars.md) | Three simulations were weakened, and mended | as strict |
 | [WT26](N-two-files-can-get-one-name.md) | Some tests were never run without their fix | open |
 | [N](N-a-backup-deletes-what-a-recovery-gave-up.md) | A backup deletes the last copy of records that a recovery has given up | fixed |

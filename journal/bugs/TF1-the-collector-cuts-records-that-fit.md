@@ -22,6 +22,7 @@ The test of bytes and control characters was a known issue, and so failed with t
 
 ## Still open
 Flattening takes the square of the number of values, so a part with over 4,096 has only the first bound, in which escapes and base64 count.
+To flatten more would not help the test's record: 16 bytes and a key for each of its 7,000 values pass the limit too. [A bound by `Format`](TT10-the-collector-cuts-beside-small-numbers.md) failed. To undo the cutting would drop larger records whole and unmarked, which is worse.
 
 ## Turned down
 To let the node cut, which knows the exact size. The Collector's batcher drops a record over its `max_size`, so that would have to rise to 8 MiB or more. nginx at its defaults would then drop ordinary batches, and a narrow link would have eight times as much in flight.

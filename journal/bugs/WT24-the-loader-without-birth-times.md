@@ -1,17 +1,17 @@
 # WT24: The loader's tests have not run without birth times
 
-- **State:** partly fixed
-- **Test:** none: it takes such a file system
+- **State:** the losses are fixed; the double is proved impossible to avoid
+- **Test:** `cli::follow::restarts::a_file_that_was_moved_out_of_the_patterns_is_found_without_birth_times`, `known_issue_without_birth_times_a_file_that_grew_and_moved_is_stored_again`
 
 Found by a review of the tests. The 38 unit tests of `stratum ingest` were run with a `statx` that hides births, and three failed.
 
 - **One loss.** A replica's `app.2.log` was taken for the rotated `app.log`, since [CV7](CV7-lines-that-a-load-leaves-out.md)'s fix read an unknown birth as a late one. The time of the last change now bounds the birth, and that history holds. A replica that was written to after the first load is still taken for the copy there.
 - **Doubles.** Text without times is stored again if it grows and is renamed. Without a birth, that is also what a new file with a reused inode leaves, so it is kept.
 
-The follower's end-to-end tests have since been run in the same way. 41 passed, and these five, which pass with births, did not. Nothing was changed for them.
+The follower's end-to-end tests have since been run in the same way. 41 passed, and five did not.
 
 - Three store a rotated file of recurring text again, and say so. That is the double above.
-- `a_file_that_was_moved_out_of_the_patterns_while_it_was_down_is_read_to_its_end` had not ended after two minutes. By the code that is a loss: without a birth, an inode under another name may be a reused one, so the file is not followed. A pattern for it avoids that.
-- `a_containers_log_is_followed_through_its_link_and_the_kubelets_rotation` had not ended either. Its cause was not sought.
+- So does the test of the kubelet's rotation. Its second file has one line, and so is not timed, when it grows and is renamed. That line was stored twice, without a notice, and none was lost.
+- **A loss.** A file that was moved out of the patterns while the follower was down was not followed, since an inode under another name may be a reused one. It now is if it also begins with all the known text. If that text is not timed, it is then stored as a new file.
 
-The suite has no test of these, since they take a library that is preloaded into the command.
+Two tests preload a library that hides births. The first fails with the former command.

@@ -252,6 +252,10 @@ pub struct Flags {
 }
 
 impl Flags {
+    pub fn cache_dir(&self) -> PathBuf {
+        self.cache_dir.clone().unwrap_or_else(std::env::temp_dir)
+    }
+
     pub fn has(&self, role: NodeRole) -> bool {
         role.is_among(&self.roles)
     }

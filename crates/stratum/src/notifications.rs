@@ -28,8 +28,7 @@ pub fn notifier(flags: &Flags, advertised: &str) -> reqwest::Result<Notifier> {
 /// For the states of alerts that the bucket does not take. Other stores' nodes may have the same `--cache-dir`.
 pub fn folder(flags: &Flags, advertised: &str) -> PathBuf {
     let id = stratum_saved::id_of(&format!("{} {advertised}", flags.store));
-    let parent = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
-    parent.join(format!("stratum-alerts-{id}"))
+    flags.cache_dir().join(format!("stratum-alerts-{id}"))
 }
 
 fn own_url(http: SocketAddr, advertised: &str, has_tls: bool) -> String {

@@ -77,7 +77,7 @@ pub fn run(flags: Flags, own_traces: OwnTraces) -> anyhow::Result<()> {
         .io
         .block_on(async { own_traces.start_sending(&flags) })?;
 
-    let cache_dir = flags.cache_dir.clone().unwrap_or_else(std::env::temp_dir);
+    let cache_dir = flags.cache_dir();
     let scratch = Scratch::create_in(&cache_dir)
         .inspect_err(|error| tracing::warn!(%error, "cannot write to {}; check --cache-dir", cache_dir.display()));
     let scratch_dir = scratch
@@ -163,22 +163,18 @@ impl Server {
             tokio::spawn(leaving.clone().run_until_cancelled_owned(storing));
         }
         // Not sooner: a sender takes an open port for a promise, and only from here is that kept.
-        let syslog = (flags.syslog.map(|it| listen("--syslog", it)).transpose()?).map(|port| {
-            tokio::spawn(syslog.serve(
-                port,
-                self.memory_bytes,
-                self.scratch_dir.clone(),
-                leaving.clone(),
-            ))
-        });
-        let ready = leaving
-            .run_until_cancelled(running.catalog.ready_or_unusable())
-            .await;
-        if ready.transpose()?.is_some() {
-            store_settings::warn_of_shorter_retention(flags, &running.catalog);
-            tracing::info!("ready");
-        }
-        leaving.cancelled().await;
+        let syslog = self.open_syslog(syslog, &running.catalog, &leaving);
+        let (syslog, ()) = futures::try_join!(syslog, async {
+            let ready = leaving
+                .run_until_cancelled(running.catalog.ready_or_unusable())
+                .await;
+            if ready.transpose()?.is_some() {
+                store_settings::warn_of_shorter_retention(flags, &running.catalog);
+                tracing::info!("ready");
+            }
+            leaving.cancelled().await;
+            anyhow::Ok(())
+        })?;
 
         tracing::info!("draining");
         node.announce_leaving();
@@ -223,6 +219,31 @@ impl Server {
             last_answers,
         );
         Ok(())
+    }
+
+    /// Gives the task that serves it, unless there is no `--syslog`, or the node leaves before its key is good.
+    async fn open_syslog(
+        &self,
+        syslog: Syslog,
+        catalog: &Catalog,
+        leaving: &CancellationToken,
+    ) -> anyhow::Result<Option<tokio::task::JoinHandle<()>>> {
+        let Some(address) = self.flags.syslog else {
+            return Ok(None);
+        };
+        let waiting = leaving.run_until_cancelled(syslog.until_key_is_good());
+        if waiting.await.is_none() {
+            return Ok(None);
+        }
+        // Other stores may have the same relative path, and a copy of this one has the same id.
+        let store = stratum_saved::id_of(&format!("{} {}", self.flags.store, catalog.store_id()));
+        let spool = (self.flags.cache_dir()).join(format!("stratum-syslog-{store}"));
+        Ok(Some(tokio::spawn(syslog.with_spool(&spool).serve(
+            listen("--syslog", address)?,
+            self.memory_bytes,
+            self.scratch_dir.clone(),
+            leaving.clone(),
+        ))))
     }
 
     async fn take_up_roles(&self, node: &AppState, peer: TcpListener) -> anyhow::Result<Running> {

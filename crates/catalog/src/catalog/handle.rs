@@ -43,6 +43,7 @@ pub struct Catalog {
     peers: Peers,
     pub(super) stop: CancellationToken,
     stopped: CancellationToken,
+    store_id: Arc<str>,
 }
 
 impl Catalog {
@@ -92,7 +93,8 @@ impl Catalog {
             settings: *settings,
             is_new_store,
         };
-        let catalog = Self::start_in(context, peers, &cancel);
+        let mut catalog = Self::start_in(context, peers, &cancel);
+        catalog.store_id = manifest.id.as_str().into();
         let directory = system::KeyDirectory::new(&catalog.link, manifest.level());
         keys.set_directory(directory.clone());
         let Self { link, stop, .. } = catalog.clone();
@@ -156,6 +158,7 @@ impl Catalog {
             peers,
             stop: cancel.child_token(),
             stopped: CancellationToken::new(),
+            store_id: Arc::default(),
         };
         let Self { link, stop, .. } = catalog.clone();
         host.spawn(Box::pin(async move {
@@ -246,6 +249,11 @@ impl Catalog {
         } else {
             contact.latest.is_some()
         }
+    }
+
+    /// Drawn when the store was created. Its copies have the same.
+    pub fn store_id(&self) -> &str {
+        &self.store_id
     }
 
     pub fn settings_as_created(&self) -> Settings {

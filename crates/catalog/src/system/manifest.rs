@@ -34,7 +34,7 @@ const fn format_at(level: Level) -> u32 {
 pub struct ClusterManifest {
     format: u32,
     /// Drawn at random when the store is created.
-    id: String,
+    pub id: String,
     /// Keeps strangers off the port for peers. To be a node takes more: see `node_keys`.
     pub secret: String,
     pub settings: Settings,

@@ -98,7 +98,7 @@ fn is_end_at(bytes: &[u8], length: usize, sequel: Sequel) -> bool {
     match &bytes[length - 1..] {
         [b'\n', ..] => true,
         [0] => sequel != Sequel::More,
-        [0, rest @ ..] => begins_with_priority(rest),
+        [0, rest @ ..] => begins_with_priority(rest) || count_of(rest, Some(false)).is_some(),
         _ => false,
     }
 }
@@ -109,7 +109,8 @@ fn count_of(bytes: &[u8], was_counted: Option<bool>) -> Option<(usize, usize)> {
     let (digits, rest) = split_digits(bytes, COUNT_DIGITS_MAX)?;
     let length = (str::from_utf8(digits).ok()?.parse().ok()).filter(|it| *it > 0)?;
     let message = rest.strip_prefix(b" ")?;
-    let is_in_line = || message.len() >= length && !message[..length - 1].contains(&b'\n');
+    let may_end = |byte: &u8| matches!(byte, b'\n' | 0);
+    let is_in_line = || message.len() >= length && !message[..length - 1].iter().any(may_end);
     let seems_to_count = was_counted.unwrap_or(message.starts_with(b"<"));
     let is_count = begins_with_priority(message) || (seems_to_count && is_in_line());
     is_count.then_some((digits.len() + 1, length))
@@ -182,6 +183,15 @@ mod tests {
         }
         let lines = ["2 apples", "2 < 3", "1 <b>"];
         assert_eq!(messages(lines.join("\n").as_bytes(), 1), lines);
+    }
+
+    #[test]
+    fn a_nul_ends_a_message_before_a_counted_one() {
+        let stream = b"<13>a\x007 <13>b\nc<13>d\x005 apples\n";
+        for read_bytes in 1..=stream.len() {
+            let expected = ["<13>a", "<13>b\nc", "<13>d\x005 apples"];
+            assert_eq!(messages(stream, read_bytes), expected);
+        }
     }
 
     /// Each would take more memory than it was sent in.

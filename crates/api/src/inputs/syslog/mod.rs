@@ -4,14 +4,16 @@
 //! random idempotency key, and tries again until it is stored. Meanwhile it reads no more, so that TCP holds the
 //! true sender up.
 //!
-//! What is still not stored near the end of a stop is left in the bucket, for another node (`unstored`).
+//! What is still not stored near the end of a stop is left in the bucket, for another node (`unstored`). If the
+//! bucket is away too, it is left on the disk, for the next start (`spool`).
 //!
-//! Invariant: a message that was read is lost only if the node is killed, or stops while the bucket is away, or
-//! if the key was never good, or may not write its service. No message holds up another.
+//! Invariant: a message that was read is lost only if the node is killed, or stops while the bucket is away and
+//! loses its disk, or if the key may not write its service. No message holds up another.
 
 mod decode;
 mod frames;
 mod room;
+mod spool;
 mod unstored;
 
 use std::{os::fd::AsRawFd, path::Path, pin::pin, sync::Arc, time::Duration};
@@ -43,6 +45,7 @@ use self::{
     decode::decode,
     frames::{Frame, Frames, Sequel},
     room::{Hold, MEMORY_BYTES_PER_CONNECTION, Room},
+    spool::Spool,
 };
 use super::export::{self, Packing};
 use crate::{
@@ -80,6 +83,9 @@ pub struct Syslog {
     stopping: CancellationToken,
     /// Once it is cancelled, writes are left in the bucket.
     out_of_time: CancellationToken,
+    /// Once it is cancelled, they are left in the spool.
+    bucket_is_away: CancellationToken,
+    spool: Option<Spool>,
 }
 
 impl Syslog {
@@ -92,7 +98,29 @@ impl Syslog {
             last_author: Arc::default(),
             stopping: CancellationToken::new(),
             out_of_time: CancellationToken::new(),
+            bucket_is_away: CancellationToken::new(),
+            spool: None,
         })
+    }
+
+    /// For what a stop can leave nowhere else. No other store's node may be given that `folder`.
+    pub fn with_spool(self, folder: &Path) -> Self {
+        let spool = Some(Spool(folder.into()));
+        Self { spool, ..self }
+    }
+
+    /// The port must stay closed until then: without a tenant, what was read could be left for nobody.
+    pub async fn until_key_is_good(&self) {
+        let mut has_warned = false;
+        while let Err(failure) = self.identify().await {
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::error!(
+                    reason = failure.message,
+                    "the port for syslog stays closed until --syslog-key is good"
+                );
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// After `stop`, it ends once all that has arrived is stored, or left in the bucket.
@@ -115,6 +143,10 @@ impl Syslog {
         select! {
             () = beside => {}
             () = self.accept(listener, memory_bytes, room, &stop) => {}
+        }
+        // The disk may go with the node.
+        while self.bucket_is_away.is_cancelled() && !self.empty_spool().await {
+            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -246,9 +278,7 @@ impl Syslog {
             let stuck = self.stopping.cancelled().then(|()| sleep(STUCK_WRITE_TIME));
             self.out_of_time.run_until_cancelled(stuck).await;
             self.out_of_time.cancel();
-            while self.leave_in_bucket(&frames, &key).await.is_none() {
-                sleep(RETRY_PAUSE).await;
-            }
+            self.leave(&frames, &key).await;
         };
         select! {
             outcome = self.store_in_one_write(frames.clone(), &key, None) => outcome,
@@ -438,7 +468,7 @@ mod tests {
         frames.buffer.extend(b"<14>up\n<14>up\n");
         let frames: Arc<[Frame]> = std::iter::from_fn(|| frames.next(Sequel::End)).collect();
         for key in ["committed", "failed"] {
-            syslog.leave_in_bucket(&frames, key).await.unwrap();
+            syslog.leave(&frames, key).await;
         }
         syslog
             .store_in_one_write(frames, "committed", None)
@@ -465,10 +495,7 @@ mod tests {
         frames.buffer.extend(b"<14>up\n");
         let frames = [frames.next(Sequel::End).unwrap()];
         for key in 0..32 {
-            syslog
-                .leave_in_bucket(&frames, &key.to_string())
-                .await
-                .unwrap();
+            syslog.leave(&frames, &key.to_string()).await;
         }
         syslog.sweep().await.unwrap();
         assert_eq!(rows(&node, "SELECT count(*) FROM logs").await[0][0], 32);

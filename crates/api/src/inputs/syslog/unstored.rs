@@ -4,6 +4,9 @@
 //! 2. Any node that takes syslog stores it under that key, and then deletes it. So do other ingesters while a
 //!    purge waits, since none is erased before the folder is empty.
 //!
+//! If the bucket does not take it either, it goes into the `spool`, and from there to step 1: before the node
+//! ends, or after its next start.
+//!
 //! So it is stored once, even if the first node's last try was committed, or several nodes find it.
 
 use std::{sync::Arc, time::Duration};
@@ -14,9 +17,13 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 use prost::Message;
 use stratum_model::PurgeState;
 use stratum_store::StoreFolder;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    select,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
-use super::{Author, Frame, Syslog};
+use super::{Author, Frame, RETRY_PAUSE, Syslog};
 
 const FOLDER: &str = StoreFolder::Syslog.name();
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
@@ -24,6 +31,9 @@ const PURGE_POLL_PERIOD: Duration = Duration::from_secs(2);
 /// Each takes the memory of a busy connection.
 const WRITES_AT_ONCE: usize = 16;
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(20);
+/// Once a write has not been left in the bucket in so long, all go to the spool, so that reading goes on before
+/// the cut-off.
+const LEAVING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Message)]
 struct Unstored {
@@ -73,10 +83,63 @@ fn decode(bytes: Bytes) -> Option<(Author, bool, Arc<[Frame]>)> {
 }
 
 impl Syslog {
-    /// One attempt.
-    pub(super) async fn leave_in_bucket(&self, frames: &[Frame], key: &str) -> Option<()> {
+    /// Ends once the bucket or the spool has them.
+    pub(super) async fn leave(&self, frames: &[Frame], key: &str) {
         let needs_key = self.identify().await.is_err();
-        let bytes = encode(self.last_author.lock().as_ref()?, needs_key, frames);
+        let author = self.last_author.lock().clone();
+        let author = author.expect("the key was good before the port was opened");
+        let bytes = Bytes::from(encode(&author, needs_key, frames));
+        let in_bucket = async {
+            while self.put(key, bytes.clone()).await.is_none() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        let in_spool = async {
+            let spool = self.spool.clone()?;
+            timeout(LEAVING_TIME, self.bucket_is_away.cancelled())
+                .await
+                .ok();
+            self.bucket_is_away.cancel();
+            let (key, bytes) = (key.to_owned(), bytes.clone());
+            let kept = spawn_blocking(move || spool.keep(&key, &bytes))
+                .await
+                .ok()?;
+            kept.inspect_err(|error| tracing::warn!(%error, "cannot leave syslog in --cache-dir"))
+                .ok()
+        };
+        select! {
+            () = in_bucket => {}
+            Some(()) = in_spool => {}
+        }
+    }
+
+    /// Moves its writes into the bucket. Returns whether none is left.
+    pub(super) async fn empty_spool(&self) -> bool {
+        let Some(spool) = self.spool.clone() else {
+            return true;
+        };
+        let files = match spawn_blocking(move || spool.files()).await {
+            Ok(Ok(files)) => files,
+            Ok(Err(error)) => {
+                tracing::warn!(%error, "cannot read the syslog that a node left in --cache-dir");
+                return false;
+            }
+            Err(_) => return false,
+        };
+        let upload = |file: std::path::PathBuf| async move {
+            let bytes = tokio::fs::read(&file).await.ok()?;
+            let put = self.put(file.file_name()?.to_str()?, bytes.into());
+            timeout(BUCKET_TIMEOUT, put).await.ok()??;
+            tokio::fs::remove_file(file).await.ok()
+        };
+        let uploads = stream::iter(files).map(upload);
+        let failures = (uploads.buffer_unordered(WRITES_AT_ONCE))
+            .filter(|it| std::future::ready(it.is_none()));
+        failures.count().await == 0
+    }
+
+    /// One attempt.
+    async fn put(&self, key: &str, bytes: Bytes) -> Option<()> {
         let (objects, path) = (
             self.node.library().ok()?.objects(),
             format!("{FOLDER}/{key}"),
@@ -86,9 +149,8 @@ impl Syslog {
 
     /// It never ends.
     pub(super) async fn store_what_others_left(&self) {
-        // The key may end before the first message.
-        self.identify().await.ok();
         loop {
+            self.empty_spool().await;
             self.sweep().await;
             sleep(SWEEP_PERIOD).await;
         }

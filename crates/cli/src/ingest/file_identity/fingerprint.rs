@@ -139,7 +139,13 @@ impl Fingerprint {
     }
 
     pub fn is_start_of(&self, source: &Source) -> io::Result<bool> {
-        Ok(digest_of_first(source, self.whole.bytes)? == self.whole.digest)
+        // The first line spares reading most files that differ.
+        for prefix in self.checkpoints.first().into_iter().chain([&self.whole]) {
+            if digest_of_first(source, prefix.bytes)? != prefix.digest {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether the checkpoints that both have are equal.

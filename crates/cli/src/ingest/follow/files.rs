@@ -11,8 +11,9 @@ use std::{
 };
 
 use super::{
-    listing::{Inode, Listed, Patterns, find_moved, inode_of},
+    listing::{Inode, Listed, Patterns, inode_of},
     log_name,
+    moved::find_moved,
     progress::{Progress, tell_missing_files, unsent_lines},
     spool::Spool,
     tail::{LINGER, Tail},
@@ -119,17 +120,18 @@ impl Files {
         let spool = Spool(state.folder().join(format!("spool-{}", patterns.hash())));
         let transaction = state.begin()?;
         patterns.resume(&transaction, &destination)?;
-        let gone = || transaction.files().values().filter(|it| it.is_gone());
-        let copies = spool.restore(gone())?.into_iter();
+        let gone = transaction.files().values().filter(|it| it.is_gone());
+        let copies = spool.restore(gone)?.into_iter();
         let tails = copies
             .map(|(known, copy)| Tail::of_copy(known, copy, &destination))
             .collect();
-        let unfinished = gone().filter(|it| {
+        // One that is in its place may lie outside the patterns, if the last follower found it in this way.
+        let unfinished = transaction.files().values().filter(|it| {
             it.followed_by == Some(patterns.hash())
                 && !it.is_emptied
-                && (it.left_at.is_none() || unsent_lines(it, &destination) > 0)
+                && (unsent_lines(it, &destination) > 0 || (it.left_at.is_none() && it.is_gone()))
         });
-        let moved = find_moved(unfinished.map(|it| &it.seen));
+        let moved = find_moved(unfinished);
         transaction.commit(true)?;
         let mut files = Self {
             spool,

@@ -18,9 +18,7 @@ use super::pattern::Pattern;
 use crate::{
     failure::{Failure, Result},
     ingest::{
-        file_identity::{
-            FileObservation, Transaction, name_of, names::logs_rotated_to, written_at,
-        },
+        file_identity::{Transaction, names::logs_rotated_to, written_at},
         links,
     },
 };
@@ -152,31 +150,4 @@ impl Patterns {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         entries.filter_map(if_wanted).collect()
     }
-}
-
-/// Where those of the `files` are that were moved within their folder or to one below it, as to `app.1.log`
-/// or an `olddir`. Their inodes show that, whatever their names.
-pub fn find_moved<'f>(files: impl Iterator<Item = &'f FileObservation>) -> Vec<(Inode, Listed)> {
-    let entries = |folder: &Path| {
-        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-        entries.filter_map(|it| Some((it.path(), it.metadata().ok()?)))
-    };
-    let mut found = Vec::new();
-    for (folder, files) in files.into_group_map_by(|it| &it.folder) {
-        let folders = entries(Path::new(folder)).filter(|it| it.1.is_dir());
-        let below = folders.flat_map(|it| entries(&it.0));
-        for (path, file) in entries(Path::new(folder)).chain(below) {
-            let name = name_of(&path);
-            if let Some(seen) = files.iter().find(|it| it.is_inode_of(&name, &file)) {
-                found.push((
-                    inode_of(&file),
-                    Listed {
-                        path,
-                        log: seen.path(),
-                    },
-                ));
-            }
-        }
-    }
-    found
 }

@@ -21,6 +21,7 @@ mod forbidden;
 mod halves;
 mod listing;
 mod log_name;
+mod moved;
 mod outbox;
 mod pattern;
 mod progress;

@@ -4,6 +4,7 @@
 //!
 //! Each destination has a folder, as it has positions. A follower also sends what was set aside under other keys
 //! from the same source, since its key may have replaced them. It leaves that in place: it may be another tenant's.
+//! And it notes that source in its own folder, so as to find those segments after a change of its patterns.
 //!
 //! Invariants:
 //!
@@ -106,10 +107,18 @@ impl SetAside {
     pub fn take_segments(&mut self) -> Vec<PathBuf> {
         (self.open, self.has_any) = (None, false);
         let folders = paths_in(&self.state_folder).filter(|it| is_named(it, FOLDER_PREFIX));
+        let notes = paths_in(&self.folder).filter(|it| has_extension(it, "source"));
+        let earlier = notes.filter_map(|it| Some(it.file_stem()?.to_str()?.to_owned()));
+        let sources = Vec::from_iter(earlier.chain([self.source.clone()]));
         let segments = (folders.flat_map(|it| paths_in(&it)))
-            .filter(|it| it.extension().is_some_and(|it| it == "zst"))
-            .filter(|it| self.is_own(it) || is_named(it, &self.source));
+            .filter(|it| has_extension(it, "zst"))
+            .filter(|it| self.is_own(it) || sources.iter().any(|source| is_named(it, source)));
         let mut segments = Vec::from_iter(segments);
+        if segments.iter().any(|it| !self.is_own(it)) {
+            // What fails now is tried again with the next start.
+            let note = self.folder.join(format!("{}.source", self.source));
+            (fs::create_dir_all(&self.folder).and_then(|()| File::create(note))).ok();
+        }
         segments.sort();
         self.bytes = segments.iter().map(|it| length_of(it)).sum();
         segments
@@ -131,6 +140,10 @@ fn paths_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 
 fn is_named(path: &Path, prefix: &str) -> bool {
     (path.file_name()).is_some_and(|it| it.to_string_lossy().starts_with(prefix))
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|it| it == extension)
 }
 
 fn length_of(path: &Path) -> u64 {
@@ -207,6 +220,21 @@ mod tests {
             file.set_len(length).unwrap();
             let whole = ends.iter().filter(|it| **it <= length).count();
             assert_eq!(lines_in(&read(&segments[0]).unwrap()), [0, 2, 3, 4][whole]);
+        }
+    }
+
+    #[test]
+    fn a_segment_is_found_after_the_key_and_then_the_patterns_have_changed() {
+        let folder = tempfile::tempdir().unwrap();
+        let follower = |key, source: &str| SetAside::new(folder.path(), key, source.into());
+        follower("old", "logs").keep(&request_of(&["a"])).unwrap();
+        for (key, source, expected) in [
+            ("new", "logs", 1),
+            ("new", "more", 1),
+            ("stranger", "other", 0),
+        ] {
+            let segments = follower(key, source).take_segments();
+            assert_eq!(segments.len(), expected, "{key}, {source}");
         }
     }
 

@@ -141,6 +141,22 @@ async fn with_the_readmes_settings_a_burst_outruns_no_acks() {
     assert_eq!(bed.rows(CENSUS).await, census_of(30_000));
 }
 
+/// No ack comes until the program has logged them all, which the end of its span shows.
+#[tokio::test]
+#[should_panic(expected = "its queue has overflowed")]
+async fn known_issue_an_sdk_at_its_defaults_drops_what_outruns_its_acks() {
+    let bed = Bed::single().await;
+    let balancer = Balancer::start(vec![bed.cluster.nodes[0].http()]).await;
+    balancer.lose_replies();
+    let mut program = Program::python("http", &format!("http://{}", balancer.address));
+    program.log(numbers(0..30_000), 0).await;
+    let spans = async || bed.count("spans").await;
+    eventually("its span has ended", spans, |it| *it > 0).await;
+    balancer.heal();
+    program.finish().await;
+    assert_eq!(bed.count("logs").await, 30_000, "its queue has overflowed");
+}
+
 #[tokio::test]
 async fn nodes_retries_are_stored_once_if_a_batch_has_sixteen_times() {
     let bed = retry_after_a_crash(Node::http, |url| Program::node("batch", 1, url), 16).await;

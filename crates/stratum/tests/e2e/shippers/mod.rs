@@ -262,6 +262,22 @@ async fn elasticsearchs_client_loses_nothing_that_was_refused() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it has given up")]
+async fn known_issue_a_shipper_at_its_defaults_gives_up_in_an_outage() {
+    let mut bed = Bed::single().await;
+    bed.cluster.kill_all();
+    let program = "import sys, elasticsearch.helpers as h, elasticsearch as e\n\
+        h.bulk(e.Elasticsearch(sys.argv[1]), [{'_index': 'logs', 'message': 'up'}])";
+    let mut python = command(tool(".venv/bin/python"));
+    let client = spawn((python.args(["-c", program, bed.client(0).url()])).stderr(Stdio::piped()));
+    let outage = std::time::Duration::from_secs(300);
+    if let Ok(ended) = tokio::time::timeout(outage, client.wait_with_output()).await {
+        let said = String::from_utf8(ended.unwrap().stderr).unwrap();
+        assert!(!said.contains("ConnectionError"), "it has given up");
+    }
+}
+
+#[tokio::test]
 async fn a_time_without_a_zone_is_in_that_of_rsyslogs_machine() {
     let (bed, folder) = (Bed::single().await, TempDir::new().unwrap());
     let (_rsyslog, mut input) = start_rsyslog(&folder, bed.client(0).url(), "any").await;

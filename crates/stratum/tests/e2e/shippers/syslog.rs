@@ -240,52 +240,69 @@ async fn syslog_that_a_revoked_key_held_up_is_stored_under_its_tenants_next_key(
     eventually("it is stored", stored, |it| *it == 2).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "the message is lost")]
-async fn known_issue_a_node_that_stops_while_the_bucket_is_away_loses_the_syslog_that_it_has_read()
-{
+/// How many are stored of five messages, which a node reads in several writes before it stops in an outage.
+async fn stored_after_a_stop_without_the_bucket(outage: Outage, keeps_its_disk: bool) -> u64 {
     let port = Port::reserve().unwrap();
     let mut bed = Bed::start([node("all").flag("syslog", port.address())]).await;
     let outage = Faults {
-        outage: Some(Outage::Refuse),
+        outage: Some(outage),
         ..Faults::default()
     };
     bed.bucket.set_faults(&outage).await.unwrap();
-    send(&port, "<14>up\n").await.unwrap();
+    let message = format!("<14>1 - web-1 shop - - - {}\n", "x".repeat(100_000));
+    send(&port, &message.repeat(5)).await.unwrap();
     bed.cluster.nodes[0].terminate().await.unwrap();
     bed.bucket.set_faults(&Faults::default()).await.unwrap();
+    if !keeps_its_disk {
+        std::fs::remove_dir_all(bed.cluster.nodes[0].cache_dir()).unwrap();
+    }
     bed.cluster.start_stopped().await.unwrap();
+    let stored = async || bed.count("logs WHERE service = 'shop'").await;
+    if keeps_its_disk {
+        eventually("they are stored", stored, |it| *it >= 5).await;
+    }
     send(&port, "<14>end\n").await.unwrap();
     let ends = async || bed.count("logs WHERE body = '<14>end'").await;
     eventually("a later one is stored", ends, |it| *it > 0).await;
-    assert_eq!(bed.count("logs").await, 2, "the message is lost");
+    stored().await
 }
 
 #[tokio::test]
-#[should_panic(expected = "the message is lost")]
-async fn known_issue_a_node_whose_key_was_never_good_loses_the_syslog_that_it_has_read() {
+async fn syslog_that_a_node_has_read_outlasts_its_stop_while_the_bucket_is_away() {
+    for outage in [Outage::Refuse, Outage::Silence] {
+        let stored = stored_after_a_stop_without_the_bucket(outage, true).await;
+        assert_eq!(stored, 5);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the messages are lost")]
+async fn known_issue_a_node_that_stops_without_the_bucket_and_loses_its_disk_loses_syslog() {
+    let stored = stored_after_a_stop_without_the_bucket(Outage::Refuse, false).await;
+    assert_eq!(stored, 5, "the messages are lost");
+}
+
+#[tokio::test]
+async fn a_node_takes_no_syslog_until_its_key_has_been_good() {
     let (keys, port) = (KeyFile::new(), Port::reserve().unwrap());
     let reader = keys.add("acme", "read");
     let without_it = std::fs::read(keys.path()).unwrap();
     let key = keys.add("acme", "write");
-    let with_it = std::fs::read(keys.path()).unwrap();
+    let draft = keys.path().with_extension("new");
+    std::fs::copy(keys.path(), &draft).unwrap();
     std::fs::write(keys.path(), without_it).unwrap();
     let spec = keys.node("all").flag("syslog", port.address());
     let mut bed = Bed::start([spec.flag("syslog-key", &key)]).await;
-    send(&port, "<14>up\n").await.unwrap();
+    assert!(send(&port, "<14>up\n").await.is_err());
     bed.cluster.nodes[0].terminate().await.unwrap();
-    std::fs::write(keys.path(), with_it).unwrap();
     bed.cluster.start_stopped().await.unwrap();
-    send(&port, "<14>end\n").await.unwrap();
+    assert!(bed.log(0).contains("until --syslog-key is good"));
+
+    std::fs::rename(draft, keys.path()).unwrap();
+    let sent = async || send(&port, "<14>up\n").await.is_ok();
+    eventually("the port opens", sent, |it| *it).await;
     let reader = bed.client(0).clone().with_key(&reader);
-    let bodies = async || {
-        reader
-            .sql("SELECT body FROM logs")
-            .await
-            .map(|it| it.rows)
-            .unwrap_or_default()
-    };
-    let has_end = |it: &Vec<Vec<serde_json::Value>>| it.iter().any(|it| it[0] == "<14>end");
-    let bodies = eventually("a later one is stored", bodies, has_end).await;
-    assert_eq!(bodies.len(), 2, "the message is lost");
+    let rows = async || reader.sql("SELECT body FROM logs").await.unwrap().rows;
+    let rows = eventually("it is stored", rows, |it| !it.is_empty()).await;
+    assert_eq!(json!(rows), json!([["<14>up"]]));
 }

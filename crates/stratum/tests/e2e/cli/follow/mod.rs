@@ -283,3 +283,11 @@ async fn what_cannot_be_followed_is_refused() {
         assert!(run.code == code && run.err.contains(words), "{run:?}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the number is stored")]
+async fn known_issue_nothing_masks_a_card_number_that_the_follower_ships() {
+    let rig = Rig::following("paid by 4111111111111111\n").await;
+    let stored = rig.shell.bodies("service = 'app'").await;
+    assert!(!stored[0].contains("4111"), "the number is stored");
+}

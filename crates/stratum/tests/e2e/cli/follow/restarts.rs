@@ -248,11 +248,99 @@ async fn a_file_that_was_moved_out_of_the_patterns_while_it_was_down_is_read_to_
         rig.append(log, "2\n");
         rig.rename(log, rotated);
     }
-    rig.append("app.2.log", "another program's\n");
+    rig.append("app-2.log", "another program's\n");
+    rig.append("job.2.log", "another program's\n");
     rig.start();
     rig.expect(&["1", "1", "2", "2"]).await;
 }
 
+#[tokio::test]
+async fn generations_outside_the_patterns_are_read_if_they_are_named_as_the_followed_one() {
+    for [earlier, followed, later] in [
+        ["app.3.log", "app.2.log", "app.1.log"],
+        ["old/app.log.3.gz", "old/app.log.2", "old/app.log.1"],
+        ["app-0103.log.gz", "app-0104.log.gz", "app-0105.log.gz"],
+    ] {
+        let (mut rig, lines) = (Rig::of(&["app.log"]).await, dated(6));
+        rig.shell.path(earlier);
+        rig.shell
+            .write_on(1, earlier, "from before its first start\n");
+        rig.append("app.log", &text_of(&lines[..3]));
+        rig.start();
+        rig.expect(&lines[..3]).await;
+        rig.terminate().await;
+        for (line, rotated) in [(3, followed), (4, later)] {
+            rig.append("app.log", &text_of(&lines[line..=line]));
+            match rotated.ends_with(".gz") {
+                true => rig.pack("app.log", rotated),
+                false => rig.rename("app.log", rotated),
+            }
+        }
+        rig.append("app.log", &text_of(&lines[5..]));
+        rig.start();
+        rig.expect(&lines).await;
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_was_found_outside_the_patterns_is_found_again_while_it_has_unsent_lines() {
+    let mut rig = Rig::of(&["app.log"]).await;
+    rig.append("app.log", "1\n");
+    rig.start();
+    rig.expect(&["1"]).await;
+    rig.terminate().await;
+    rig.shell.bed.cluster.nodes[0].kill();
+    rig.append("app.log", "2\n");
+    rig.rename("app.log", "app.1.log");
+    rig.start();
+    rig.wait_until_said("Trying again").await;
+    rig.terminate().await;
+    rig.shell.bed.cluster.nodes[0].start().unwrap();
+    rig.shell.bed.cluster.nodes[0].wait_ready().await.unwrap();
+    rig.start();
+    rig.expect(&["1", "2"]).await;
+}
+
+/// Gives the stored lines, after `app.log` has got a second one and another name while the follower was down.
+#[cfg(target_os = "linux")]
+async fn moved_without_births(lines: &[String]) -> Vec<String> {
+    let mut rig = Rig::of(&["app.log"]).await;
+    // Rust's library then falls back on `stat`.
+    let source = "#include <errno.h>\nint statx() { errno = ENOSYS; return -1; }";
+    rig.write("births.c", source);
+    let flags = ["-shared", "-fPIC", "-o", "births.so", "births.c"];
+    assert_eq!(finish(rig.shell.command("cc", &flags)).await.code, 0);
+    for (text, name) in [(&lines[..2], "app.log"), (&lines[2..], "app.1.log")] {
+        rig.append("app.log", &text_of(text));
+        rig.rename("app.log", name);
+        let mut command = (rig.shell).command(BINARY, &["ingest", "--follow", "app.log", "marker"]);
+        command.env("LD_PRELOAD", rig.shell.path("births.so"));
+        rig.follower = Some(command.spawn().unwrap());
+        rig.settle().await;
+        rig.terminate().await;
+    }
+    rig.shell.bodies("service <> 'marker'").await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_file_that_was_moved_out_of_the_patterns_is_found_without_birth_times() {
+    let lines = dated(3);
+    assert_eq!(moved_without_births(&lines).await, lines);
+    let mut stored = moved_without_births(&["1", "2", "3"].map(String::from)).await;
+    stored.dedup();
+    assert_eq!(stored, ["1", "2", "3"]);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "lines are doubled")]
+async fn known_issue_without_birth_times_a_file_that_grew_and_moved_is_stored_again() {
+    let stored = moved_without_births(&["1", "2", "3"].map(String::from)).await;
+    assert!(stored.len() <= 3, "lines are doubled");
+}
+
+/// The file that it had open has gone, so nothing shows how its log is rotated.
 #[tokio::test]
 #[should_panic(expected = "a generation is missing")]
 async fn known_issue_a_generation_outside_the_patterns_that_it_never_opened_is_missed() {
@@ -261,17 +349,14 @@ async fn known_issue_a_generation_outside_the_patterns_that_it_never_opened_is_m
     rig.start();
     rig.expect(&["1"]).await;
     rig.terminate().await;
-    for (rotated, line) in [("app.2.log", "2\n"), ("app.1.log", "3\n")] {
-        rig.rename("app.log", rotated);
+    for line in ["2\n", "3\n"] {
+        rig.rename("app.log", "app.1.log");
         rig.append("app.log", line);
     }
     rig.start();
     let last = async || rig.shell.bed.count("logs WHERE body = '3'").await;
     eventually("the last is stored", last, |it| *it > 0).await;
     rig.terminate().await;
-    assert_eq!(
-        rig.shell.bed.count("logs").await,
-        3,
-        "a generation is missing"
-    );
+    let second = rig.shell.bed.count("logs WHERE body = '2'").await;
+    assert_eq!(second, 1, "a generation is missing");
 }

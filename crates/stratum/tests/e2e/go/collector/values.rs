@@ -271,13 +271,39 @@ async fn a_body_is_not_cut_for_small_integers_beside_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a span that fits is cut")]
-async fn known_issue_events_with_many_small_integers_are_cut_though_they_fit() {
+async fn events_with_many_small_integers_are_not_cut_if_they_fit() {
     let rig = Rig::start().await;
     let odd = json!({ "events": vec![with_small_integers(700); 128] });
     assert_eq!(rig.stored("spans", odd).await, 2);
     let cut = "spans WHERE CAST(events AS VARCHAR) LIKE '%stratum.truncated%'";
     assert_eq!(rig.bed.count(cut).await, 0, "a span that fits is cut");
+    let events = rig.bed.rows("SELECT events FROM spans").await.to_string();
+    assert_eq!(events.matches("42,").count(), 128 * 699);
+}
+
+#[tokio::test]
+async fn a_span_is_cut_and_marked_whatever_its_events_and_its_names() {
+    let rig = Rig::start().await;
+    let event = |name: usize, value: usize| {
+        let mut event = with(&json!({ "stringValue": "v".repeat(value) }));
+        event["name"] = json!("订".repeat(name / 3));
+        event
+    };
+    let cases = [
+        json!({ "events": vec![event(9, 60); 20_000] }),
+        json!({ "events": vec![event(10_000, 10); 128] }),
+        json!({ "events": [event(1_100_000, 10), event(9, 10)] }),
+        json!({ "events": vec![json!({ "name": "x".repeat(20) }); 60_000] }),
+        json!({ "status": { "code": 2, "message": "m".repeat(1_100_000) } }),
+        json!({ "name": "n".repeat(1_100_000) }),
+    ];
+    for (case, odd) in cases.iter().enumerate() {
+        assert_eq!(rig.stored("spans", odd.clone()).await, 2, "case {case}");
+    }
+    let marked = "spans WHERE attributes['stratum.truncated'] IS NOT NULL";
+    assert_eq!(rig.bed.count(marked).await, cases.len() as u64);
+    let noted = "spans WHERE attributes['stratum.sizes'] IS NOT NULL";
+    assert_eq!(rig.bed.count(noted).await, 0);
 }
 
 /// A value of some kind that takes about so many bytes as protobuf.
