@@ -1,7 +1,7 @@
 # N: Some merges of two copies of a rule's state miss an alert, end one falsely or leave one open
 
 - **State:** partly fixed
-- **Test:** `tests::simulation::receivers_hear_what_a_plain_model_has`, with its `SEEDS_OF_BUGS`
+- **Test:** `tests::simulation::receivers_hear_what_a_plain_model_has`, with its `SEEDS_OF_BUGS`, and `known_issue_seed_2967_dates_an_end_too_late` beside it
 - **Caused by a fix:** 3aeed32a, the new state of alerts, and eb217962, its provisional states
 
 ## How it showed
@@ -17,19 +17,21 @@ Seed 67 of the simulation failed, outside those that CI runs. About one in a hun
 | 1649, 1907 | **A firing was missed** | A node that had never listed the bucket took a provisional state for whole, and that then overruled the stored one | Without a listing, a state stays provisional |
 | 2224, 2872 | **An alert that held was ended** | A provisional state that had just been begun counted as further on than an older one | The one that was begun first goes on |
 | 3156 | **An alert that held was ended** | A copy that had put off all its windows since counted as having found the group healthy | It takes the rival's alert over |
+| 1364, 1825, 2474 | **Alertmanager lost a brief alert** | A node that was cut off, or had just read its disk, sent an old end after another's new start. Alertmanager knows an alert by its labels alone | A node that is behind with a rule tells Alertmanager of no end until it has caught up, and so knows what fires. After ten minutes the alert has lapsed by itself. `tests::delivery::a_cut_off_nodes_old_end_hides_no_brief_alert_from_alertmanager` was an expected failure |
+| 1919 | A late alert's end was dated too early | An overload began during its replay, and the first window that timed out passed for its end | If the window before it times out too, the replay is left to a later pass (`tests::windows::an_overload_does_not_end_a_late_alert_that_is_being_replayed`) |
 
 ## What is left
-Of seeds 0 to 3499, these still failed at their last run. None misses a firing or has a wrong last word.
+None of these misses a firing or has a wrong last word.
 
 | seeds | it shows |
 |---|---|
-| 2474 | A node that was cut off sends Alertmanager an old end just after another's new start. That node cannot know, and the next renewal puts it right, if the alert lasts until then. `tests::delivery::known_issue_a_cut_off_nodes_old_end_hides_a_brief_alert_from_alertmanager` shows it |
-| 1364, 1825, 1924 | The webhook has heard a start that Alertmanager has not. In 1924, the one that was traced, Alertmanager held that firing with an earlier start. The check was left as it is |
-| 1919 | A late alert's end is dated too early, before that of a later part of the same firing. It was not traced to the end |
-| 2967 | An end is dated too late, which is the cost of [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md)'s fix |
+| 2967 | An end is dated too late, which is the cost of [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md)'s fix. Letting that alert find its own end would send its start again |
+| 1924 | A node told the webhook of a start, and died before it reached Alertmanager. The next owner had more rows, and told both of the same firing with an earlier start. No node can tell two receivers at once, and Alertmanager would show the earlier start anyway. The check was left as it is. The seed passes now, but only since its timing has changed |
+
+A late alert still ends at a window that cannot be read at all.
 
 ## Cost
-At the upgrade, an owner of an old object may write the shards once more.
+At the upgrade, an owner of an old object may write the shards once more. While a rule cannot be judged, an alert of it that was already over can last up to ten minutes longer in Alertmanager.
 
 ## Checks
 Each seed was seen to fail. A change of timing deals a seed other faults, so a seed that passes now need not reach its fix.

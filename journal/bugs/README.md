@@ -402,7 +402,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TQ3](TQ3-another-services-retention-fails-a-rule.md) | Another service's retention keeps missed windows from firing, and fails the rule | fixed; caused by a fix |
 | [TQ4](TQ4-a-late-span-is-missed-by-a-relation.md) | A rule with `in_trace:` or `under:` misses its alert if the span comes late | fixed |
 | [TQ5](TQ5-a-waiting-alert-keeps-a-purged-value.md) | A finished alert that waits for a receiver keeps a purged value, and is sent with it | fixed |
-| [TQ8](TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | After a long outage, an edited rule pages for windows from before the edit | open; caused by a fix |
+| [TQ8](TQ8-an-outage-has-an-edited-rule-judge-old-windows.md) | After a long outage, an edited rule pages for windows from before the edit | partly fixed; caused by a fix |
 | [TM5](TM5-winston-behind-a-proxy.md) | Behind a proxy, `winston-loki` stores its lines again | fixed; caused by a fix |
 | [TM6](TM6-a-line-after-many-nuls.md) | rsyslog loses the line after a large hole of NULs | fixed |
 | [TO4](TO4-an-aborted-worker-loses-a-permit.md) | Slow regex searches in a burst of writes can leave a node whose queries time out, even once it is idle | fixed; caused by a fix |
@@ -465,7 +465,17 @@ A row without a file of its own links to where it was first described. Where suc
 | [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | partly fixed |
 | [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
 | [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | partly fixed |
-| [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) | When a rule's state is readable again, an edit has earlier windows judged anew | open |
+| [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) | When a rule's state is readable again, an edit has earlier windows judged anew | fixed |
+| [TW1](TW1-a-backlog-ends-an-alert-that-fires.md) | After a restart, a backlog tells a webhook `resolved` for alerts that fire | fixed; caused by a fix |
+| [TW2](TW2-a-lost-reply-gives-up-alerts.md) | One lost reply to the write of a backlog has alerts given up | fixed; caused by a fix |
+| [TW3](TW3-a-purge-misses-a-backlog-on-its-way.md) | A purge misses the alerts that are being moved into a backlog | fixed; caused by a fix |
+| [TW4](TW4-a-long-preview-misses-counts-and-rates.md) | A long preview misses firings of a rate, a sum or many groups, and says that there are no more | fixed; caused by a fix |
+| [TW5](TW5-backlogs-make-purges-time-out.md) | A large backlog of alerts makes every purge time out | fixed; caused by a fix |
+| [TW6](TW6-a-deleted-rule-forgets-a-purge.md) | Deleting a rule forgets a purge's marks, and its alert is sent with the value | partly fixed |
+| [TW7](TW7-a-node-drops-alerts-for-a-receiver-it-lacks.md) | A node that lacks a receiver drops its alerts in silence if they fill half the quota | fixed; caused by a fix |
+| [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) | With a relation, a purge of spans or an edit pages for past windows | partly fixed; caused by a fix |
+| [TW9](TW9-two-patterns-pass-for-overlapping.md) | A retention of `dev-*` fails a rule on `prod-*`, and hides its silence | fixed; caused by a fix |
+| [TW11](TW11-one-backlog-blocks-the-others.md) | A backlog that the bucket will not delete is sent for ever, and blocks the others | fixed; caused by a fix |
 | [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | partly fixed; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |

@@ -21,7 +21,7 @@ A reading says whether its window has lost rows, to an expiry or a purge, and wh
 
 ## What is left
 - If the late rows do push a group towards the limit, it is judged by the rows that are left, and its summary says so. Whether the whole window would have tripped depends on the purged rows. Ten of them and ten thousand leave the same rows, and a percentile would need their very values. `known_issue_a_late_row_has_its_own_groups_ratio_judged_by_what_a_purge_left` shows it. Keeping each group's sums for each of 1,000 windows would cure shares and averages, and was not built.
-- The late rows cannot be told apart after ten minutes, after a change of owner, or with `in_trace:` or `under:`. Every group is then judged by what is left, since a missed alert is worse than a false one.
+- The late rows cannot be told apart after ten minutes without an owner, or with `in_trace:` or `under:`. Every group is then judged by what is left, since a missed alert is worse than a false one.
 
 Judging windows silently after each purge, as a baseline, was turned down. It races with late rows, and does nothing for a retention rule.
 

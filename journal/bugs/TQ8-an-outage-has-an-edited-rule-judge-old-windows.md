@@ -1,14 +1,25 @@
 # TQ8: After a long outage, an edited rule pages for windows from before the edit
 
-- **State:** open
-- **Test:** `tests::edits::known_issue_a_long_outage_has_a_lowered_limit_judge_earlier_windows`
+- **State:** partly fixed
+- **Test:** `tests::edits::after_a_long_outage_an_edit_reaches_back_only_to_windows_that_have_gained_rows`, and `known_issue_an_edit_within_a_long_outage_reaches_back` beside it
 - **Caused by a fix:** that of CV1
 
 ## How it showed
 Independent testing let a burst pass a rule, lowered its limit, and stopped the query node for longer than snapshots can be read. On its return the rule fired for that burst.
 
 ## Cause
-The catalog then no longer says which windows have gained rows, so all are judged again by the rule as it is now, back to an hour before its last edit.
+The catalog then no longer says which windows have gained rows, so all were judged again by the rule as it is now, back to an hour before its last edit. [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) and [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) are the same mistake: a window that has had its verdict got another, with no sign that it had gained rows.
 
-## What is left to try
-No cure was built, for lack of time. Beginning at the edit would miss records that came during the outage for the windows before it, and a missed alert is worse. The state could keep the earlier limits, and judge those windows by them.
+## Fix
+An edit has the tenant's earlier rows counted, in about 250 steps of time (`census.rs`). After such an outage they are counted again, and only the windows over a step that has changed are judged. That serves any edit, of the search too. It also finds late records from over an hour before the edit, which were missed.
+
+Keeping the earlier limits was turned down. It would miss late records that trip only the new ones, and an earlier search may quote a purged value.
+
+## What is left
+The last hour before the edit is judged again as it was, if nothing was counted: the rule was edited within the outage or a second before it, or has a relation. So are the steps that have lost rows to a purge or an expiry. Ten records that came on time and ten that came during the outage then leave the same store and the same state. Only counting for every rule all the time would tell them apart.
+
+## Cost
+One count from the rollups for each edit, and 2 KB of state for as long as those windows can be judged again.
+
+## Checks
+The test fails on 9b607ce3.

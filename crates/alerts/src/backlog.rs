@@ -1,10 +1,8 @@
-//! Alerts that are over, and wait only for receivers that refuse them.
+//! Alerts that are over, and wait only for receivers that refuse them, or that this node lacks.
 //!
 //! They take no room from new alerts, which the other receivers must still hear. They have what those leave of the
-//! quota, and a little more. Beyond that they `spill` into the bucket. If that does not take them either, the oldest
-//! are given up, and their rules say so.
-
-use std::collections::BTreeMap;
+//! quota, and a little more. At half of that they `spill` into the bucket, so that a failed write can be repeated. If
+//! they outgrow it all the same, the oldest are given up, and their rules say so.
 
 use itertools::Itertools;
 
@@ -14,30 +12,37 @@ use crate::{
     state::{RuleState, State},
 };
 
-/// `own` are this node's receivers.
-fn is_refused(alert: &Alert, own: &[String], refusals: &BTreeMap<String, String>) -> bool {
-    let mut waiting = own.iter().filter(|it| alert.is_owed_to(it)).peekable();
-    waiting.peek().is_some() && waiting.all(|it| refusals.contains_key(it))
-}
-
 impl State {
-    /// Counts what it holds, and returns whether the backlog is too large. If it `may_give_up` alerts, it trims that.
+    /// The receivers that are owed its alerts and cannot be told. `own` are this node's.
+    pub fn out_of_reach(&self, own: &[String]) -> Vec<String> {
+        let all = self.receivers.keys().cloned();
+        Vec::from_iter(all.filter(|it| self.refusals.contains_key(it) || !own.contains(it)))
+    }
+
+    /// Counts what it holds, and returns whether the backlog is to spill. If it `may_give_up` alerts, it trims that.
     pub fn fit(&mut self, memory: &mut Reservation, own: &[String], may_give_up: bool) -> bool {
+        let away = self.out_of_reach(own);
         let Self {
-            rules, refusals, ..
+            rules, receivers, ..
         } = self;
+        let is_refused = |alert: &Alert| {
+            let mut waiting = receivers
+                .keys()
+                .filter(|it| alert.is_owed_to(it))
+                .peekable();
+            waiting.peek().is_some() && waiting.all(|it| away.contains(it))
+        };
         let ended = rules.values().flat_map(|it| &it.ended);
-        let backlog = ended
-            .filter(|it| is_refused(it, own, refusals))
-            .collect_vec();
+        let backlog = ended.filter(|it| is_refused(it)).collect_vec();
         let mut bytes = backlog.iter().map(|it| it.bytes()).sum();
         memory.resize(rules.values().map(RuleState::bytes).sum::<usize>() - bytes);
-        let excess = memory.resize_backlog(bytes);
+        let (of_tenant, room) = memory.resize_backlog(bytes);
+        let excess = of_tenant.saturating_sub(room);
         // A receiver that has a start must get its end.
         let is_spare = |alert: &Alert| {
-            is_refused(alert, own, refusals)
-                && own
-                    .iter()
+            is_refused(alert)
+                && receivers
+                    .keys()
                     .filter_map(|it| alert.receipt(it))
                     .all(|it| it.has_end)
         };
@@ -62,12 +67,12 @@ impl State {
                 bytes -= if is_dropped { it.bytes() } else { 0 };
                 !is_dropped
             });
-            rule.dropped = match refusals.is_empty() && rule.failure.is_some() {
+            rule.dropped = match away.is_empty() && rule.failure.is_some() {
                 true => 0,
                 false => rule.dropped + before - rule.ended.len(),
             };
         }
         memory.resize_backlog(bytes);
-        excess > 0
+        of_tenant > room / 2
     }
 }

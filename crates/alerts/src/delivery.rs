@@ -2,7 +2,8 @@
 //!
 //! A *notice* is an alert as it is sent: its start, or with `ended` its end.
 //!
-//! Invariant: no end is sent after the start of an alert of the same identity that still fires.
+//! Invariant: no end is sent after the start of an alert of the same identity that still fires. A node that is behind
+//! cannot know of another's, so it tells Alertmanager of no end, which would end that one too.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -15,8 +16,8 @@ use stratum_model::{MINUTE, Nanos, SECOND};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    alert::{Alert, Durability},
-    notifier::{Receiver, ReceiverKind},
+    alert::{Alert, Cause, Durability},
+    notifier::{ALERT_LIFETIME, Receiver, ReceiverKind},
     shard::{Context, Shard},
     spill,
     state::RuleState,
@@ -38,7 +39,7 @@ const MOMENT: Nanos = 2 * SECOND;
 /// Runs until it is dropped.
 pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiver) {
     let (key, mut written) = (receiver.key(), shard.written.subscribe());
-    let mut renewal = Instant::now();
+    let (mut renewal, mut stuck) = (Instant::now(), spill::Stuck::default());
     loop {
         written.mark_unchanged();
         let (renews, mut is_holding) = (renewal <= Instant::now(), false);
@@ -56,8 +57,17 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
             }
             // What is new goes first.
             let is_own = |it: &&Path| backlog_of(it).is_some_and(|it| it.1 == key);
-            backlog = (held.backlogs.iter().find(is_own).cloned()).filter(|_| notices.is_empty());
-            if notices.is_empty() && backlog.is_none() && held.note_refusal(&key, None) {
+            let is_waiting = held.backlogs.iter().any(|it| is_own(&it));
+            // Only the stored state knows which of those alerts have fired again.
+            if notices.is_empty() && held.is_whole() {
+                backlog = held
+                    .backlogs
+                    .iter()
+                    .filter(is_own)
+                    .find(|it| stuck.is_due(it))
+                    .cloned();
+            }
+            if notices.is_empty() && !is_waiting && held.note_refusal(&key, None) {
                 shard.changed.notify_one();
             }
         }
@@ -71,7 +81,7 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
             continue;
         }
         let sent = match (&backlog, now.unwrap_or_default()) {
-            (Some(path), now) => spill::send(context, shard, receiver, path, now).await,
+            (Some(path), now) => spill::send(context, shard, receiver, path, &mut stuck, now).await,
             (None, now) => send(context, shard, receiver, notices, now).await,
         };
         let outcome = if sent.is_ok() { "sent" } else { "failed" };
@@ -170,9 +180,11 @@ fn owed_to_alertmanager(
         held_until.is_none_or(|it| now < it)
     });
     let identities = HashSet::<_>::from_iter(live.iter().map(|it| it.identity()));
+    let is_behind = rule.is_behind(now, MOMENT);
+    let must_wait = |alert: &Alert| is_behind && alert.cause == Cause::Condition;
     let ends = over
         .iter()
-        .filter(|it| !identities.contains(&it.identity()));
+        .filter(|it| !identities.contains(&it.identity()) && !must_wait(it));
     let starts = live
         .iter()
         .filter(|it| renews || it.receipt(receiver).is_none());
@@ -183,10 +195,13 @@ fn owed_to_alertmanager(
         }))
         .collect();
 
-    // The end of a later alert of the same identity will do for these.
+    // The end of a later alert of the same identity will do for these, or they have lapsed by themselves.
     let is_superseded = |alert: &Alert| {
         let held_until = alert.receipt(receiver).and_then(|it| it.held_until);
         held_until.is_some_and(|it| it <= now) && identities.contains(&alert.identity())
+            || must_wait(alert)
+                && held_until.is_some()
+                && held_until.max(alert.ended) < Some(now - ALERT_LIFETIME)
     };
     for place in rule.ended.iter().positions(is_superseded).collect_vec() {
         rule.ended[place].confirm(receiver, now).has_end = true;

@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::{ObjectStore, path::Path};
 use stratum_model::{Nanos, ServiceRange, Tenant};
@@ -22,6 +23,8 @@ use crate::{
 
 /// Each that fails has lost to the shard's owner.
 const ATTEMPTS_MAX: usize = 10;
+/// That are read at once. A receiver that stays away leaves thousands.
+const BACKLOGS_MAX: usize = 64;
 const PURGED: &str = "(purged)";
 
 /// Forgets the tenant's alerts that quote any of the `values`: at once if they are over, and else as they end.
@@ -43,17 +46,19 @@ pub async fn erase(
             .filter_map(|(_, saved)| Rule::parse(saved.as_deref().ok()?).ok())
             .map(|it| (it.name.clone(), it))
             .collect();
-        let is_erased =
-            |alert: &Alert| reveals(alert, rules.get(&alert.rule), values, services.as_ref());
+        let mark = |alert: &Alert| {
+            reveals(alert, rules.get(&alert.rule), values, services.as_ref()).then_some(now)
+        };
         // Until its shard is marked, an owner may move such alerts into a new backlog.
         for of_backlogs in [false, true] {
-            for path in stored::list(objects).await?.into_keys() {
-                if tenant_of(&path).as_ref() == Some(tenant)
-                    && backlog_of(&path).is_some() == of_backlogs
-                {
-                    erase_in(objects, &path, &is_erased, now).await?;
-                }
-            }
+            let mut paths = stored::list(objects).await?.into_keys().collect_vec();
+            paths.retain(|it| {
+                tenant_of(it).as_ref() == Some(tenant) && backlog_of(it).is_some() == of_backlogs
+            });
+            let (paths, mark) = (stream::iter(paths).map(Ok), &mark);
+            let erase = |path| async move { erase_in(objects, &path, mark, now).await };
+            let at_once = if of_backlogs { BACKLOGS_MAX } else { 1 };
+            paths.try_for_each_concurrent(at_once, erase).await?;
         }
         Ok(())
     };
@@ -99,10 +104,11 @@ fn search_of(link: &str) -> Vec<String> {
         .collect()
 }
 
-async fn erase_in(
+/// For each alert to erase, `mark` gives the time up to which its group's are.
+pub async fn erase_in(
     objects: &dyn ObjectStore,
     path: &Path,
-    is_erased: &(dyn Fn(&Alert) -> bool + Sync),
+    mark: &(dyn Fn(&Alert) -> Option<Nanos> + Sync),
     now: Nanos,
 ) -> Result<(), Unavailable> {
     for _ in 0..ATTEMPTS_MAX {
@@ -112,11 +118,8 @@ async fn erase_in(
         let (mut state, mut has_any) = (decode(&json, &[], now), false);
         let receivers = state.receivers.keys().cloned().collect_vec();
         for rule in state.rules.values_mut() {
-            let alerts = rule
-                .alerts()
-                .chain(&rule.history)
-                .filter(|it| is_erased(it));
-            let groups = alerts.map(|it| (it.group, now)).collect_vec();
+            let alerts = rule.alerts().chain(&rule.history);
+            let groups = Vec::from_iter(alerts.filter_map(|it| Some((it.group, mark(it)?))));
             has_any |= !groups.is_empty();
             rule.erase(groups);
             rule.redact(&receivers);

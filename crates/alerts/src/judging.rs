@@ -70,7 +70,7 @@ impl RuleState {
             }
             if self.rival_has_raised(&series, at) {
                 // The rival may have put this window off.
-                if summary.is_some() && at == rule.last_end(at) {
+                if summary.is_some() && at == rule.last_end(at) && !self.has_verdict(&series, at) {
                     self.unjudged.insert(at..at + rule.every());
                 }
                 self.series.push(series);
@@ -100,7 +100,7 @@ impl RuleState {
                     alert.measured = Some(rule.window_ending(at));
                     series.firing = Some(alert);
                 }
-                (Some(_), None) if !is_due => {}
+                (Some(_), None) if !is_due || self.has_verdict(&series, at) => {}
                 (Some(_), None) if room == 0 => is_crowded = true,
                 (Some(summary), None) => {
                     let alert = Alert::of_condition(rule, &series, value, summary, at);

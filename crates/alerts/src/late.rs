@@ -3,6 +3,7 @@
 //! 1. [`note_arrivals`] learns from the commits which windows have gained rows.
 //! 2. A *pass* asks each of those again. Mostly all that meets the condition there has fired already.
 //!    If the window has lost rows too, a ratio counts only in the groups that the late rows can have tripped.
+//!    If it is from before an edit, a group counts only if they have changed its value.
 //! 3. Otherwise the windows around it are replayed on an empty state, since `for` depends on them. An alert of the
 //!    replay that overlaps none of the same group is news, and the rule's state takes it over.
 
@@ -14,7 +15,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use stratum_model::{HOUR, Nanos, Signal, TimeRange};
+use stratum_model::{Nanos, Signal, TimeRange};
 use stratum_search::{Trend, reach};
 use tokio::{
     sync::watch,
@@ -24,7 +25,7 @@ use tokio::{
 use crate::{
     alert::{Alert, group_of},
     judging::{breach, breach_of_row, is_inconclusive, is_watched},
-    node::{Arrivals, Node, Question, Row},
+    node::{Arrivals, Node, Question, Row, SearchError},
     quota::Reservation,
     reading::{Loss, Reading, Readings, borrowed},
     rule::{Rule, question},
@@ -38,9 +39,6 @@ use crate::{
 /// takes only a part of the node.
 const PAUSE_MIN: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
-/// If it is not known which windows have gained rows, all are judged again, but only so far before the rule's last
-/// edit. A lowered limit would otherwise fire for all that the old one let pass.
-const BEFORE_EDIT_MAX: Nanos = HOUR;
 
 /// Notes the windows that have gained rows since each rule's state last looked.
 pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Member>) {
@@ -52,9 +50,12 @@ pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Memb
                 arrivals.or_insert_with(|| node.arrivals(state.snapshot).zip(node.now()));
             let (rule, (arrivals, now)) = (&member.rule, arrivals.as_ref()?);
             let before = state.unjudged.clone();
-            for times in affected(rule, arrivals, state.edited) {
+            let judged = state.standing_verdicts(node, rule)?;
+            let affected = affected(rule, arrivals);
+            for times in affected.unwrap_or_else(|| vec![state.doubt(arrivals.snapshot)]) {
                 state.note_rows(rule, times, *now);
             }
+            judged.into_iter().for_each(|it| state.mark_judged(it));
             if state.unjudged != before && arrivals.times.is_some() {
                 let mut new = state.unjudged.clone();
                 before.ranges().for_each(|it| new.remove(it));
@@ -65,11 +66,9 @@ pub fn note_arrivals<'m>(node: &dyn Node, members: impl Iterator<Item = &'m Memb
     }
 }
 
-/// The times of the rows that the `arrivals` may have added to the matches of a rule that was last `edited` then.
-fn affected(rule: &Rule, arrivals: &Arrivals, edited: Nanos) -> Vec<TimeRange> {
-    let Some(times) = &arrivals.times else {
-        return vec![TimeRange::since(edited - BEFORE_EDIT_MAX)];
-    };
+/// The times of the rows that the `arrivals` may have added to the matches of a rule, if they are known.
+pub fn affected(rule: &Rule, arrivals: &Arrivals) -> Option<Vec<TimeRange>> {
+    let times = arrivals.times.as_ref()?;
     let of = |signal| {
         times
             .get(&(rule.tenant.clone(), signal))
@@ -79,7 +78,7 @@ fn affected(rule: &Rule, arrivals: &Arrivals, edited: Nanos) -> Vec<TimeRange> {
     };
     // A span can change which rows of its trace match, wherever a search of those would look for it.
     let related = of(Signal::Spans).filter(|_| rule.has_relations).map(reach);
-    of(rule.definition.signal.into()).chain(related).collect()
+    Some(of(rule.definition.signal.into()).chain(related).collect())
 }
 
 /// Runs until it is dropped.
@@ -105,18 +104,23 @@ struct Replay<'m> {
     needed: Windows,
     /// The groups that meet it there.
     tripped: HashSet<u64>,
+    /// A snapshot whose rows all of its searches have seen.
+    noted: Option<u64>,
+    edited: Nanos,
     state: RuleState,
 }
 
 /// What one past window has that a rule's state does not account for.
 #[derive(Default)]
 struct News {
-    /// The groups that meet the condition.
-    tripped: HashSet<u64>,
+    /// The groups that meet the condition, with their values.
+    tripped: HashMap<u64, Option<f64>>,
     /// Some group is to be watched for silence.
     has_unwatched: bool,
     /// If lost rows may be what trips them, the snapshot after which the late ones were stored.
     doubted_after: Option<u64>,
+    /// If the late rows may have nothing to do with them, a snapshot in which the window had its verdict.
+    judged_in: Option<u64>,
 }
 
 /// It ends at the first window that fails. So that one which always does keeps no other waiting, windows that
@@ -145,9 +149,14 @@ async fn find_news<'m>(
     let mut replays = BTreeMap::new();
     let order = |it: &(Nanos, (bool, _))| (!it.1.0, it.0 >= *last_failed, Reverse(it.0));
     for (end, (_, members)) in windows.into_iter().sorted_by_key(order) {
-        for member in &members {
-            member.with(|state, _| state.arrived.remove(end..end + every));
-        }
+        let begin = |member: &&Member| {
+            member.with(|state, _| {
+                state.arrived.remove(end..end + every);
+                state.snapshot
+            })?
+        };
+        // The search sees all that is in this.
+        let noted = members.iter().map(begin).min().flatten();
         let mut found = Vec::new();
         let look = |member: &'m Member, reading: &Reading| {
             member.with(|state, memory| {
@@ -164,24 +173,32 @@ async fn find_news<'m>(
         }
         for (member, mut news) in found {
             let rule = &member.rule;
-            if let Some(after) = news.doubted_after
+            if let Some(snapshot) = news.judged_in
+                && let Some(before) = values_in(searcher, rule, end, snapshot).await
+            {
+                (news.tripped).retain(|group, value| before.get(group) != Some(value));
+            }
+            if let Some(after) = news.doubted_after.filter(|_| !news.tripped.is_empty())
                 && let Some(moved) = tripped_by_late_rows(searcher, rule, end, after).await
             {
-                news.tripped.retain(|it| moved.contains(it));
+                news.tripped.retain(|it, _| moved.contains(it));
             }
             member.with(|state, _| {
                 if news.tripped.is_empty() && !news.has_unwatched {
-                    return state.finish_window(rule, end);
+                    return state.finish_window(rule, end, noted);
                 }
                 let replay = replays.entry(&*rule.name).or_insert_with(|| Replay {
                     member,
                     news: Windows::default(),
                     needed: Windows::default(),
                     tripped: HashSet::new(),
+                    noted,
+                    edited: state.edited,
                     state: RuleState::default(),
                 });
                 replay.news.insert(end..end + every);
-                replay.tripped.extend(news.tripped);
+                replay.tripped.extend(news.tripped.into_keys());
+                replay.noted = replay.noted.min(noted);
                 // The window before tells whether this only prolongs a known firing.
                 let first = (end - rule.hold() - every).max(rule.last_end(state.settled) + every);
                 (replay.needed).insert(first.min(end)..end + rule.hold() + every);
@@ -189,6 +206,26 @@ async fn find_news<'m>(
         }
     }
     replays
+}
+
+/// Those that the groups of a window had in an earlier `snapshot`, if that can still be read.
+async fn values_in(
+    searcher: &Searcher,
+    rule: &Rule,
+    end: Nanos,
+    snapshot: u64,
+) -> Option<HashMap<u64, Option<f64>>> {
+    let question = Question {
+        snapshot: Some(snapshot),
+        minds_silence: false,
+        ..question(&[rule], end)
+    };
+    let _place = searcher.quota.searches.acquire().await;
+    let table = searcher.context.node.search(question).await.ok()?;
+    let readings = Readings::new(&table, rule);
+    let reading = readings.of(rule);
+    let rows = reading.rows.iter();
+    Some(rows.map(|it| (reading.group(it), it.value)).collect())
 }
 
 /// The groups that the rows stored `after` a snapshot can have tripped, in a window that was healthy without them.
@@ -239,11 +276,12 @@ async fn replay(searcher: &Searcher, mut replays: BTreeMap<&str, Replay<'_>>) {
                 .judge(reading, end, memory);
         };
         for (member, error) in searcher.read(&members, end, judge).await {
-            if error.is_passing() {
+            let replay = replays.get_mut(&*member.rule.name);
+            let replay = replay.expect("it was asked for");
+            if error.is_passing() || replay.meets_overload(searcher, &error, end).await {
                 return;
             }
-            let replay = replays.get_mut(&*member.rule.name);
-            replay.expect("it was asked for").pass_over(end);
+            replay.pass_over(end);
         }
     }
 }
@@ -252,7 +290,7 @@ impl Replay<'_> {
     fn judge(&mut self, reading: &Reading, end: Nanos, memory: &mut Reservation) {
         let (member, rule) = (self.member, &self.member.rule);
         self.state.judge(rule, reading, end, memory);
-        if reading.may_be_skewed() {
+        if reading.may_be_skewed() || end < self.edited {
             let others = self.state.series.iter_mut();
             for series in others.filter(|it| !self.tripped.contains(&group_of(&it.labels))) {
                 (series.breached, series.firing) = (None, None);
@@ -282,6 +320,15 @@ impl Replay<'_> {
         }
     }
 
+    /// To pass over a window ends what fires there. That is wrong if the window is not at fault: the one before it,
+    /// which has just been read, then fails too.
+    async fn meets_overload(&self, searcher: &Searcher, error: &SearchError, end: Nanos) -> bool {
+        let before = end - self.member.rule.every();
+        matches!(error, SearchError::TimedOut(_))
+            && self.state.firing().next().is_some()
+            && !(searcher.read(&[self.member], before, |_, _| {}).await).is_empty()
+    }
+
     /// Leaves a window that cannot be read to a later pass.
     fn pass_over(&mut self, end: Nanos) {
         let (member, every) = (self.member, self.member.rule.every());
@@ -298,7 +345,7 @@ impl Replay<'_> {
         let rule = &self.member.rule;
         live.adopt(rule, std::mem::take(&mut self.state), end);
         for done in self.news.ends(rule.every()).take_while(|it| *it <= end) {
-            live.finish_window(rule, done);
+            live.finish_window(rule, done, self.noted);
         }
         self.news.remove(Nanos::MIN..end + rule.every());
     }
@@ -306,7 +353,7 @@ impl Replay<'_> {
 
 impl RuleState {
     /// Rows of these `times` have just been stored.
-    fn note_rows(&mut self, rule: &Rule, times: TimeRange, now: Nanos) {
+    pub fn note_rows(&mut self, rule: &Rule, times: TimeRange, now: Nanos) {
         // The search for a window that is due may have begun already.
         let newest = rule.last_due(now).max(rule.last_end(self.evaluated));
         let floor = self.settled.max(newest - rule.lateness_max());
@@ -318,10 +365,20 @@ impl RuleState {
         self.arrived.insert(first..last + rule.every());
     }
 
-    /// It stays unjudged if it has gained rows again since its search began.
-    fn finish_window(&mut self, rule: &Rule, end: Nanos) {
+    /// It stays unjudged if it has gained rows again since its search began, which saw those of the snapshot `noted`.
+    fn finish_window(&mut self, rule: &Rule, end: Nanos, noted: Option<u64>) {
+        let ends = end..end + rule.every();
         if !self.arrived.contains(end) {
-            self.mark_judged(end..end + rule.every());
+            return self.mark_judged(ends);
+        }
+        // A window that always gains rows must not outlive the snapshot with which it is compared.
+        if let Some(noted) = noted.filter(|_| self.gained_after.iter().any(|it| it.1.contains(end)))
+        {
+            self.forget_gains(ends.clone());
+            if self.gained_after.last().is_none_or(|it| it.0 != noted) {
+                self.gained_after.push((noted, Windows::default()));
+            }
+            (self.gained_after.last_mut().into_iter()).for_each(|it| it.1.insert(ends.clone()));
         }
     }
 
@@ -347,12 +404,14 @@ impl RuleState {
                 && breached.copied().flatten().is_none_or(|since| end < since)
                 && !has_fired()
             {
-                news.tripped.insert(reading.group(row));
+                news.tripped.insert(reading.group(row), row.value);
             }
         }
-        if reading.may_be_skewed() && !news.tripped.is_empty() {
+        if !news.tripped.is_empty() && self.has_judged(end) {
             let noted = self.gained_after.iter().find(|it| it.1.contains(end));
-            news.doubted_after = noted.map(|it| it.0);
+            let after = noted.map(|it| it.0);
+            news.doubted_after = after.filter(|_| reading.may_be_skewed());
+            news.judged_in = after.filter(|_| end < self.edited);
         }
         news
     }

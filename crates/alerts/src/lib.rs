@@ -22,6 +22,7 @@
 mod alert;
 mod announced;
 mod backlog;
+mod census;
 mod crossings;
 mod delivery;
 mod erasure;

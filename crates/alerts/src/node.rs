@@ -92,6 +92,8 @@ pub struct Question {
     pub minds_silence: bool,
     /// Asks only for the rows that were stored after this snapshot.
     pub stored_after: Option<u64>,
+    /// The one to read, if not the newest.
+    pub snapshot: Option<u64>,
     pub from: Nanos,
     /// Not included.
     pub to: Nanos,

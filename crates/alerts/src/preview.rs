@@ -11,7 +11,7 @@ use stratum_saved::AlertRule;
 use tokio::time::timeout;
 
 use crate::{
-    crossings::crossings,
+    crossings::{CROSSINGS_MAX, crossings},
     many_groups::Answer,
     node::{Node, SearchError, Table},
     quota::{Quota, Reservation},
@@ -24,9 +24,7 @@ use crate::{
 const SAMPLES_MAX: i64 = 120;
 /// Of the windows between those, which are judged while a group waits for the rule's `for`.
 const BETWEEN_MAX: usize = 480;
-/// Of the windows in which a count crosses a limit, which are judged too.
-const CROSSINGS_MAX: usize = 480;
-/// For finding those. The samples do without them, where a whole range takes longer to read.
+/// For finding the [`crossings`]. The samples do without the rest, where a whole range takes longer to read.
 const CROSSINGS_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCHES_MAX: usize = 4;
 const ALERTS_MAX: usize = 500;
@@ -38,7 +36,7 @@ pub struct Preview {
     /// The first 500, by their beginnings.
     alerts: Vec<ShownAlert>,
     /// There would have been more, or may have been: not every window could be judged that `for` depends on,
-    /// or in which a count crosses a limit.
+    /// or in which the measure may cross a limit.
     more: bool,
     /// The time between two of its samples. It is a multiple of `every`, so that there are about 120 at most.
     step_ms: i64,
@@ -60,11 +58,10 @@ pub async fn preview(
         (from.div_euclid(step) + 1..=to.div_euclid(step)).map(move |it| it * step)
     };
     let (mut ends, mut has_gaps) = (BTreeSet::from_iter(multiples(from - 1, to, step)), false);
-    if step > every
-        && let Ok(Some(found)) =
-            timeout(CROSSINGS_TIMEOUT, crossings(node, rule, from - 1, to)).await
-    {
-        has_gaps = found.len() > CROSSINGS_MAX;
+    if step > every {
+        let mut found = BTreeSet::new();
+        let search = crossings(node, rule, from - 1, to, &mut found);
+        has_gaps = timeout(CROSSINGS_TIMEOUT, search).await != Ok(Some(()));
         ends.extend(found.into_iter().take(CROSSINGS_MAX));
     }
     let tables = |ends: Box<dyn Iterator<Item = Nanos> + Send>| {

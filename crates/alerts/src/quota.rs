@@ -35,10 +35,6 @@ impl Quota {
         })
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.bytes.load(Relaxed) > self.bytes_max.load(Relaxed) / 2
-    }
-
     /// What is held beyond it stays, and nothing is added.
     pub fn set_bytes_max(&self, bytes: usize) {
         self.bytes_max.store(bytes, Relaxed);
@@ -77,8 +73,8 @@ impl Reservation {
         (self.quota.bytes).fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
     }
 
-    /// Returns by how much the tenant's backlog is too large. It has what is free, and a quarter of the quota.
-    pub fn resize_backlog(&mut self, bytes: usize) -> usize {
+    /// Returns the tenant's backlog, and its room: what is free, and a quarter of the quota.
+    pub fn resize_backlog(&mut self, bytes: usize) -> (usize, usize) {
         let Quota {
             backlog,
             bytes: held,
@@ -89,7 +85,7 @@ impl Reservation {
         backlog.fetch_sub(std::mem::replace(&mut self.backlog, bytes), Relaxed);
         let bytes_max = bytes_max.load(Relaxed);
         let room = bytes_max.saturating_sub(held.load(Relaxed)) + bytes_max / 4;
-        backlog.load(Relaxed).saturating_sub(room)
+        (backlog.load(Relaxed), room)
     }
 
     /// Histories have a quarter as much again, in equal parts, so that they never keep an alert out.

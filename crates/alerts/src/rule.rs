@@ -186,6 +186,7 @@ pub fn question(rules: &[&Rule], end: Nanos) -> Question {
         limit: definition.services.clone(),
         minds_silence: rules.iter().any(|it| it.minds_silence()),
         stored_after: None,
+        snapshot: None,
         from: end - definition.window.0,
         to: end,
     }

@@ -8,15 +8,16 @@ use std::{
 
 use futures::TryFutureExt;
 use itertools::Itertools;
-use stratum_model::{Expiry, HOUR, MINUTE, Nanos, SECOND};
+use stratum_model::{Expiry, HOUR, MINUTE, Nanos, SECOND, Signal};
+use stratum_search::reach;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, timeout},
 };
 
 use crate::{
     alert::Alert,
-    late,
+    census, late,
     many_groups::Answer,
     node::{Purged, Question, SearchError, Table},
     quota::Quota,
@@ -50,6 +51,7 @@ pub struct Searcher {
 
 struct Runner<'s> {
     searcher: &'s Searcher,
+    needs_census: &'s Notify,
     /// By name, the rules whose last search failed.
     retry_at: HashMap<String, Instant>,
     lag: Lag,
@@ -84,8 +86,11 @@ pub async fn run(
     sharing: watch::Receiver<Option<Arc<Sharing>>>,
 ) {
     let past = late::keep_judging(&searcher, members.clone());
+    let needs_census = &Notify::new();
+    let counting = census::keep_counting(&searcher, members.clone(), needs_census);
     let mut runner = Runner {
         searcher: &searcher,
+        needs_census,
         retry_at: HashMap::new(),
         lag: Lag::default(),
         sharing,
@@ -101,7 +106,7 @@ pub async fn run(
             _ = timeout(pause, members.changed()).await;
         }
     };
-    tokio::join!(present, past);
+    tokio::join!(present, past, counting);
 }
 
 impl Runner<'_> {
@@ -118,6 +123,9 @@ impl Runner<'_> {
             } else if let Some(end) = member.with(|state, _| {
                 let end = state.next_window(&member.rule, now);
                 state.failing.take_if(|_| end.is_none());
+                if state.steps_to_count(&member.rule).is_some() {
+                    self.needs_census.notify_one();
+                }
                 end
             }) {
                 due.extend(end.map(|end| (end, member)));
@@ -304,7 +312,14 @@ impl Searcher {
         let (node, first) = (&self.context.node, members[0]);
         let readings = Readings::new(table, &first.rule);
         let (tenant, signal) = (&first.rule.tenant, first.rule.definition.signal.into());
-        let purged = node.purged(tenant, signal);
+        let mut purged = node.purged(tenant, signal);
+        // A relation reads the spans of any service around the window too.
+        let related = (first.rule.has_relations).then(|| node.purged(tenant, Signal::Spans));
+        purged.extend(related.into_iter().flatten().map(|it| Purged {
+            times: reach(it.times),
+            services: None,
+            ..it
+        }));
         let expired = node.expired(tenant, signal);
         for member in members {
             let was_judged = member.with(|state, _| state.has_judged(end));

@@ -33,6 +33,7 @@ use crate::{
     runner::{self, Searcher},
     shard::{Assignment, Context, Member, Shard},
     sharing::{SharedAnswer, SharedSearches, Sharing},
+    spill::keep_erasing,
     stored::{Layout, backlog_of, home_of_node, tenant_of},
     writer::keep_written,
 };
@@ -395,7 +396,11 @@ impl Scheduler<'_> {
         let task = tokio::spawn(async move {
             let receivers = context.notifier.receivers.iter();
             let deliveries = join_all(receivers.map(|it| keep_delivering(&context, &own, it)));
-            tokio::join!(keep_written(&context, &own, is_on_disk), deliveries);
+            tokio::join!(
+                keep_written(&context, &own, is_on_disk),
+                deliveries,
+                keep_erasing(&context, &own)
+            );
         });
         self.tasks
             .insert(path.clone(), AbortOnDropHandle::new(task));

@@ -82,7 +82,7 @@ pub struct Held {
     pub rivalled_at: Option<Instant>,
     /// The objects into which refused alerts have been moved, and that have yet to be sent.
     pub backlogs: BTreeSet<Path>,
-    /// Since the writer last looked, the refused alerts have needed more memory than there is.
+    /// Since the writer last looked, the refused alerts have taken over half of their memory.
     pub is_overflowing: bool,
 }
 
@@ -220,6 +220,11 @@ impl Held {
         is_news
     }
 
+    /// Whether it has all that the bucket holds of its rules.
+    pub fn is_whole(&self) -> bool {
+        self.is_loaded && self.waiting_since.is_none()
+    }
+
     /// Whether the rules are judged without the stored states, which the bucket has long listed and not given.
     pub fn has_given_up_waiting(&self) -> bool {
         let listed_at = self.assignment.as_ref().and_then(|it| it.listed_at);
@@ -345,7 +350,7 @@ impl Held {
     /// Drops what has been delivered, and counts what is left. `own` are this node's receivers.
     pub fn tidy(&mut self, own: &[String], now: Nanos) {
         let knows_receivers = self.is_loaded || self.has_given_up_waiting();
-        let is_whole = self.is_loaded && self.waiting_since.is_none();
+        let is_whole = self.is_whole();
         let State {
             rules,
             receivers,
@@ -354,7 +359,6 @@ impl Held {
         } = &mut self.state;
         let absence_max = match own {
             [] => ABSENCE_OF_ALL_MAX,
-            _ if self.memory.quota.is_half_full() => 0,
             _ => ABSENCE_MAX,
         };
         receivers.extend(own.iter().map(|it| (it.clone(), now)));

@@ -3,16 +3,21 @@
 //! Each object has some alerts of one shard for one receiver, in the form of a state. It is written before the shard
 //! counts those as delivered, and deleted once the receiver has confirmed them. So a fault can only repeat them.
 
-use std::collections::HashSet;
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
 use stratum_model::Nanos;
+use tokio::time::Instant;
 
 use crate::{
-    alert::{Alert, Cause},
+    alert::{Alert, Cause, Durability},
     delivery::HOLD_OF_PAST_MIN,
+    erasure::erase_in,
     level_1::{decode, encode},
     notifier::{Receiver, ReceiverKind},
     reading::Labels,
@@ -26,17 +31,11 @@ const ALERTS_MAX: usize = 100;
 /// Between two writes of the shard, for which its new alerts wait.
 const OBJECTS_MAX: usize = 64;
 const WRITES_MAX: usize = 16;
+const STUCK_PAUSE: Duration = Duration::from_mins(1);
 
 /// Moves out some of what the refusing receivers have not heard of at all. Each rule keeps its newest, to show the refusal.
 pub async fn spill(context: &Context, shard: &Shard, now: Nanos) -> Result<(), Unavailable> {
-    let refusing = shard
-        .held
-        .lock()
-        .state
-        .refusals
-        .keys()
-        .cloned()
-        .collect_vec();
+    let refusing = (shard.held.lock().state).out_of_reach(&context.notifier.keys());
     // Release 0.2 would take such an object for a state, so at level 1 it has no path.
     let path = |receiver: &str, time| backlog_path(&shard.path, receiver, time).ok_or(Unavailable);
     for receiver in &refusing {
@@ -44,12 +43,21 @@ pub async fn spill(context: &Context, shard: &Shard, now: Nanos) -> Result<(), U
         let parts = oldest(&shard.held.lock().state, receiver, now);
         let write = |(part, time): (State, Nanos)| async move {
             let path = path(receiver, time)?;
-            let json = encode(&part, &path);
-            let written = stored::write(context.library.objects(), &path, json, None).await?;
-            written.map(|_| (path, part)).ok_or(Unavailable)
+            let (objects, json) = (context.library.objects(), encode(&part, &path));
+            // If a reply is lost, the client's next try meets its own object.
+            if stored::write(objects, &path, json, None).await?.is_none() {
+                stored::read(objects, &path).await?.ok_or(Unavailable)?;
+            }
+            Ok((path, part))
         };
         let writes = stream::iter(parts.into_iter().zip(now..)).map(write);
-        let written: Vec<_> = writes.buffered(WRITES_MAX).try_collect().await?;
+        let (mut writes, mut written) = (writes.buffered(WRITES_MAX), Vec::new());
+        let outcome = loop {
+            match writes.try_next().await {
+                Ok(Some(it)) => written.push(it),
+                end => break end,
+            }
+        };
         let rules = written.iter().flat_map(|it| it.1.rules.values());
         let moved = HashSet::<_>::from_iter(rules.flat_map(|it| &it.ended).map(key_of));
         let mut held = shard.held.lock();
@@ -61,9 +69,53 @@ pub async fn spill(context: &Context, shard: &Shard, now: Nanos) -> Result<(), U
             }
         }
         held.backlogs.extend(written.iter().map(|it| it.0.clone()));
-        held.touch();
+        if !written.is_empty() {
+            held.touch();
+        }
+        outcome?;
     }
     Ok(())
+}
+
+/// Takes a purge's marks into the shard's objects, which may have been on their way while it listed them. Runs until
+/// it is dropped.
+pub async fn keep_erasing(context: &Context, shard: &Shard) {
+    let (mut written, mut marks, mut done) =
+        (shard.written.subscribe(), Marks::new(), HashSet::new());
+    while written.changed().await.is_ok() {
+        let backlogs = shard.held.lock().backlogs.clone();
+        done.retain(|it| backlogs.contains(it));
+        let Some(now) = context.node.now().filter(|_| !backlogs.is_empty()) else {
+            continue;
+        };
+        let newest = marks_of(&shard.held.lock().state);
+        if newest.iter().any(|(key, time)| marks.get(key) < Some(time)) {
+            done.clear();
+        }
+        marks = newest;
+        let mark = |it: &Alert| {
+            let time = marks.get(&(it.rule.clone(), it.group)).copied();
+            time.filter(|time| it.began <= *time)
+        };
+        for path in backlogs.into_iter().filter(|_| !marks.is_empty()) {
+            if !done.contains(&path) {
+                match erase_in(context.library.objects(), &path, &mark, now).await {
+                    Ok(()) => _ = done.insert(path),
+                    Err(Unavailable) => break,
+                }
+            }
+        }
+    }
+}
+
+/// By rule and group, as in [`RuleState::erased`].
+type Marks = HashMap<(String, u64), Nanos>;
+
+fn marks_of(state: &State) -> Marks {
+    let marks = state.rules.iter().flat_map(|(name, rule)| {
+        (rule.erased.iter()).map(|(group, time)| ((name.clone(), *group), *time))
+    });
+    marks.collect()
 }
 
 fn key_of(alert: &Alert) -> (&str, (Cause, &Labels, Nanos), Option<Nanos>) {
@@ -76,7 +128,7 @@ fn oldest(state: &State, receiver: &str, now: Nanos) -> Vec<State> {
         let unheard = rule
             .ended
             .iter()
-            .filter(|it| it.receipt(receiver).is_none());
+            .filter(|it| it.receipt(receiver).is_none() && it.durability == Durability::Written);
         unheard.dropping_back(1).map(move |it| (rule, it))
     });
     let mut parts = Vec::new();
@@ -96,19 +148,37 @@ fn oldest(state: &State, receiver: &str, now: Nanos) -> Vec<State> {
     parts
 }
 
+/// The objects that the bucket has not given or not deleted. Each waits a while, so that it holds up no other.
+#[derive(Default)]
+pub struct Stuck {
+    until: HashMap<Path, Instant>,
+    /// Those that have been sent.
+    undeleted: HashSet<Path>,
+}
+
+impl Stuck {
+    pub fn is_due(&self, path: &Path) -> bool {
+        self.until.get(path).is_none_or(|it| *it <= Instant::now())
+    }
+}
+
 /// Sends the object at `path` to its `receiver`, and deletes it.
 pub async fn send(
     context: &Context,
     shard: &Shard,
     receiver: &Receiver,
     path: &Path,
+    stuck: &mut Stuck,
     now: Nanos,
 ) -> Result<(), String> {
     let objects = context.library.objects();
-    let unavailable = |Unavailable| format!("the bucket does not give or delete {path}");
-    if let Some((_, json)) = stored::read(objects, path).await.map_err(unavailable)? {
+    let found = match stuck.undeleted.remove(path) {
+        true => Ok(None),
+        false => stored::read(objects, path).await,
+    };
+    if let Ok(Some((_, json))) = &found {
         let now = context.node.now().unwrap_or(now);
-        let part = decode(&json, &[], now);
+        let part = decode(json, &[], now);
         if part.is_damaged {
             tracing::warn!(%path, "a backlog of alerts is damaged, and cannot be sent");
         }
@@ -120,22 +190,29 @@ pub async fn send(
                 .send_first(receiver, &shard.tenant, rest, now);
             rest = &rest[sending.await?..];
         }
-        stored::delete(objects, path).await.map_err(unavailable)?;
     }
-    shard.held.lock().backlogs.remove(path);
+    if found.is_ok() && stored::delete(objects, path).await.is_ok() {
+        stuck.until.remove(path);
+        shard.held.lock().backlogs.remove(path);
+        return Ok(());
+    }
+    stuck
+        .until
+        .insert(path.clone(), Instant::now() + STUCK_PAUSE);
+    found.map_err(|Unavailable| format!("the bucket does not give {path}"))?;
+    tracing::warn!(%path, "the bucket does not delete a backlog of alerts that has been sent");
+    stuck.undeleted.insert(path.clone());
     Ok(())
 }
 
 /// None of them ends an alert of the same identity that the `receiver` has open. That one's end will do.
 fn notices(part: State, shard: &Shard, receiver: &Receiver, now: Nanos) -> Vec<Alert> {
     let (held, key, mut notices) = (shard.held.lock(), receiver.key(), Vec::new());
-    for (name, rule) in &part.rules {
-        let own = held
-            .state
-            .rules
-            .get(name)
-            .into_iter()
-            .flat_map(RuleState::alerts);
+    for (name, mut rule) in part.rules {
+        let own = held.state.rules.get(&name);
+        rule.erase(own.iter().flat_map(|it| it.erased.clone()));
+        rule.redact(std::slice::from_ref(&key));
+        let own = own.into_iter().flat_map(RuleState::alerts);
         let open = own.filter(|it| it.receipt(&key).is_some_and(|it| !it.has_end));
         let open = HashSet::<_>::from_iter(open.map(Alert::identity));
         for alert in &rule.ended {

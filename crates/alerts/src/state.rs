@@ -12,6 +12,8 @@ use stratum_search::format_time;
 
 use crate::{
     alert::{Alert, Cause, Durability, PastFiring, bytes_of, labels_of},
+    census::Census,
+    provisional::Verdicts,
     reading::Labels,
     rule::Rule,
     windows::Windows,
@@ -96,8 +98,14 @@ pub struct RuleState {
     pub unjudged: Windows,
     /// Of those, the ones that have never been judged.
     pub put_off: Windows,
+    /// For those that are there only for late rows, a snapshot after which all of those were stored.
+    pub gained_after: Vec<(u64, Windows)>,
     /// Up to this snapshot, the windows that gained rows have been noted.
     pub snapshot: Option<u64>,
+    /// Of the rows up to `edited`.
+    pub census: Option<Census>,
+    /// While it catches up with a provisional copy.
+    pub verdicts: Option<Verdicts>,
 
     pub series: Vec<Series>,
     /// While the rule cannot be evaluated.
@@ -120,9 +128,6 @@ pub struct RuleState {
     /// Those of `unjudged` for which no search has begun since they gained rows.
     #[serde(skip)]
     pub arrived: Windows,
-    /// For those that are there only for late rows, a snapshot after which all of those were stored.
-    #[serde(skip)]
-    pub gained_after: Vec<(u64, Windows)>,
     /// When the searches began to fail, and how many failed other than in an outage.
     #[serde(skip)]
     pub failing: Option<(Nanos, u32)>,
@@ -219,7 +224,8 @@ impl RuleState {
     pub fn bytes(&self) -> usize {
         let series = self.series.iter().map(Series::bytes);
         let past = self.past.len() * size_of::<PastFiring>();
-        past + series.chain(self.alerts().map(Alert::bytes)).sum::<usize>()
+        let census = self.census.as_ref().map_or(0, Census::bytes);
+        past + census + series.chain(self.alerts().map(Alert::bytes)).sum::<usize>()
     }
 
     /// Those whose absence from an answer the `rule` would take for silence.
@@ -235,6 +241,12 @@ impl RuleState {
     pub fn has_judged(&self, end: Nanos) -> bool {
         (end < self.evaluated || end == self.evaluated && self.is_judged)
             && !self.put_off.contains(end)
+    }
+
+    /// Whether a window has been due for longer than `slack`, which another owner may thus have judged first.
+    pub fn is_behind(&self, now: Nanos, slack: Nanos) -> bool {
+        let (every, delay) = self.schedule;
+        self.evaluated != 0 && self.evaluated + every + delay + slack < now
     }
 
     pub fn is_of(&self, rule: &Rule) -> bool {
@@ -259,7 +271,6 @@ impl RuleState {
                     .insert(first..rule.last_end(it.end - 1).max(first) + rule.every());
             }
             (self.arrived, self.edited) = (self.unjudged.clone(), self.evaluated);
-            self.gained_after.clear();
             if self.condition == 0 {
                 self.settled = self.evaluated;
             }
@@ -303,6 +314,8 @@ impl RuleState {
             changes: self.changes + 1,
             ended: std::mem::take(&mut self.ended),
             past: std::mem::take(&mut self.past),
+            erased: std::mem::take(&mut self.erased),
+            labels: std::mem::take(&mut self.labels),
             ..Self::default()
         };
     }
@@ -441,11 +454,15 @@ impl RuleState {
     pub fn mark_judged(&mut self, ends: Range<Nanos>) {
         self.unjudged.remove(ends.clone());
         self.put_off.remove(ends.clone());
+        self.forget_gains(ends.clone());
+        self.arrived.remove(ends);
+    }
+
+    pub fn forget_gains(&mut self, ends: Range<Nanos>) {
         self.gained_after.retain_mut(|(_, windows)| {
             windows.remove(ends.clone());
             windows.ranges().next().is_some()
         });
-        self.arrived.remove(ends);
     }
 
     /// The only way in which a window goes unjudged.

@@ -180,6 +180,15 @@ async fn with_states(
         }
         let mut unlisted = RuleState::default();
         unlisted.resume_at(state.unlisted_evaluated);
+        // It is then of a backlog, or a renewal.
+        let is_owed = |receiver| {
+            state
+                .rules
+                .values()
+                .flat_map(RuleState::alerts)
+                .any(|it| it.is_owed_to(receiver))
+        };
+        let of_no_alert = state.refusals.iter().find(|it| !is_owed(it.0));
         for rule in rules {
             let own = state.rules.remove(&rule.name);
             let mut own = own.unwrap_or_else(|| unlisted.clone());
@@ -192,6 +201,7 @@ async fn with_states(
             }
             let refusal =
                 (state.refusals.iter()).find(|it| own.alerts().any(|alert| alert.is_owed_to(it.0)));
+            let refusal = refusal.or(of_no_alert.filter(|_| !own.history.is_empty()));
             all.push((rule, own, refusal.map(|it| it.1.clone())));
         }
     }

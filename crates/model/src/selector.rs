@@ -68,6 +68,7 @@ impl Selector {
                     (Self::Service(name), Self::Service(pieces)) if holds && name.len() == 1 => {
                         Some(is_made_of(&name[0], pieces))
                     }
+                    (Self::Service(a), Self::Service(b)) if holds && are_apart(a, b) => Some(false),
                     _ => None,
                 })
         };
@@ -142,6 +143,14 @@ impl Selector {
             _ => Self::Or(vec![self, other]),
         }
     }
+}
+
+/// Whether no name can both begin and end as each of two patterns does.
+fn are_apart(a: &[String], b: &[String]) -> bool {
+    let starts = a.first().zip(b.first());
+    let ends = a.last().zip(b.last());
+    starts.is_some_and(|(a, b)| !a.starts_with(b) && !b.starts_with(a))
+        || ends.is_some_and(|(a, b)| !a.ends_with(b) && !b.ends_with(a))
 }
 
 fn is_made_of(name: &str, pieces: &[String]) -> bool {

@@ -1,6 +1,8 @@
 //! What receivers hear.
 
-use stratum_model::SECOND;
+use std::{ops::Range, sync::Arc};
+
+use stratum_model::{SECOND, Tenant};
 
 use super::*;
 
@@ -271,8 +273,7 @@ async fn a_receiver_hears_every_alert_however_large_its_backlog_grew() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its hold is cut short")]
-async fn known_issue_a_cut_off_nodes_old_end_hides_a_brief_alert_from_alertmanager() {
+async fn a_cut_off_nodes_old_end_hides_no_brief_alert_from_alertmanager() {
     let world = World::new(&[("cart", 20..60), ("cart", 120..121)]);
     for number in 0..12 {
         let rule = json!({ "window": "10s", "above": 0 });
@@ -288,4 +289,206 @@ async fn known_issue_a_cut_off_nodes_old_end_hides_a_brief_alert_from_alertmanag
     world.paused.lock().clear();
     world.until(149).await;
     assert!(world.managed() == ["cart"; 12], "its hold is cut short");
+    world.at(150, |it| it.cut_off.clear()).await;
+    world.until(260).await;
+    assert!(world.managed().is_empty());
+}
+
+const OTHER: &str = "http://chat.test/other";
+
+/// From second 100 on, a new group fires briefly every 20 s, and the first of two webhooks refuses all.
+async fn with_a_dead_webhook(more: &[(&'static str, Range<i64>)]) -> (Arc<World>, Process) {
+    let burst = |it: i64| (&*it.to_string().leak(), 100 + 20 * it..101 + 20 * it);
+    let world = World::new(&(0..200).map(burst).chain(more.to_vec()).collect_vec());
+    let rule = json!({ "query": "| stats count() by user", "above": 0 });
+    world.save("busy", rule).await;
+    let node = world.start_with("a", 50_000, &[WEBHOOK, OTHER]);
+    world.at(50, |it| it.webhook_is_down = true).await;
+    (world, node)
+}
+
+fn count_heard(world: &World, line: &str) -> usize {
+    world.heard().iter().filter(|it| *it == line).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_a_sound_and_a_dead_receiver_hear_all_whatever_befalls_one_write_of_a_backlog() {
+    for fault in [
+        None,
+        Some(BacklogFault::Refused),
+        Some(BacklogFault::ReplyIsLost),
+    ] {
+        let (world, _node) = with_a_dead_webhook(&[]).await;
+        world.conditions.lock().backlog_fault = fault;
+        for until in [4300, 4400] {
+            world.until(until).await;
+            let counts = ["firing busy", "resolved busy"].map(|it| count_heard(&world, it));
+            assert_eq!(
+                (counts, world.heard().len()),
+                ([200; 2], 400),
+                "{fault:?} {until}"
+            );
+            world.received.lock().clear();
+            world.conditions.lock().webhook_is_down = false;
+        }
+        assert_eq!(world.conditions.lock().backlog_fault, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_fails_if_a_full_bucket_refuses_its_backlog_and_the_sound_receiver_hears_all() {
+    let (world, _node) = with_a_dead_webhook(&[]).await;
+    world.conditions.lock().bucket_is_full = true;
+    world.until(4300).await;
+    let lines = ["firing busy", "resolved busy", "firing StratumRuleFailed"];
+    assert_eq!(lines.map(|it| count_heard(&world, it)), [200, 200, 1]);
+    let failure = world.status().await["firing"][0]["summary"].to_string();
+    assert!(failure.contains("will never hear"), "{failure}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_waits_for_the_state_that_says_what_fires_again() {
+    let (world, node) = with_a_dead_webhook(&[("0", 4200..9000)]).await;
+    world.until(4300).await;
+    // The webhook gets the state's alerts, and the node stops before it gets the backlog.
+    let paths = crate::stored::list(&world.bucket)
+        .await
+        .unwrap()
+        .into_keys()
+        .collect_vec();
+    let [backlog, .., shard] = &paths[..] else {
+        panic!("{paths:?}")
+    };
+    world.bucket.fail_only(backlog.as_ref());
+    world.at(4300, |it| it.webhook_is_down = false).await;
+    world.until(4320).await;
+    node.stop().await;
+    world.bucket.fail_only(shard.as_ref());
+    let _node = world.start_with("a", 50_000, &[WEBHOOK, OTHER]);
+    world.until(4335).await;
+    world.bucket.fail_only("nothing");
+    world.until(4400).await;
+    let notices = world.notices();
+    let last = notices.iter().rfind(|it| it["labels"]["user"] == "0");
+    assert_eq!(last.unwrap()["status"], "firing");
+    assert_eq!(crate::stored::list(&world.bucket).await.unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_reaches_a_backlog_that_is_on_its_way() {
+    let (world, _node) = with_a_dead_webhook(&[("secret", 60..61)]).await;
+    world.conditions.lock().backlog_fault = Some(BacklogFault::Delayed);
+    while world.conditions.lock().backlog_fault.is_some() {
+        world.until(world.second() as u64 + 1).await;
+    }
+    let (library, values) = (world.library(), ["secret".to_owned()]);
+    (crate::erase(&library, &Tenant::default(), &values, None, world.now()).await).unwrap();
+    world.until(world.second() as u64 + 15).await;
+    for path in crate::stored::list(&world.bucket).await.unwrap().keys() {
+        let found = crate::stored::read(&world.bucket, path).await.unwrap();
+        let json = String::from_utf8(found.unwrap().1).unwrap();
+        assert!(!json.contains("secret"), "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_reads_many_backlogs_at_once() {
+    let world = World::new(&[]);
+    for time in 0..1000 {
+        let path = format!("alerts/default/backlog-0-a-{time}.json").into();
+        let link = super::link::Link(world.clone(), None);
+        (crate::stored::write(&link, &path, "{}".into(), None).await).unwrap();
+    }
+    // Each request takes 30 ms of the paused clock.
+    let link = super::link::Link(world.clone(), Some("a".into()));
+    let (library, values) = (
+        stratum_saved::Library::new(Arc::new(link)),
+        ["secret".to_owned()],
+    );
+    (crate::erase(&library, &Tenant::default(), &values, None, world.now()).await).unwrap();
+    assert_eq!(world.second(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_is_deleted_keeps_the_marks_of_a_purge() {
+    purge_and_delete(85).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the value is sent")]
+async fn known_issue_a_purge_misses_an_alert_that_has_yet_to_be_written() {
+    purge_and_delete(80).await;
+}
+
+/// The alert is raised just after second 80.
+async fn purge_and_delete(second: u64) {
+    let (world, _node) = with_a_dead_webhook(&[("secret", 60..900)]).await;
+    world.until(second).await;
+    let (library, values) = (world.library(), ["secret".to_owned()]);
+    (crate::erase(&library, &Tenant::default(), &values, None, world.now()).await).unwrap();
+    world.until(95).await;
+    world.delete("busy").await;
+    world.until(150).await;
+    world.received.lock().clear();
+    world.at(150, |it| it.webhook_is_down = false).await;
+    world.until(200).await;
+    let notices = world.notices();
+    let users = notices.iter().map(|it| &it["labels"]["user"]);
+    assert_eq!(users.collect_vec(), ["(purged)"; 2], "the value is sent");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lacks_a_receiver_keeps_however_many_alerts_for_it() {
+    let (world, node) = with_a_dead_webhook(&[]).await;
+    world.until(1000).await;
+    node.stop().await;
+    let node = world.start_with("b", 50_000, &[OTHER]);
+    world.until(4300).await;
+    node.stop().await;
+    world.received.lock().clear();
+    world.conditions.lock().webhook_is_down = false;
+    let _node = world.start_with("a", 50_000, &[WEBHOOK, OTHER]);
+    world.until(4400).await;
+    assert_eq!(
+        (count_heard(&world, "firing busy"), world.heard().len()),
+        (200, 400)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_that_the_bucket_does_not_give_or_delete_holds_up_no_other() {
+    for is_readable in [false, true] {
+        let (world, _node) = with_a_dead_webhook(&[]).await;
+        world.until(4300).await;
+        let first = crate::stored::list(&world.bucket)
+            .await
+            .unwrap()
+            .into_keys()
+            .next();
+        match is_readable {
+            true => world.bucket.refuse_deletes(),
+            false => world.bucket.fail_only(first.unwrap().as_ref()),
+        }
+        world.received.lock().clear();
+        world.conditions.lock().webhook_is_down = false;
+        world.until(4600).await;
+        assert!(count_heard(&world, "firing busy") > 150, "{is_readable}");
+        let error = world.status().await["delivery_error"].take();
+        assert_eq!(error.is_null(), is_readable, "{error}");
+        world.bucket.fail_only("nothing");
+        world.until(4700).await;
+        assert_eq!(count_heard(&world, "firing busy"), 200, "{is_readable}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "some are given up")]
+async fn known_issue_a_dead_receiver_misses_what_neither_memory_nor_the_bucket_takes() {
+    let (world, _node) = with_a_dead_webhook(&[]).await;
+    world.conditions.lock().bucket_is_full = true;
+    world.until(4300).await;
+    world.received.lock().clear();
+    *world.conditions.lock() = Conditions::default();
+    world.until(4500).await;
+    assert_eq!(count_heard(&world, "firing busy"), 200, "some are given up");
 }

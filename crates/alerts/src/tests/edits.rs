@@ -1,5 +1,7 @@
 //! A rule's state belongs to its name.
 
+use std::sync::Arc;
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -156,27 +158,52 @@ async fn a_rule_that_is_made_less_frequent_is_judged_at_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old burst pages")]
-async fn known_issue_a_long_outage_has_a_lowered_limit_judge_earlier_windows() {
-    let world = World::new(&[("cart", 100..110)]);
-    world.save("busy", json!({ "above": 100 })).await;
-    let node = world.start("a");
-    world.until(200).await;
-    world.save("busy", json!({ "above": 5 })).await;
-    world.until(250).await;
-    node.stop().await;
-    world.until(2000).await;
-    let _node = world.start("a");
-    world.until(2100).await;
-    assert!(world.heard().is_empty(), "the old burst pages");
+/// Each lets a burst of ten lines pass, which [`STRICT`] does not.
+fn lenient_rules() -> [Value; 4] {
+    [
+        json!({ "above": 100 }),
+        json!({ "above": 5, "for": "1m" }),
+        json!({ "above": 5, "window": "3s" }),
+        json!({ "above": 5, "query": "-service:cart -service:pay | stats count() by service" }),
+    ]
 }
 
+const STRICT: &str = r#"{ "above": 5 }"#;
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old burst pages")]
-async fn known_issue_so_does_a_state_that_is_readable_again() {
-    let world = World::new(&[("cart", 200..210)]);
-    world.save("busy", json!({ "above": 100 })).await;
+async fn after_a_long_outage_an_edit_reaches_back_only_to_windows_that_have_gained_rows() {
+    for (before, (is_killed, edited)) in
+        lenient_rules()
+            .into_iter()
+            .cartesian_product([(false, 300), (true, 300), (false, 5000)])
+    {
+        let world = World::new(&[("cart", edited - 100..edited - 90)]);
+        world.lines.lock().push(Lines {
+            service: "pay",
+            seconds: 100..110,
+            stored: edited + 500,
+        });
+        world.save("busy", before.clone()).await;
+        let node = world.start("a");
+        world.until(edited as u64).await;
+        world.save("busy", STRICT.parse().unwrap()).await;
+        world.until(edited as u64 + 15).await;
+        match is_killed {
+            true => drop(node),
+            false => node.stop().await,
+        }
+        world.until(edited as u64 + 2000).await;
+        let _node = world.start("a");
+        world.until(edited as u64 + 2100).await;
+        let expected = ["firing busy pay", "resolved busy pay"];
+        assert_eq!(world.heard(), expected, "{before} {is_killed} {edited}");
+    }
+}
+
+/// Its node is restarted at second 100, and cannot read the state until second 400. The rule is edited at 300.
+async fn heard_of_an_edit_without_the_state(world: &Arc<World>, rules: [Value; 2]) -> Vec<String> {
+    let [before, after] = rules;
+    world.save("busy", before).await;
     let node = world.start("a");
     world.until(100).await;
     node.stop().await;
@@ -184,11 +211,105 @@ async fn known_issue_so_does_a_state_that_is_readable_again() {
     (world.bucket).fail_only(states.keys().next().unwrap().as_ref());
     let _node = world.start("a");
     world.until(300).await;
-    world.save("busy", json!({ "above": 5 })).await;
+    world.save("busy", after).await;
     world.until(400).await;
-    let has_paged = || world.heard().iter().any(|it| it == "firing busy cart");
-    assert!(!has_paged());
     world.bucket.fail_only("nothing");
     world.until(800).await;
-    assert!(!has_paged(), "the old burst pages");
+    let heard = world.heard().into_iter();
+    heard.filter(|it| !it.contains("Failed")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_once_a_state_is_readable_again() {
+    for (before, stored) in lenient_rules()
+        .into_iter()
+        .cartesian_product([398, 400, 401, 402, 403, 410, 9999])
+    {
+        let world = World::new(&[("cart", 150..160)]);
+        world.lines.lock().push(Lines {
+            service: "pay",
+            seconds: 230..240,
+            stored,
+        });
+        let rules = [before.clone(), STRICT.parse().unwrap()];
+        let heard = heard_of_an_edit_without_the_state(&world, rules).await;
+        let expected = &["firing busy pay", "resolved busy pay"][..2 * usize::from(stored < 800)];
+        assert_eq!(heard, expected, "{before} {stored}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_only_the_unreadable_state_could_see_fires_despite_an_edit() {
+    for (lines, rule) in [
+        (
+            vec![("cart", -99..80), ("cart", 200..900)],
+            json!({ "below": 1 }),
+        ),
+        (vec![("cart", 20..150)], json!({ "above": 1, "for": "2m" })),
+    ] {
+        let world = World::new(&[lines, vec![("other", -99..0)]].concat());
+        let mut edited = rule.clone();
+        edited["query"] = "-service:batch | stats count() by service".into();
+        let mut heard = heard_of_an_edit_without_the_state(&world, [rule.clone(), edited]).await;
+        heard.retain(|it| it.ends_with("cart"));
+        assert_eq!(heard, ["firing busy cart", "resolved busy cart"], "{rule}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old burst pages")]
+async fn known_issue_an_edit_within_a_long_outage_reaches_back() {
+    let world = World::new(&[("cart", 100..110)]);
+    world.save("busy", json!({ "above": 100 })).await;
+    let node = world.start("a");
+    world.until(200).await;
+    node.stop().await;
+    world.save("busy", STRICT.parse().unwrap()).await;
+    world.until(2000).await;
+    let _node = world.start("a");
+    world.until(2100).await;
+    assert!(world.heard().is_empty(), "the old burst pages");
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_rows_let_an_edit_reach_back_only_in_the_groups_whose_values_they_change() {
+    for (has_relation, is_restarted) in [false, true].into_iter().cartesian_product([false, true]) {
+        let world = World::new(&[("cart", 100..110)]);
+        let late = |service, seconds, stored| Lines {
+            service,
+            seconds,
+            stored,
+        };
+        world.lines.lock().push(late("pay", 100..110, 1100));
+        // With a relation, each of these has all windows judged again, for longer than a snapshot lasts.
+        let trickle = (200..1200).map(|it| late("web", it / 10 * 10..it / 10 * 10, it));
+        world.lines.lock().extend(trickle.filter(|_| has_relation));
+        world.conditions.lock().waits_for_spans = has_relation;
+        let filter = if has_relation {
+            "in_trace:(status:error)"
+        } else {
+            ""
+        };
+        let query = format!("{filter} | stats count() by service");
+        world
+            .save("busy", json!({ "query": query, "above": 100 }))
+            .await;
+        let mut node = world.start("a");
+        world
+            .at(150, |it| it.search_seconds = has_relation.into())
+            .await;
+        world.until(900).await;
+        world
+            .save("busy", json!({ "query": query, "above": 5 }))
+            .await;
+        world.until(1102).await;
+        if is_restarted {
+            node.stop().await;
+            node = world.start("b");
+        }
+        world.until(1600).await;
+        let expected = ["firing busy pay", "resolved busy pay"];
+        assert_eq!(world.heard(), expected, "{has_relation} {is_restarted}");
+        drop(node);
+    }
 }

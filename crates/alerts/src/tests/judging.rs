@@ -381,13 +381,37 @@ async fn rules_that_share_a_search_run_it_once_among_all_nodes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_preview_finds_a_brief_firing_of_an_average() {
+    find_a_brief_firing("| stats avg(took) by service").await;
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the firing is missed")]
-async fn known_issue_a_long_preview_misses_a_brief_firing_of_an_average() {
+async fn known_issue_a_long_preview_misses_a_brief_firing_behind_a_step() {
+    find_a_brief_firing("| stats count() by service | sort service").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_preview_reads_many_groups_in_smaller_parts_or_says_that_it_could_not() {
+    for (rows_max, alerts, more) in [(50, 1, false), (0, 0, true)] {
+        let world = World::new(&[("cart", 100..130), ("cart", -99..9000), ("pay", -99..9000)]);
+        world.conditions.lock().step_rows_max = Some(rows_max);
+        let rule = AlertRule::parse(&with_defaults(json!({ "above": 40 })).to_string()).unwrap();
+        let (node, to) = (TestNode(world, String::new()), ORIGIN + stratum_model::DAY);
+        let would = json!(
+            preview(&node, Tenant::default(), rule, ORIGIN, to)
+                .await
+                .unwrap()
+        );
+        let found = would["alerts"].as_array().unwrap().len();
+        assert_eq!((found, &would["more"]), (alerts, &json!(more)));
+    }
+}
+
+async fn find_a_brief_firing(query: &str) {
     let node = TestNode(World::new(&[("cart", 100..130)]), String::new());
-    let rule = AlertRule::parse(
-        &with_defaults(json!({ "query": "| stats avg(took) by service", "above": 0 })).to_string(),
-    )
-    .unwrap();
+    let rule = with_defaults(json!({ "query": query, "above": 0 }));
+    let rule = AlertRule::parse(&rule.to_string()).unwrap();
     let would = preview(
         &node,
         Tenant::default(),

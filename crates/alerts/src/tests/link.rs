@@ -16,7 +16,7 @@ use object_store::{
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, path::Path,
 };
 
-use super::world::World;
+use super::world::{BacklogFault, World};
 
 /// Without an address, no fault strikes it and it takes no time.
 #[derive(Clone)]
@@ -72,6 +72,22 @@ impl ObjectStore for Link {
         options: PutOptions,
     ) -> Result<PutResult> {
         self.pass(true).await?;
+        let is_backlog = crate::stored::backlog_of(path).is_some() && self.1.is_some();
+        let fault = (self.0.conditions.lock().backlog_fault).take_if(|_| is_backlog);
+        match fault {
+            Some(BacklogFault::Refused) => {
+                return Err(Error::Generic {
+                    store: "Link",
+                    source: "it is refused".into(),
+                });
+            }
+            Some(BacklogFault::ReplyIsLost) => {
+                self.put_opts(path, payload.clone(), options.clone())
+                    .await?;
+            }
+            Some(BacklogFault::Delayed) => tokio::time::sleep(Duration::from_secs(3)).await,
+            None => {}
+        }
         let written = self.0.bucket.put_opts(path, payload, options).await?;
         self.0
             .modified

@@ -24,8 +24,9 @@ const LIMIT: i64 = 12;
 const FAULTS_END: i64 = 1500;
 const END: i64 = 2700;
 /// Each showed a bug that none of the first sixty did.
-const SEEDS_OF_BUGS: [u64; 16] = [
-    67, 104, 138, 174, 281, 425, 438, 463, 989, 1578, 1649, 1907, 2224, 2872, 2873, 3156,
+const SEEDS_OF_BUGS: [u64; 21] = [
+    67, 104, 138, 174, 281, 425, 438, 463, 989, 1364, 1578, 1649, 1825, 1907, 1919, 1924, 2224,
+    2474, 2872, 2873, 3156,
 ];
 
 /// `STRATUM_SEEDS=100..900` asks for others.
@@ -51,6 +52,13 @@ fn receivers_hear_what_a_plain_model_has() {
         .filter(fails)
         .collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
+}
+
+/// An alert of a stored state is taken to last through the windows that its provisional one has not judged.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "late end")]
+async fn known_issue_seed_2967_dates_an_end_too_late() {
+    simulate(2967, false).await;
 }
 
 async fn simulate(seed: u64, has_pauses: bool) {

@@ -86,6 +86,32 @@ async fn no_window_is_lost_however_long_searches_time_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_overload_does_not_end_a_late_alert_that_is_being_replayed() {
+    for overloaded in (410..480).step_by(3) {
+        let world = World::new(&[("cart", 140..200)]);
+        world.lines.lock().push(Lines {
+            service: "cart",
+            seconds: 100..140,
+            stored: 400,
+        });
+        world
+            .save("busy", json!({ "above": 5, "for": "40s" }))
+            .await;
+        let _node = world.start("a");
+        world.at(390, |it| it.search_seconds = 3).await;
+        world.at(overloaded, |it| it.search_seconds = 30).await;
+        world.at(700, |it| it.search_seconds = 0).await;
+        world.until(900).await;
+        let mut notices = world.notices();
+        notices.retain(|it| it["labels"]["service"] == "cart" && it["status"] == "resolved");
+        let ends = notices
+            .iter()
+            .map(|it| (time_of(&it["endsAt"]) - ORIGIN) / stratum_model::SECOND);
+        assert_eq!(ends.collect_vec(), [230], "{overloaded}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_service_with_too_many_groups_fails_its_own_rule_and_its_own_windows() {
     let world = World::new(&[("web", 100..200), ("cart", 120..150)]);
     world.at(0, |it| it.too_large = Some("web")).await;
@@ -251,6 +277,10 @@ async fn a_retention_rule_concerns_only_the_rules_that_read_its_rows() {
         (service("chatty"), "service:pay", false),
         (service("chat*"), "service:pay", false),
         (service("chatty"), "service:pa*", false),
+        (service("chat*"), "service:pa*", false),
+        (service("*-eu"), "service:*ay", false),
+        (service("p*"), "service:pa*", true),
+        (service("pa*"), "service:*y", true),
         (Level("debug".into()), "service:pay level:error", false),
         (Level("debug".into()), "service:pay", true),
         (service("p*"), "service:pay", true),
@@ -293,4 +323,38 @@ async fn a_late_span_has_the_windows_judged_again_whose_rows_it_can_make_match()
         world.until(400).await;
         assert_eq!(world.heard(), ["firing failed pay", "resolved failed pay"]);
     }
+}
+
+/// Of a rule on the logs of failed traces, after a purge of spans that began a minute before some of them.
+async fn heard_after_a_purge_of_spans(limit: Value, change: fn(&mut Vec<Lines>)) -> Vec<String> {
+    let world = World::new(&[("pay", -99..200), ("pay", 230..900), ("pay", 200..230)]);
+    world.conditions.lock().waits_for_spans = true;
+    let mut rule = limit;
+    rule["query"] = "in_trace:(status:error) | stats count() by service".into();
+    world.save("failed", rule).await;
+    let _node = world.start("a");
+    world.at(400, |it| it.purged = Some((140..170, 400))).await;
+    change(&mut world.lines.lock());
+    world.lines.lock().push(Lines {
+        service: "web",
+        seconds: 410..410,
+        stored: 410,
+    });
+    world.until(600).await;
+    world.heard()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_of_spans_trips_no_lower_limit_of_a_relation() {
+    let heard = heard_after_a_purge_of_spans(json!({ "below": 20 }), |it| _ = it.pop()).await;
+    assert_eq!(heard, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge has tripped it")]
+async fn known_issue_a_purge_of_spans_trips_a_negated_relation() {
+    // Under a negation, it is the loss of a span that makes rows match.
+    let heard =
+        heard_after_a_purge_of_spans(json!({ "above": 40 }), |it| it.push(it[2].clone())).await;
+    assert!(heard.is_empty(), "the purge has tripped it");
 }

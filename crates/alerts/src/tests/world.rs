@@ -69,6 +69,8 @@ pub struct Conditions {
     pub search_seconds: u64,
     /// A search that reads lines of this service is refused.
     pub too_large: Option<&'static str>,
+    /// Of a search by groups and time.
+    pub step_rows_max: Option<usize>,
     pub retention_seconds: Option<i64>,
     /// With its seconds. No line is taken away by it.
     pub retention_rule: Option<(Selector, i64)>,
@@ -76,6 +78,8 @@ pub struct Conditions {
     pub purged: Option<(Range<i64>, i64)>,
     pub bucket_is_down: bool,
     pub bucket_is_full: bool,
+    /// What happens to the next write of a backlog.
+    pub backlog_fault: Option<BacklogFault>,
     /// These nodes reach the receivers, and nothing else.
     pub cut_off: BTreeSet<String>,
     /// These reach the bucket too.
@@ -84,6 +88,15 @@ pub struct Conditions {
     pub webhook_is_down: bool,
     pub replies_are_lost: bool,
     pub request_bytes_max: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BacklogFault {
+    Refused,
+    /// The client's next try then meets the object.
+    ReplyIsLost,
+    /// By three seconds.
+    Delayed,
 }
 
 pub struct TestNode(pub Arc<World>, pub String);
@@ -165,12 +178,45 @@ impl Node for TestNode {
                     });
                 }
             }
+            if conditions
+                .step_rows_max
+                .is_some_and(|it| all.rows.len() > it)
+            {
+                return Err(SearchError::Refused("too many groups".into()));
+            }
+            all.value_without_rows = question.query.contains("count(").then_some(0.0);
             return Ok(all);
+        }
+        if let Some((_, step)) = question.query.split_once(" by time(") {
+            let step = step.trim_end_matches("s)").parse().unwrap();
+            let row = |start: i64| {
+                let counts = self.0.counts(start..to.min(start + step as i64), second);
+                Row {
+                    keys: [Some((ORIGIN + start * SECOND).to_string().into())].into(),
+                    value: Some(counts.values().sum::<i64>() as f64),
+                    is_kept: true,
+                    is_kept_without_rows: true,
+                }
+            };
+            let table = Table {
+                snapshot: second as u64,
+                rows: (from..to).step_by(step).map(row).collect(),
+                ..Table::default()
+            };
+            return (!conditions.is_stale
+                && !conditions.bucket_is_down
+                && !conditions.is_alone(&self.1))
+            .then_some(table)
+            .ok_or(SearchError::Unavailable("stale".into()));
         }
         let from = conditions
             .retention_seconds
             .map_or(from, |it| from.max(second - it));
-        let mut counts = self.0.counts(from..to, second);
+        let snapshot = question.snapshot.map_or(second, |it| it as i64);
+        if second - snapshot > 600 {
+            return Err(SearchError::Refused("the snapshot has expired".into()));
+        }
+        let mut counts = self.0.counts(from..to, snapshot);
         if let Some(after) = question.stored_after {
             for (service, earlier) in self.0.counts(from..to, after as i64) {
                 counts.entry(service).and_modify(|it| *it -= earlier);
@@ -261,8 +307,10 @@ impl Node for TestNode {
         retentions.map(expiry).collect()
     }
 
-    fn purged(&self, _: &Tenant, _: Signal) -> Vec<Purged> {
-        let purged = self.0.conditions.lock().purged.clone();
+    fn purged(&self, _: &Tenant, signal: Signal) -> Vec<Purged> {
+        let conditions = self.0.conditions.lock().clone();
+        let purged =
+            (conditions.purged).filter(|_| conditions.waits_for_spans == (signal == Signal::Spans));
         Vec::from_iter(purged.map(|(it, second)| Purged {
             asked_at: ORIGIN + second * SECOND,
             times: TimeRange {

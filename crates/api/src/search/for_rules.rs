@@ -12,11 +12,12 @@ use super::{
 use crate::failure::Failure;
 
 /// If a rule `minds_silence`, even the groups that the steps drop are listed, so that none seems silent.
-/// It reads only the rows that were `stored_after` a snapshot, if one is given.
+/// It reads only the rows that were `stored_after` a snapshot, or those of an earlier `snapshot`, if one is given.
 pub async fn table_for_rules(
     mut context: SearchContext,
     minds_silence: bool,
     stored_after: Option<u64>,
+    snapshot: Option<u64>,
 ) -> Result<Table, Failure> {
     if stored_after.is_some() && context.search.has_relations() {
         return Err(Failure::invalid(
@@ -24,6 +25,7 @@ pub async fn table_for_rules(
         ));
     }
     context.arrived_after = stored_after.map(SnapshotNumber);
+    context.snapshot = snapshot.map(SnapshotNumber).or(context.snapshot);
     let stats = context.search.stats().cloned();
     let (place, mut stats) = stats
         .and_then(|it| Some((it.first_measure()?, it)))

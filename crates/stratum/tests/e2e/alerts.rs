@@ -380,6 +380,7 @@ async fn a_preview_of_a_day_finds_a_burst_between_its_samples() {
         "| stats count()",
         "service:cart | stats count()",
         "failed | stats count() / 2 by service, level",
+        "| stats 10 * count_if(failed) / count() by service",
     ] {
         let rule = json!({ "query": query, "window": "1m", "every": "30s", "above": 5 });
         let asking = bed.client(0).post("/api/v1/alerts/preview");
@@ -394,5 +395,30 @@ async fn a_preview_of_a_day_finds_a_burst_between_its_samples() {
             [MINUTE / 2, 3 * MINUTE / 2],
             "{query}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_long_preview_of_a_rate_or_a_sum_finds_each_burst() {
+    const MINUTE: u64 = 60_000_000_000;
+    let bed = Bed::single().await;
+    let time = (now() / (12 * MINUTE) - 50) * 12 * MINUTE + 3 * MINUTE;
+    let bursts = [(0, 3), (MINUTE, 1), (240 * MINUTE, 50)];
+    let times = bursts
+        .into_iter()
+        .flat_map(|(at, count)| time + at..time + at + count);
+    let lines = times.map(|it| log(it, r#"{"v": -5}"#));
+    bed.store(&logs_of("cart", lines)).await;
+    for (query, side, limit) in [("count() / 300", "above", 0), ("sum(v)", "below", 1)] {
+        let rule = json!({ "query": format!("| stats {query}"), "window": "5m", "every": "30s", side: limit });
+        let asking = bed.client(0).post("/api/v1/alerts/preview");
+        let asking = asking.json(&json!({ "rule": rule, "from": "now-1d" }));
+        let preview: Value = asking.send().await.unwrap().json().await.unwrap();
+        let alerts = preview["alerts"].as_array().unwrap().iter();
+        let times = alerts.flat_map(|it| [&it["began"], &it["ended"]]);
+        let times = times.map(|it| chrono::DateTime::parse_from_rfc3339(it.as_str().unwrap()));
+        let times = times.map(|it| it.unwrap().timestamp_nanos_opt().unwrap() as u64 - time);
+        let expected = [1, 13, 481, 491].map(|it| it * MINUTE / 2);
+        assert_eq!(Vec::from_iter(times), expected, "{query}");
     }
 }
