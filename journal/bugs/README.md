@@ -476,6 +476,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) | With a relation, a purge of spans or an edit pages for past windows | partly fixed; caused by a fix |
 | [TW9](TW9-two-patterns-pass-for-overlapping.md) | A retention of `dev-*` fails a rule on `prod-*`, and hides its silence | fixed; caused by a fix |
 | [TW11](TW11-one-backlog-blocks-the-others.md) | A backlog that the bucket will not delete is sent for ever, and blocks the others | fixed; caused by a fix |
+| [TW14](TW14-a-slow-alertmanager-ends-finished-alerts-at-once.md) | If sending takes over 2 s, Alertmanager holds finished alerts too briefly to page | fixed |
+| [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |
 | [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | partly fixed; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |

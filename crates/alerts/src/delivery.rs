@@ -40,6 +40,8 @@ const MOMENT: Nanos = 2 * SECOND;
 pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiver) {
     let (key, mut written) = (receiver.key(), shard.written.subscribe());
     let (mut renewal, mut stuck) = (Instant::now(), spill::Stuck::default());
+    // While it sends, it does not see when an alert ends.
+    let mut busy_since = Some(0);
     loop {
         written.mark_unchanged();
         let (renews, mut is_holding) = (renewal <= Instant::now(), false);
@@ -47,10 +49,14 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
         if let (mut held, Some(now)) = (shard.held.lock(), now)
             && held.assignment.is_some()
         {
+            let looked = busy_since.unwrap_or(now);
+            busy_since.take_if(|_| held.is_loaded);
             for rule in held.state.rules.values_mut() {
                 notices.extend(match receiver.kind {
                     ReceiverKind::Webhook => owed_to_webhook(rule, &key),
-                    ReceiverKind::Alertmanager => owed_to_alertmanager(rule, &key, renews, now),
+                    ReceiverKind::Alertmanager => {
+                        owed_to_alertmanager(rule, &key, renews, looked, now)
+                    }
                 });
                 let mut receipts = rule.ended.iter().filter_map(|it| it.receipt(&key));
                 is_holding |= receipts.any(|it| it.held_until.is_some() && !it.has_end);
@@ -80,6 +86,7 @@ pub async fn keep_delivering(context: &Context, shard: &Shard, receiver: &Receiv
             _ = timeout(pause.unwrap_or(RENEWAL_PERIOD), written.changed()).await;
             continue;
         }
+        busy_since = busy_since.or(now);
         let sent = match (&backlog, now.unwrap_or_default()) {
             (Some(path), now) => spill::send(context, shard, receiver, path, &mut stuck, now).await,
             (None, now) => send(context, shard, receiver, notices, now).await,
@@ -151,10 +158,13 @@ pub fn owed_to_webhook(rule: &RuleState, receiver: &str) -> Vec<Alert> {
 }
 
 /// Alertmanager knows only the present. So an alert that it got late goes on there for its true length.
+///
+/// An alert whose end is new here may have been over ever since the delivery last `looked`.
 fn owed_to_alertmanager(
     rule: &mut RuleState,
     receiver: &str,
     renews: bool,
+    looked: Nanos,
     now: Nanos,
 ) -> Vec<Alert> {
     for alert in &mut rule.ended {
@@ -164,7 +174,7 @@ fn owed_to_alertmanager(
             .iter_mut()
             .filter(|it| it.receiver == receiver)
         {
-            let life = match now - receipt.since < MOMENT && !alert.is_of_outage {
+            let life = match looked - receipt.since < MOMENT && !alert.is_of_outage {
                 true => length.clamp(HOLD_OF_PAST_MIN, HOLD_MAX),
                 false => length.min(HOLD_MAX),
             };

@@ -296,6 +296,18 @@ impl Replay<'_> {
                 (series.breached, series.firing) = (None, None);
             }
         }
+        // A window that says nothing any more has had its verdict. It must not prolong an alert up to the present.
+        if reading.loss == Some(Loss::SinceJudging) {
+            let is_over = |it: &mut Alert| it.measured != Some(rule.window_ending(end));
+            let over = self.state.series.iter_mut().filter_map(|series| {
+                let alert = series.firing.take_if(is_over)?;
+                series.breached = None;
+                Some(alert)
+            });
+            for alert in over.collect_vec() {
+                self.state.end(alert, end);
+            }
+        }
         // Knowing no groups, a replay would take a window without rows for the silence of the whole rule.
         if reading.is_grouped() && self.state.has_no_data {
             self.state.series.retain(|it| !it.labels.is_empty());

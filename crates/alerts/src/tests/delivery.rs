@@ -492,3 +492,24 @@ async fn known_issue_a_dead_receiver_misses_what_neither_memory_nor_the_bucket_t
     world.until(4500).await;
     assert_eq!(count_heard(&world, "firing busy"), 200, "some are given up");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_alertmanager_holds_each_of_many_finished_alerts_for_a_minute() {
+    let world = World::new(&Vec::from_iter(
+        (0..2000).map(|it| (&*it.to_string().leak(), 100..101)),
+    ));
+    world
+        .save("busy", json!({ "above": 0, "window": "10s" }))
+        .await;
+    let _node = world.start_with("a", 64 << 20, &[ALERTMANAGER]);
+    world.at(50, |it| it.receivers_are_down = true).await;
+    world
+        .at(200, |it| {
+            (it.receivers_are_down, it.reply_seconds) = (false, 1)
+        })
+        .await;
+    world.until(255).await;
+    assert_eq!(world.managed().len(), 2000);
+    world.until(300).await;
+    assert!(world.managed().is_empty());
+}

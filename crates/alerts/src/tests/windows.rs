@@ -358,3 +358,22 @@ async fn known_issue_a_purge_of_spans_trips_a_negated_relation() {
         heard_after_a_purge_of_spans(json!({ "above": 40 }), |it| it.push(it[2].clone())).await;
     assert!(heard.is_empty(), "the purge has tripped it");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_burst_fires_and_ends_though_all_later_windows_have_lost_rows() {
+    let world = World::new(&[]);
+    world.lines.lock().push(Lines {
+        service: "pay",
+        seconds: 100..110,
+        stored: 410,
+    });
+    world.save("busy", json!({ "above": 5 })).await;
+    let _node = world.start("a");
+    world.at(400, |it| it.purged = Some((50..900, 400))).await;
+    world.until(500).await;
+    assert_eq!(world.heard(), ["firing busy pay", "resolved busy pay"]);
+    assert_eq!(
+        time_of(&world.notices()[1]["endsAt"]),
+        ORIGIN + 140 * stratum_model::SECOND
+    );
+}

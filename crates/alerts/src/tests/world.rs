@@ -87,6 +87,7 @@ pub struct Conditions {
     pub receivers_are_down: bool,
     pub webhook_is_down: bool,
     pub replies_are_lost: bool,
+    pub reply_seconds: u64,
     pub request_bytes_max: Option<usize>,
 }
 
@@ -488,7 +489,7 @@ impl World {
             return Ok(StatusCode::PAYLOAD_TOO_LARGE);
         }
         self.received.lock().push((path, self.now(), body));
-        sleep(Duration::from_millis(20)).await;
+        sleep(Duration::from_millis(20 + 1000 * conditions.reply_seconds)).await;
         (!conditions.replies_are_lost)
             .then_some(StatusCode::OK)
             .ok_or("no reply".into())
