@@ -79,7 +79,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV15](CV15-shippers-give-up-at-their-defaults.md) | Other shippers give up at their defaults | partly fixed |
 | [CV16](CV16-a-rounded-range-ends-early.md) | A rounded range that ends before now is not marked | fixed |
 | [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | fixed as far as is possible; the rest is proved impossible |
-| [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | open |
+| [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | partly fixed |
 | [CV19](CV19-keys-alone-keep-no-trail.md) | With keys alone, a purge has no author | partly fixed |
 | [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | open |
 | CV21 | A backup holds the cluster's secret | same as KN51 |

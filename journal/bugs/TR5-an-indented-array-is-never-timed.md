@@ -1,7 +1,7 @@
 # TR5: An indented JSON array never counts as timed or unique
 
 - **State:** partly fixed
-- **Test:** `ingest::file_identity::times::tests::an_indented_array_is_timed_by_the_times_of_its_own_objects`, `known_issue_an_indented_array_never_becomes_unique`
+- **Test:** `ingest::file_identity::times::tests::an_indented_array_is_timed_by_the_times_of_its_own_objects`, `a_copy_of_an_indented_array_is_known_if_its_times_have_fractions`, `known_issue_an_indented_array_never_becomes_unique`
 
 Found by independent testing. An export as `jq .` writes it was stored twice after `zcat`, and after a copy to another folder. Release 0.2 does the same.
 
@@ -9,6 +9,8 @@ Found by independent testing. An export as `jq .` writes it was stored twice aft
 
 **Fix.** In a file that begins as an indented array, each of an object's own members is read as an object. So the file is timed, and is known after packing, unpacking and rotation. A nested member does not count, since it may be a date of the program's own.
 
-**Still open.** It is not unique, so a copy in another folder is stored again, with the command's notice. The uids of a file's lines depend on where it becomes unique. Any such file that 0.2 has loaded would get other uids, and be stored again by the next load. That would trade this double for a commoner one, so it was not built.
+A copy in another folder is known by the load state, which has where the array's times had shown eight fractions of a second. The copy gets the original's label, so no uid changes.
 
-The first test was written with the fix. The script that first showed the bug now holds after `zcat`.
+**Still open.** A copy on another machine is stored again, and so is one of a file that release 0.2 loaded and that has not changed since. Uids that need no load state would differ from those that 0.2 gave, so each such file would be stored again by its next load. That would trade this double for a commoner one.
+
+The first two tests were written with their fixes. The script that first showed the bug now holds.

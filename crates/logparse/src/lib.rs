@@ -14,6 +14,7 @@
 
 mod arrays;
 mod containers;
+mod date_order;
 mod fields;
 mod flat;
 mod grammars;

@@ -78,7 +78,7 @@ fn a_file_that_begins_in_the_repeated_hour_is_dated_by_what_follows() {
         };
         let written: DateTime<Utc> = format!("2026-11-01T{written}Z").parse().unwrap();
         let mut parser = parser_in("America/New_York");
-        parser.look_ahead(lines(), written.timestamp_nanos_opt().unwrap());
+        parser.look_ahead(lines, written.timestamp_nanos_opt().unwrap());
         lines().for_each(|it| parser.push(it.as_bytes(), ()));
         let found = time(&parser.take(Sequel::End)[0]);
         assert_eq!(found, format!("2026-11-01 {first}"), "{clocks}");

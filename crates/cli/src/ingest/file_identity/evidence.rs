@@ -220,8 +220,9 @@ impl Candidate {
     }
 
     pub fn has_unique_text_of(&self, known: &KnownFile) -> bool {
-        self.text.unique.is_some()
-            && self.text.unique == known.text.unique
+        let agree = |this: &Option<Prefix>, other: &Option<Prefix>| this.is_some() && this == other;
+        (agree(&self.text.unique, &known.text.unique)
+            || agree(&self.text.unique_array, &known.text.unique_array))
             && names::program(&self.original_name) == names::program(&known.label.name)
     }
 

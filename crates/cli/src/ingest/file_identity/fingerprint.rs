@@ -29,6 +29,9 @@ pub struct Fingerprint {
     pub whole: Prefix,
     /// As far as the line that makes the text unique, if one does. See [`Times`].
     pub unique: Option<Prefix>,
+    /// Likewise for an indented array, whose copies only the load state shows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unique_array: Option<Prefix>,
     /// How many lines make it timed.
     pub timed_lines: Option<u64>,
     /// Its last line may yet grow.
@@ -84,6 +87,9 @@ impl FingerprintBuilder {
         }
         if self.times.is_unique() && self.so_far.unique.is_none() {
             self.so_far.unique = Some(self.prefix());
+        }
+        if self.times.is_unique_array() && self.so_far.unique_array.is_none() {
+            self.so_far.unique_array = Some(self.prefix());
         }
     }
 

@@ -282,3 +282,25 @@ fn a_leading_date_is_no_part_of_the_service() {
         assert_eq!(Disk::new().owner().service_of_lines(name), service);
     }
 }
+
+#[test]
+fn a_copy_of_an_indented_array_is_known_if_its_times_have_fractions() {
+    let array = |fraction: fn(u32) -> u32, count: u32| {
+        let time = |n| format!("2027-01-01T04:00:{n:02}.{:03}Z", fraction(n));
+        let objects = (0..count).map(|n| serde_json::json!({ "time": time(n) }));
+        serde_json::to_string_pretty(&Vec::from_iter(objects)).unwrap() + "\n"
+    };
+    // Each has three lines for an object, and two more.
+    for (text, name, expected) in [
+        (array(|n| n, 20), "b/app.json", 62),
+        (array(|n| n, 20), "b/other.json", 124),
+        (array(|n| n, 5), "b/app.json", 34),
+        (array(|_| 0, 20), "b/app.json", 124),
+    ] {
+        let mut disk = Disk::new();
+        disk.append("a/app.json", &text);
+        disk.load(&["a/app.json"]);
+        disk.append(name, &text);
+        assert_eq!(disk.load(&[name]), expected, "{name}: {text}");
+    }
+}

@@ -70,6 +70,8 @@ pub struct Times {
     last_doubtful_time: Option<Nanos>,
     undated_lines: usize,
     layout: Layout,
+    /// Of the times of an indented array's objects.
+    fractions_in_array: HashSet<Nanos>,
 }
 
 /// Whether the text is an indented JSON array, which has a line for each member of an object.
@@ -120,6 +122,11 @@ impl Times {
         self.fractions.len() == FRACTIONS
     }
 
+    /// Whether it is an indented array that would be unique with each object on one line. No uid depends on this.
+    pub fn is_unique_array(&self) -> bool {
+        self.fractions_in_array.len() == FRACTIONS
+    }
+
     pub fn is_timed(&self) -> bool {
         self.has_second_date || self.times_of_day.len() == FRACTIONS
     }
@@ -136,12 +143,17 @@ impl Times {
             Some(time) => self.add_time_of_day(&time),
             None => {}
         }
-        if !self.is_timed() && self.undated_lines < UNDATED_LINES_MAX {
-            self.add_parsed_time(object.as_deref().unwrap_or(line));
+        let is_member = object.is_some() && !self.is_unique_array();
+        if (is_member || !self.is_timed()) && self.undated_lines < UNDATED_LINES_MAX {
+            let time = self.add_parsed_time(object.as_deref().unwrap_or(line));
+            let fraction = time
+                .map(|it| it % SECOND)
+                .filter(|it| is_member && *it != 0);
+            self.fractions_in_array.extend(fraction);
         }
     }
 
-    fn add_parsed_time(&mut self, line: &str) {
+    fn add_parsed_time(&mut self, line: &str) -> Option<Nanos> {
         let calendar = Calendar {
             zone: TimeZone::Offset(Utc.fix()),
             date_order: None,
@@ -163,6 +175,7 @@ impl Times {
             }
             None => self.undated_lines += 1,
         }
+        time
     }
 
     fn add_date(&mut self, time: &Time) {
@@ -264,7 +277,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a copy in another folder is stored again")]
+    #[should_panic(expected = "a copy on another machine is stored again")]
     fn known_issue_an_indented_array_never_becomes_unique() {
         let object = |n| serde_json::json!({ "time": format!("2027-01-01T04:00:00.{n:03}Z") });
         let text = serde_json::to_string_pretty(&Vec::from_iter((0..100).map(object))).unwrap();
@@ -272,7 +285,7 @@ mod tests {
         text.lines().for_each(|it| times.add(it.as_bytes()));
         assert!(
             times.is_unique(),
-            "a copy in another folder is stored again"
+            "a copy on another machine is stored again"
         );
     }
 
