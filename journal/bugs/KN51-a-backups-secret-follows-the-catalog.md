@@ -1,7 +1,7 @@
 # KN51: A backup's secret can follow the live catalog
 
 - **State:** partly fixed
-- **Test:** `catalog::tests::readers::the_secret_of_a_backup_does_not_open_the_live_catalog`
+- **Test:** `catalog::tests::readers::the_secret_of_a_backup_does_not_open_the_live_catalog`; open: `known_issue_before_an_upgrade_the_secret_of_a_backup_opens_it`
 
 ## How it showed
 [The journal](../node-keys.md) admitted it. Whoever has the cluster's secret, and reaches the peer port, can follow the list of files and read the status. They get no record, and change nothing, except in a store of release 0.1 that was never upgraded.
@@ -22,4 +22,3 @@ A node that cannot write, and has lost the bucket too, cannot follow a leader th
 
 ## What is left
 Nodes of 0.2 send no id, so it is demanded only from feature level 2. A folder's lock has no such id, so the secret still suffices there. A copy that was made with other tools has the lease, until the leader changes.
-No test is marked as a known issue, since it would be the test above at another level.

@@ -459,8 +459,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-full-list-of-traces-differs.md) | "Find the cause" compares other traces each time, if over 8,000 match | fixed |
 | [N](N-a-key-and-a-path-of-one-name.md) | A name that is both a key and a path is found by either value, and listed under one | fixed |
 | [TY4](TY4-jaeger-misses-bytes-that-are-text.md) | Jaeger's API does not find a tag of bytes by the value that it shows, if they are text | fixed; caused by a fix |
-| [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | open; caused by a fix |
-| [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | open |
+| [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | fixed; caused by a fix |
+| [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | fixed |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | open |
 | [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | partly fixed |
 | [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
@@ -478,7 +478,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [TW11](TW11-one-backlog-blocks-the-others.md) | A backlog that the bucket will not delete is sent for ever, and blocks the others | fixed; caused by a fix |
 | [TW14](TW14-a-slow-alertmanager-ends-finished-alerts-at-once.md) | If sending takes over 2 s, Alertmanager holds finished alerts too briefly to page | fixed |
 | [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |
-| [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | partly fixed; caused by a fix |
+| [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | fixed; caused by a fix |
+| [N](N-a-purge-writes-into-a-backup.md) | A purge that is sent to a node on a backup writes into the backup | fixed; caused by a fix |
+| [N](N-a-fields-pattern-passes-for-vague.md) | A purge by the shape of a field's value is refused as vague | fixed; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |

@@ -1,7 +1,7 @@
 # TS1: A term that only narrows a purge is erased where nothing matches, or beside a term without a value
 
 - **State:** fixed
-- **Test:** `removal::purges::nor_is_it_beside_a_term_without_a_value_or_where_nothing_matches`
+- **Test:** `removal::purges::a_term_that_only_narrows_it_is_not_erased`
 
 Independent testing purged `user:alice env:prod` from logs and then from spans, and `password:* env:prod` and `service:web env:prod` from logs. Each time, an alert for `env=prod` left the history, and a revision with `env:prod` was emptied. [TO2](TO2-a-narrower-purge-erases-more-history.md)'s fix was incomplete.
 
@@ -16,3 +16,5 @@ A value is now kept in documents if it is commoner than the service or level bes
 Terms that occur only together in the whole tenant, or nowhere, are still all erased.
 
 The test fails without the fix. The script that first showed the bug now holds.
+
+**Since then** the counts have given way to [TS6](TS6-a-purge-reads-other-services-files.md)'s rule.

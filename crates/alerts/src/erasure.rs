@@ -12,6 +12,7 @@ use itertools::Itertools;
 use object_store::{ObjectStore, path::Path};
 use stratum_model::{Nanos, ServiceRange, Tenant};
 use stratum_saved::{Kind, Library, quotes};
+use stratum_search::Search;
 
 use crate::{
     alert::Alert,
@@ -27,12 +28,12 @@ const ATTEMPTS_MAX: usize = 10;
 const BACKLOGS_MAX: usize = 64;
 const PURGED: &str = "(purged)";
 
-/// Forgets the tenant's alerts that quote any of the `values`: at once if they are over, and else as they end.
+/// Forgets the tenant's alerts that give away the secret of a `purge`: at once if they are over, and else as they end.
 /// The purge may be limited to one `service`.
 pub async fn erase(
     library: &Library,
     tenant: &Tenant,
-    values: &[String],
+    purge: &Search,
     service: Option<&str>,
     now: Nanos,
 ) -> Result<(), &'static str> {
@@ -47,7 +48,7 @@ pub async fn erase(
             .map(|it| (it.name.clone(), it))
             .collect();
         let mark = |alert: &Alert| {
-            reveals(alert, rules.get(&alert.rule), values, services.as_ref()).then_some(now)
+            reveals(alert, rules.get(&alert.rule), purge, services.as_ref()).then_some(now)
         };
         // Until its shard is marked, an owner may move such alerts into a new backlog.
         for of_backlogs in [false, true] {
@@ -65,19 +66,23 @@ pub async fn erase(
     erased.await.map_err(|Unavailable| "the purge has begun, but has not reached the alerts' histories: send it again")
 }
 
-/// Whether the `alert` has any of the `values` from records of the purged `services`, or from an earlier revision of
+/// Whether the `alert` has a secret of the `purge` from records of the purged `services`, or from an earlier revision of
 /// its `rule`. To erase what the rule still says would hide nothing.
 fn reveals(
     alert: &Alert,
     rule: Option<&Rule>,
-    values: &[String],
+    purge: &Search,
     services: Option<&ServiceRange>,
 ) -> bool {
-    let is_in = |text: &String| {
-        let json = serde_json::Value::from(text.as_str()).to_string();
-        values.iter().any(|it| quotes(&json, it))
+    let has = |text: &String, word: &str| {
+        quotes(&serde_json::Value::from(text.as_str()).to_string(), word)
     };
     let search = search_of(&alert.link);
+    let texts = (alert.labels.iter().flat_map(|it| [it.0, it.1]))
+        .chain(&alert.description)
+        .chain(&search);
+    let secrets = purge.secrets_in(|word| texts.clone().any(|it| has(it, word)));
+    let is_in = |text: &String| secrets.iter().flatten().any(|it| has(text, it));
     let unedited = rule.filter(|rule| {
         [Some(&alert.labels), None]
             .into_iter()

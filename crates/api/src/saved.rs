@@ -279,7 +279,7 @@ async fn own_revision(
     own: &Services,
     headers: &HeaderMap,
 ) -> Result<Expected, Failure> {
-    node.catalog()?.check_is_no_backup()?;
+    node.catalog()?.check_is_no_backup().await?;
     let expected = expected(headers)?;
     if !own.is_limited() {
         return Ok(expected);

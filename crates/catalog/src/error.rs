@@ -54,6 +54,10 @@ impl CatalogError {
         }
     }
 
+    pub(crate) fn on_a_backup() -> Self {
+        Self::unavailable("this is a backup, which only `stratum backup` changes")
+    }
+
     pub(crate) fn no_store() -> Self {
         Self::Unusable("there is no store there: pass the --store that the nodes have".into())
     }

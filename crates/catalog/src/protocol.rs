@@ -299,6 +299,8 @@ pub struct Heartbeat {
     pub ticket: Option<u64>,
     /// No log from this time on has a tombstone, in any tenant.
     pub purged_before: Nanos,
+    /// Whether a purge of any tenant has only to be erased.
+    pub is_erasure_due: bool,
 }
 // Fields 8 and 17 are retired.
 message!(Heartbeat {
@@ -338,6 +340,7 @@ message!(Heartbeat {
     195 compaction_debt,
     189 ticket,
     210 purged_before,
+    231 is_erasure_due,
 });
 
 impl Heartbeat {

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use stratum_model::{Nanos, Tenant};
+use stratum_search::Search;
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -169,9 +170,10 @@ impl Library {
         Ok(revision)
     }
 
-    /// Empties the tenant's earlier revisions that quote any of these `values`, and current ones as they are replaced.
-    pub async fn erase(&self, tenant: &Tenant, values: &[String]) -> Result<(), Error> {
-        Ok(crate::erasure::erase(&*self.objects, tenant, values).await?)
+    /// Empties the tenant's earlier revisions that give away the secret of a `purge`, and current ones as they are
+    /// replaced.
+    pub async fn erase(&self, tenant: &Tenant, purge: &Search) -> Result<(), Error> {
+        Ok(crate::erasure::erase(&*self.objects, tenant, purge).await?)
     }
 
     /// Returns whether it was there.
@@ -514,6 +516,10 @@ mod tests {
         }
     }
 
+    fn purge_of(query: &str) -> Search {
+        Search::for_removal(stratum_model::Signal::Logs, query).unwrap()
+    }
+
     /// Of all the revisions that are not empty.
     async fn stored_values(library: &Library) -> Vec<String> {
         let mut values = Vec::new();
@@ -537,10 +543,8 @@ mod tests {
                     put(&editor, "a", value, Expected::Anything).await.unwrap();
                 }
             };
-            let values = ["4111".into()];
-            tokio::join!(purger.erase(&tenant, &values), edit)
-                .0
-                .unwrap();
+            let purge = purge_of("4111");
+            tokio::join!(purger.erase(&tenant, &purge), edit).0.unwrap();
             assert_eq!(
                 stored_values(&node(&bucket, 0)).await,
                 ["7", "0"],
@@ -550,24 +554,42 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the value is still stored")]
-    async fn known_issue_an_edit_that_keeps_a_purged_value_is_not_marked() {
-        let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
-        put(&library, "a", 4111, Expected::Anything).await.unwrap();
-        let values = ["4111", "4112"].map(String::from);
-        library.erase(&tenant, &values).await.unwrap();
-        for value in [4112, 0] {
-            put(&library, "a", value, Expected::Anything).await.unwrap();
+    async fn a_mark_follows_the_value_through_edits_that_keep_it() {
+        // The purges come after the first text. The texts that are left follow them.
+        let check = async |purges: &[&str], texts: &[&str], left: &[&str]| {
+            let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
+            for (at, text) in texts.iter().enumerate() {
+                let json = to_raw_value(text).unwrap();
+                let put = library.put(Searches, &tenant, "a", &json, Expected::Anything);
+                put.await.unwrap();
+                for purge in purges.iter().filter(|_| at == 0) {
+                    library.erase(&tenant, &purge_of(purge)).await.unwrap();
+                }
+                for mark in library.objects.list(None).collect::<Vec<_>>().await {
+                    let path = mark.unwrap().location;
+                    let bytes = library.objects.get(&path).await.unwrap().bytes().await;
+                    let has_value = String::from_utf8_lossy(&bytes.unwrap()).contains("ann");
+                    assert!(!has_value || path.extension() == Some("json"), "{path}");
+                }
+            }
+            let left = Vec::from_iter(left.iter().map(|it| format!("{it:?}")));
+            assert_eq!(stored_values(&library).await, left, "{purges:?}");
+        };
+        let texts = ["İ ann", "x ANN", "é\nann y", "anna", "z"];
+        check(&["ann"], &texts, &["anna", "z"]).await;
+        let texts = ["ann prod", "prod x ann", "prod", "z"];
+        check(&["ann prod"], &texts, &["prod", "z"]).await;
+        for purges in [&["ann", "bob"][..], &["ann OR bob"]] {
+            check(purges, &["ann bob", "ann", "z"], &["z"]).await;
+            check(purges, &["ann bob", "bob", "z"], &["z"]).await;
         }
-        let stored = stored_values(&library).await;
-        assert_eq!(stored, ["0"], "the value is still stored");
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_revision_that_is_emptied_after_its_listing_gives_way_to_the_next() {
         let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
         put(&library, "a", 4111, Expected::Anything).await.unwrap();
-        library.erase(&tenant, &["4111".into()]).await.unwrap();
+        library.erase(&tenant, &purge_of("4111")).await.unwrap();
         let listed = revisions::list(&*library.objects, "saved").await.unwrap();
         let read = async || library.read_newest(listed[0].clone()).await.unwrap();
         put(&library, "a", 0, Expected::Anything).await.unwrap();

@@ -42,7 +42,7 @@ pub use mistake::Mistake;
 pub use relation::{
     Link, Relation, RelationKind, SpanKey, Under, in_traces, in_traces_by_reading, reach,
 };
-pub use removal::{Sought, format_retention, is_ambiguous_retention, parse_retention};
+pub use removal::{format_retention, is_ambiguous_retention, parse_retention};
 pub use search::Search;
 pub use spell::{spell_pattern, spell_pattern_start, spell_value};
 pub use stats::{Cell, GROUPS_MAX, Role, Stats, TIME_STEPS_MAX, Trend};

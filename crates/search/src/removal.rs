@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use stratum_model::Signal;
-use stratum_plan::{EVERY_KEY, Predicate};
+use stratum_plan::{EVERY_KEY, looks_like_id};
 
 use crate::{
     Search,
     mistake::{Mistake, Result},
-    syntax::{Form, Query, Statement, Step, StepKind, Term},
+    syntax::{Form, Query, Statement, StepKind, Term},
     vagueness::is_vague,
 };
 
@@ -48,77 +48,65 @@ impl Search {
         }
     }
 
-    /// The parts of a search for removal, any of which may be what it is after. Some have no values, as `password:*`.
-    pub fn sought(&self) -> Vec<Sought> {
+    /// What a text, which `quotes` some words, gives away of a search for removal: lists of words, each of which is
+    /// enough.
+    ///
+    /// Nothing tells the secret in `user:alice env:prod` from the term that only narrows it. So a text must quote
+    /// every term, unless it quotes an id or an email address, which is enough alone.
+    pub fn secrets_in(&self, quotes: impl Fn(&str) -> bool) -> Vec<Vec<String>> {
         let Statement { filter, steps, .. } = &self.statement;
-        let of_part = |part: &Query, steps: &[Step], at: Option<&Step>| {
-            let mut statement = Statement {
-                filter: part.clone(),
-                steps: steps.to_vec(),
-                ..self.statement.clone()
-            };
-            (statement.steps).retain(|it| !matches!(it.kind, StepKind::Where(_)));
-            if let Some(step) = at {
-                let filter = std::mem::replace(&mut statement.filter, Query::All(Vec::new()));
-                (statement.steps).push(Step {
-                    kind: StepKind::Where(filter),
-                    ..step.clone()
-                });
-            }
-            let search = Self::of(self.signal(), self.text(), statement);
-            search.map_or(Predicate::TRUE, |it| it.predicate().clone())
-        };
-        let later = steps
-            .iter()
-            .enumerate()
-            .filter_map(|(at, step)| match &step.kind {
-                StepKind::Where(filter) => Some((filter, &steps[..at], Some(step))),
-                _ => None,
-            });
-        let (mut parts, mut other_values) = (Vec::new(), Vec::new());
-        for (filter, before, step) in later.chain([(filter, &[][..], None)]) {
-            let typed = filter.typed_parts();
-            let typed_values = Vec::from_iter(typed.iter().flat_map(|it| values_of(it)));
-            other_values.extend(
-                values_of(filter)
-                    .into_iter()
-                    .filter(|it| !typed_values.contains(it)),
-            );
-            let typed = typed.into_iter().map(|it| (values_of(it), it));
-            parts.extend(typed.map(|(values, it)| (values, of_part(it, before, step))));
-        }
-        let all = Predicate::all(parts.iter().map(|it| it.1.clone()));
-        let is_alone = parts.len() == 1;
-        let sought = parts.into_iter().map(|(values, own)| Sought {
-            values,
-            spared: (!is_alone)
-                .then(|| Predicate::all([own, Predicate::NotTrue(all.clone().into())])),
+        let later = steps.iter().filter_map(|step| match &step.kind {
+            StepKind::Where(filter) => Some(filter),
+            _ => None,
         });
-        let line = (!other_values.is_empty()).then_some(Sought {
-            values: other_values,
-            spared: None,
-        });
-        sought.chain(line).collect()
+        let whole = Query::All([filter].into_iter().chain(later).cloned().collect());
+        let values = values_of(&whole);
+        let mut secrets = quoted(&whole, &quotes);
+        secrets.retain(|words| words.iter().any(|it| values.contains(it)));
+        let is_id = |it: &&str| looks_like_id(it) || it.trim_matches('@').contains('@');
+        let ids = values.iter().copied().filter(|it| is_id(it) && quotes(it));
+        secrets.extend(ids.map(|it| vec![it]));
+        (secrets.into_iter())
+            .map(|words| words.into_iter().map(Into::into).collect())
+            .collect()
     }
 }
 
-/// A part of a search that all its records match.
-pub struct Sought {
-    pub values: Vec<String>,
-    /// The records that match it, and that the other such parts keep from removal. `None` if it stands alone.
-    pub spared: Option<Predicate>,
+/// For each way in which a text has all of the `query`, the words by which it does.
+fn quoted<'a>(query: &'a Query, quotes: &dyn Fn(&str) -> bool) -> Vec<Vec<&'a str>> {
+    match query {
+        Query::All(parts) => {
+            let mut parts = Vec::from_iter(parts.iter().map(|it| quoted(it, quotes)));
+            parts.retain(|it| *it != [[""; 0]]);
+            match parts.len() {
+                _ if parts.iter().any(Vec::is_empty) => Vec::new(),
+                1 => parts.remove(0),
+                _ => vec![parts.concat().concat()],
+            }
+        }
+        Query::Any(parts) => parts.iter().flat_map(|it| quoted(it, quotes)).collect(),
+        Query::Not(part) | Query::Related(_, part) => quoted(part, quotes),
+        Query::Term(term) => {
+            let word = value_of(term).or(term.field.as_deref());
+            Vec::from_iter(word.filter(|it| quotes(it)).map(|it| vec![it]))
+        }
+    }
 }
 
 /// Services, levels and what is ruled out are none.
-fn values_of(query: &Query) -> Vec<String> {
+fn values_of(query: &Query) -> Vec<&str> {
     match query {
         Query::All(parts) | Query::Any(parts) => parts.iter().flat_map(values_of).collect(),
         Query::Term(term) if !matches!(term.field.as_deref(), Some("service" | "level")) => {
-            let value = term.value.trim_matches('*');
-            Vec::from_iter((!value.is_empty()).then(|| value.to_owned()))
+            Vec::from_iter(value_of(term))
         }
         Query::Term(_) | Query::Not(_) | Query::Related(..) => Vec::new(),
     }
+}
+
+/// `password:*` has none.
+fn value_of(term: &Term) -> Option<&str> {
+    Some(term.value.trim_matches('*')).filter(|it| !it.is_empty())
 }
 
 fn check(query: &Query) -> std::result::Result<(), &'static str> {
@@ -146,7 +134,7 @@ fn says_nothing(term: &Term) -> bool {
         Form::Word if term.value == "//" || term.value.ends_with("://") => true,
         Form::Word => term.value.trim().chars().all(|it| it == '*'),
         Form::Quoted => term.value.trim().is_empty(),
-        Form::Regex => is_vague(&term.value),
+        Form::Regex => is_vague(&term.value, !is_in_every_log),
     }
 }
 
@@ -219,6 +207,8 @@ mod tests {
             "body:/.*/",
             "/.{2,}/",
             r"user.id:/^\d*$/",
+            r"user.id:/^\S+$/",
+            r"*:/^\d+$/",
             "| fields body",
             "| parse json",
             "a | where \"\"",
@@ -237,6 +227,8 @@ mod tests {
             "service:*",
             "*:4111",
             "card:*",
+            r"user.id:/^\d+$/",
+            "status:/^5/",
             "user.id:/^$/",
             "a -b",
             "service:a\nuser.id:1\n",
@@ -253,11 +245,48 @@ mod tests {
         {
             let [set, unset] = ["4111", ""].map(|it| format!("{field}{}", value.replace("$V", it)));
             assert!(Search::for_removal(Signal::Logs, &set).is_ok(), "{set}");
-            assert!(
-                Search::for_removal(Signal::Logs, &unset).is_err(),
+            // This one still tells which values of the field it means.
+            let is_taken = unset == r"user.id:/^\d+$/";
+            assert_eq!(
+                Search::for_removal(Signal::Logs, &unset).is_ok(),
+                is_taken,
                 "{unset}"
             );
         }
+    }
+
+    #[test]
+    fn a_text_gives_a_search_away_by_every_term_or_by_an_id() {
+        let check = |query, giving: &[&str], others: &[&str]| {
+            let search = Search::for_removal(Signal::Logs, query).unwrap();
+            for text in giving.iter().chain(others) {
+                let secrets = search.secrets_in(|word| text.split(' ').any(|it| it == word));
+                assert_eq!(
+                    !secrets.is_empty(),
+                    giving.contains(text),
+                    "{query}: {text}"
+                );
+            }
+        };
+        check("user:alice", &["alice"], &["user"]);
+        check("user:(alice OR bob)", &["alice", "bob"], &["carol"]);
+        check("user:alice env:prod", &["prod alice"], &["prod", "alice"]);
+        check("service:web env:prod", &["web prod"], &["web", "prod"]);
+        check("password:* env:prod", &["password prod"], &["prod"]);
+        check("prod -bob", &["prod bob"], &["prod", "bob"]);
+        check("service:web level:error", &[], &["web error"]);
+        check("password:*", &[], &["password"]);
+        check("| parse json | where user:(a OR b)", &["a", "b"], &["c"]);
+        check("prod | where user:(a OR b)", &["prod a"], &["prod", "a b"]);
+        let ids = ["4111111111111111", "cus_123", "ann@example.com"];
+        let query = "env:prod *:4111111111111111 id:cus_123 mail:ann@example.com";
+        check(query, &ids, &["prod"]);
+        check(
+            "host:db-prod-3 region:us-east-1 status:500",
+            &[],
+            &["db-prod-3", "us-east-1", "500"],
+        );
+        check("prod -cus_123", &[], &["cus_123"]);
     }
 
     #[test]

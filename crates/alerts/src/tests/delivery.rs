@@ -206,9 +206,9 @@ async fn a_finished_alert_that_waits_for_a_receiver_loses_a_purged_value() {
         let _node = world.start_with("a", bytes_max, &[WEBHOOK, "http://chat.test/other"]);
         world.at(50, |it| it.webhook_is_down = true).await;
         world.until(4300).await;
-        let (library, values) = (world.library(), ["secret".to_owned()]);
+        let (library, purge) = (world.library(), purge_of("secret"));
         let tenant = stratum_model::Tenant::default();
-        (crate::erase(&library, &tenant, &values, None, world.now()).await).unwrap();
+        (crate::erase(&library, &tenant, &purge, None, world.now()).await).unwrap();
         for second in [4300, 4400] {
             world.until(second).await;
             for path in crate::stored::list(&world.bucket).await.unwrap().keys() {
@@ -381,8 +381,8 @@ async fn a_purge_reaches_a_backlog_that_is_on_its_way() {
     while world.conditions.lock().backlog_fault.is_some() {
         world.until(world.second() as u64 + 1).await;
     }
-    let (library, values) = (world.library(), ["secret".to_owned()]);
-    (crate::erase(&library, &Tenant::default(), &values, None, world.now()).await).unwrap();
+    let (library, purge) = (world.library(), purge_of("secret"));
+    (crate::erase(&library, &Tenant::default(), &purge, None, world.now()).await).unwrap();
     world.until(world.second() as u64 + 15).await;
     for path in crate::stored::list(&world.bucket).await.unwrap().keys() {
         let found = crate::stored::read(&world.bucket, path).await.unwrap();
@@ -401,11 +401,11 @@ async fn a_purge_reads_many_backlogs_at_once() {
     }
     // Each request takes 30 ms of the paused clock.
     let link = super::link::Link(world.clone(), Some("a".into()));
-    let (library, values) = (
+    let (library, purge) = (
         stratum_saved::Library::new(Arc::new(link)),
-        ["secret".to_owned()],
+        purge_of("secret"),
     );
-    (crate::erase(&library, &Tenant::default(), &values, None, world.now()).await).unwrap();
+    (crate::erase(&library, &Tenant::default(), &purge, None, world.now()).await).unwrap();
     assert_eq!(world.second(), 0);
 }
 
@@ -424,8 +424,8 @@ async fn known_issue_a_purge_misses_an_alert_that_has_yet_to_be_written() {
 async fn purge_and_delete(second: u64) {
     let (world, _node) = with_a_dead_webhook(&[("secret", 60..900)]).await;
     world.until(second).await;
-    let (library, values) = (world.library(), ["secret".to_owned()]);
-    (crate::erase(&library, &Tenant::default(), &values, None, world.now()).await).unwrap();
+    let (library, purge) = (world.library(), purge_of("secret"));
+    (crate::erase(&library, &Tenant::default(), &purge, None, world.now()).await).unwrap();
     world.until(95).await;
     world.delete("busy").await;
     world.until(150).await;

@@ -286,8 +286,8 @@ async fn a_purged_value_leaves_the_history_and_its_owner_does_not_write_it_back(
         .await;
     let _nodes = ["a", "b"].map(|it| world.start(it));
     world.until(200).await;
-    let (library, values) = (world.library(), ["card-a", "card-b"].map(String::from));
-    crate::erase(&library, &Tenant::default(), &values, None, world.now())
+    let (library, purge) = (world.library(), purge_of("card-a OR card-b"));
+    crate::erase(&library, &Tenant::default(), &purge, None, world.now())
         .await
         .unwrap();
     world.until(900).await;
@@ -345,11 +345,11 @@ async fn a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services(
         world.until(300).await;
         let length = async || world.status().await["history"].as_array().unwrap().len();
         assert_eq!(length().await, 1, "{rule}");
-        let (library, values) = (world.library(), ["prod".to_owned()]);
+        let (library, purge) = (world.library(), purge_of("prod"));
         crate::erase(
             &library,
             &Tenant::default(),
-            &values,
+            &purge,
             Some("web"),
             world.now(),
         )
@@ -361,6 +361,27 @@ async fn a_purge_spares_what_a_rule_still_says_and_the_groups_of_other_services(
             usize::from(is_kept && !is_edited),
             "{rule} {is_edited}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_of_several_terms_takes_only_the_alerts_that_quote_them_all() {
+    for (query, left) in [
+        ("user:alice host:prod", 2),
+        ("password:* host:prod", 2),
+        ("host:prod host:eu", 1),
+        ("env:dev host:cus_123", 1),
+    ] {
+        let world = World::new(&[("prod-eu", 20..30), ("cus_123", 20..30)]);
+        let rule = json!({ "above": 0, "query": "| stats count() by host" });
+        world.save("busy", rule).await;
+        let _node = world.start("a");
+        world.until(300).await;
+        let (library, tenant) = (world.library(), Tenant::default());
+        (crate::erase(&library, &tenant, &purge_of(query), None, world.now()).await).unwrap();
+        world.until(500).await;
+        let status = world.status().await;
+        assert_eq!(status["history"].as_array().unwrap().len(), left, "{query}");
     }
 }
 

@@ -138,6 +138,9 @@ async fn begin(
     let request: Request = read_json(body).await?;
     node.check_ready()?;
     node.catalog()?.check_removals_are_allowed()?;
+    if !request.dry_run {
+        node.catalog()?.check_is_no_backup().await?;
+    }
     let timeout = node.timeout(request.timeout_ms.or(Some(u64::MAX)))?;
     let library = node.library()?.clone();
     let may_read = principal.may(Scope::Read);
@@ -161,8 +164,8 @@ async fn begin(
             ..dry_run(&matches, times, now.time)
         };
         for (field, spared) in request.spared(&search, times) {
-            let count = engine.count_to_purge(tenant, (spared, 1), options(snapshot));
-            if count.await?.value > 0 {
+            let has_any = engine.has_any_to_purge(tenant, spared, options(snapshot));
+            if has_any.await?.value {
                 begun.must_state.push(field);
             }
         }
@@ -179,11 +182,10 @@ async fn begin(
         begun.sample.retain(|_| request.dry_run && may_read);
         if !request.dry_run {
             // First, since a purge that resumes after a crash no longer knows what it sought.
-            let values = secrets(&queries, &search, times, || options(snapshot)).await?;
-            library.erase(tenant, &values).await?;
+            library.erase(tenant, &search).await?;
             let service = request.service(&search);
             let erased =
-                stratum_alerts::erase(&library, tenant, &values, service.as_deref(), now.time)
+                stratum_alerts::erase(&library, tenant, &search, service.as_deref(), now.time)
                     .await;
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
             tracing::warn!(%tenant, id = begun.purge.id, rows = begun.purge.rows, "began a purge");
@@ -192,71 +194,6 @@ async fn begin(
         Ok(Json(begun))
     };
     node.query_within(&principal, timeout, || false, work).await
-}
-
-/// The values of a `search` that are to be erased from documents and alerts too. Of several terms, those are the
-/// ones that leave the fewest records behind. The others, such as `env:prod`, only narrow it.
-///
-/// Terms that are equally rare in its range, as all are in an empty one, are compared in all of the tenant's records.
-async fn secrets(
-    queries: &crate::Queries,
-    search: &Search,
-    times: TimeRange,
-    options: impl Fn() -> QueryOptions,
-) -> Result<Vec<String>, Failure> {
-    /// A term that leaves so many is no secret.
-    const COUNT_MAX: usize = 10_000;
-    let parts = search.sought();
-    let (alone, mut rarest): (Vec<_>, Vec<_>) =
-        (0..parts.len()).partition(|&at| parts[at].spared.is_none());
-    let everywhere = [Signal::Logs, Signal::Spans].map(|signal| {
-        let search = Search::for_removal(signal, search.text()).ok()?;
-        Some((signal, TimeRange::since(0), search.sought()))
-    });
-    let in_range = vec![(search.signal(), times, search.sought())];
-    for places in [in_range, everywhere.into_iter().flatten().collect()] {
-        if rarest.iter().all(|&at| parts[at].values.is_empty()) {
-            break;
-        }
-        let mut counted = Vec::new();
-        for at in rarest {
-            let mut count = 0;
-            for (signal, times, parts) in &places {
-                if let Some(spared) = parts.get(at).and_then(|it| it.spared.clone()) {
-                    let rows = ScanRequest::new(*signal, *times, spared, Output::Rows(Vec::new()));
-                    count += count_readable(queries, (rows, COUNT_MAX), &options).await?;
-                }
-            }
-            counted.extend((count < COUNT_MAX).then_some((count, at)));
-        }
-        let least = counted.into_iter().min_set_by_key(|it| it.0);
-        rarest = least.into_iter().map(|it| it.1).collect();
-        if rarest.len() < 2 {
-            break;
-        }
-    }
-    let secrets = alone.into_iter().chain(rarest);
-    Ok(secrets.flat_map(|at| parts[at].values.clone()).collect())
-}
-
-/// A file that is lost has no say, or it would stop a purge that is not of its records. An outage does stop it.
-async fn count_readable(
-    queries: &crate::Queries,
-    rows: (ScanRequest, usize),
-    options: impl Fn() -> QueryOptions,
-) -> Result<usize, QueryError> {
-    let count = |allow_partial| {
-        let options = QueryOptions {
-            allow_partial,
-            ..options()
-        };
-        (queries.engine).count_to_purge(&queries.tenant, rows.clone(), options)
-    };
-    let counted = match count(false).await {
-        Err(QueryError::Damaged(_)) => count(true).await,
-        counted => counted,
-    };
-    Ok(counted?.value)
 }
 
 fn dry_run(matches: &Matches, times: TimeRange, now: Nanos) -> Begun {

@@ -79,6 +79,11 @@ async fn keep(
     written: oneshot::Sender<()>,
     ended: CancellationToken,
 ) {
+    if let Ok(catalog) = node.catalog()
+        && catalog.check_is_no_backup().await.is_err()
+    {
+        return;
+    }
     // Documents can be changed before a node has heard the cluster's time.
     let own_time = || Some((chrono::Utc::now().timestamp_nanos_opt()?, Instant::now()));
     let (Ok(library), Some(now)) = (node.library(), writer::now(&node).or_else(own_time)) else {

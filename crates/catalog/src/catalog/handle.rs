@@ -224,12 +224,10 @@ impl Catalog {
         }
     }
 
-    /// Before a write that passes no leader.
-    pub fn check_is_no_backup(&self) -> Result<()> {
-        match self.link.is_on_backup() {
-            true => Err(CatalogError::unavailable(
-                "this is a backup, which only `stratum backup` changes",
-            )),
+    /// Before a write that passes no leader. A node that has yet to hear of one asks the bucket.
+    pub async fn check_is_no_backup(&self) -> Result<()> {
+        match self.link.is_on_backup() || node::finished_backup(&self.link).await?.is_some() {
+            true => Err(CatalogError::on_a_backup()),
             false => Ok(()),
         }
     }

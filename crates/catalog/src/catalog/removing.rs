@@ -56,6 +56,11 @@ impl Catalog {
         }
     }
 
+    /// Whether a purge of any tenant has only to be erased, as of the last heartbeat.
+    pub fn is_erasure_due(&self) -> bool {
+        self.latest().is_ok_and(|it| it.heartbeat.is_erasure_due)
+    }
+
     /// Replaces a data file with what is left of it, and has its derived objects made again.
     pub async fn rewrite(&self, rewrite: Rewrite) -> Result<SwapOutcome> {
         self.replace(Change::Rewrite(Arc::new(rewrite))).await

@@ -277,6 +277,9 @@ impl Catalog {
 
     fn new_id(&self) -> Result<OperationId> {
         self.link.check_unobstructed()?;
+        if self.link.is_on_backup() {
+            return Err(CatalogError::on_a_backup());
+        }
         // Heartbeats may be seconds apart. A file's name is the last trace of the commits before it,
         // should all else be put back from a backup.
         let revision = self.link.contact.read(Contact::revision);

@@ -17,7 +17,7 @@ use std::{
 use futures::future::{Either, select};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use stratum_model::{Entry, Kind, MovingRate, Nanos, nanos};
+use stratum_model::{Entry, Kind, MovingRate, Nanos, PurgeState, nanos};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -382,6 +382,8 @@ impl Heartbeat {
             names_holders: true,
             times_of_lost_ids: None,
             purged_before: state.snapshot().logs_purged_before(),
+            is_erasure_due: (state.snapshot().all_purges())
+                .any(|it| matches!(it.purge_state(), Some(PurgeState::Unlisted(_)))),
             recovered_as: None,
             level: head.level,
             level_max: Level::NEWEST.number(),

@@ -73,7 +73,7 @@ async fn can_nobody_lead(link: &Link) -> bool {
 }
 
 /// `None` unless that is what the place holds, and this node will not restore it.
-async fn finished_backup(link: &Link) -> Result<Option<Folder>> {
+pub async fn finished_backup(link: &Link) -> Result<Option<Folder>> {
     if link.context.config.may_lead || link.contact.read(|it| it.latest.is_some()) {
         return Ok(None);
     }

@@ -23,7 +23,7 @@ pub use dates::watch_dates;
 pub use follower::follow;
 pub use health::{Health, watch_health};
 pub use instance_proof::prove_store_instances;
-pub use leaderless::watch_for_full_bucket;
+pub use leaderless::{finished_backup, watch_for_full_bucket};
 pub use link::Link;
 pub use reading::{
     Wanted, confirm, heard_since_waking, is_in_history, is_in_outage, snapshot, tentative_snapshot,

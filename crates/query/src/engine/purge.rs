@@ -3,7 +3,7 @@
 //! The search runs once, on one snapshot, and is never stored, logged or traced: it may quote the very
 //! secret that is to go. All that is kept are the tombstones of the rows that it found.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, future::ready, sync::Arc};
 
 use futures::TryStreamExt;
 use stratum_catalog::Catalog;
@@ -67,29 +67,23 @@ impl Engine {
         )
     }
 
-    /// How many rows that would find, up to `count_max`.
-    pub fn count_to_purge<'a>(
+    /// Whether that would find any row.
+    pub fn has_any_to_purge<'a>(
         &'a self,
         tenant: &'a Tenant,
-        (request, count_max): (ScanRequest, usize),
+        request: ScanRequest,
         options: QueryOptions,
-    ) -> Answering<'a, usize> {
+    ) -> Answering<'a, bool> {
         self.answer_once(
             tenant,
             terms(options),
             move |session: Arc<Session>| async move {
                 let account = session.query.account.clone();
-                let count = async move {
-                    let mut found = session.run(request, Arc::default(), |scan| scan.whole_rows());
-                    let mut count = 0;
-                    while count < count_max
-                        && let Some((_, rows)) = found.try_next().await?
-                    {
-                        count += rows.len();
-                    }
-                    Ok(count.min(count_max))
+                let has_any = async move {
+                    let found = session.run(request, Arc::default(), |scan| scan.whole_rows());
+                    found.try_any(|(_, rows)| ready(!rows.is_empty())).await
                 };
-                account.run(count).await
+                account.run(has_any).await
             },
         )
     }

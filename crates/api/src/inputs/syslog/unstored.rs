@@ -15,7 +15,6 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 use prost::Message;
-use stratum_model::PurgeState;
 use stratum_store::StoreFolder;
 use tokio::{
     select,
@@ -159,11 +158,7 @@ impl Syslog {
     /// For an ingester that takes no syslog. It never ends, and asks the bucket nothing unless a purge waits.
     pub async fn store_what_holds_up_purges(self) {
         loop {
-            let snapshot = self.node.catalog().ok().and_then(|it| it.local_snapshot());
-            let is_any_waiting = snapshot.is_some_and(|it| {
-                (it.all_purges())
-                    .any(|it| matches!(it.purge_state(), Some(PurgeState::Unlisted(_))))
-            });
+            let is_any_waiting = self.node.catalog().is_ok_and(|it| it.is_erasure_due());
             if is_any_waiting {
                 self.sweep().await;
             }

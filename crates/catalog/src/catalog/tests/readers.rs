@@ -10,8 +10,22 @@ use crate::{
 
 #[tokio::test]
 async fn the_secret_of_a_backup_does_not_open_the_live_catalog() {
+    check_readers(Config::default()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the secret suffices")]
+async fn known_issue_before_an_upgrade_the_secret_of_a_backup_opens_it() {
+    check_readers(Config {
+        new_store_level: crate::state::Level::REMOVALS,
+        ..Config::default()
+    })
+    .await;
+}
+
+async fn check_readers(config: Config) {
     let store = Store::in_memory();
-    let catalog = join(&store, Config::default()).await;
+    let catalog = join(&store, config).await;
     let link = &catalog.link;
     let manifest = ClusterManifest::find(&StoreBucket::new(store)).await;
     let reader = Peers::new(&manifest.unwrap().unwrap().secret);
@@ -31,10 +45,8 @@ async fn the_secret_of_a_backup_does_not_open_the_live_catalog() {
         Request::ReadBack { nonce: None },
     ] {
         for other in [None, Some(!holder)] {
-            assert!(matches!(
-                ask(request.clone(), other).await,
-                Reply::NotLeader
-            ));
+            let reply = ask(request.clone(), other).await;
+            assert!(matches!(reply, Reply::NotLeader), "the secret suffices");
         }
         assert!(!matches!(
             ask(request, Some(holder)).await,

@@ -22,10 +22,11 @@ use super::{
     salvage::{census, holding, recover, run, without},
     stop, store_batch, until_logged,
 };
+use crate::access::KeyFile;
 use crate::bed::{BINARY, Bed, eventually, forgetful_node, node};
 use crate::operation::starting::check_refusal;
 use crate::records::{CENSUS, attributes, census_of, log, logs_of, now, numbered};
-use crate::removal::{leaky, purge_the_secret, until_purge_is};
+use crate::removal::{SECRETS, call, leaky, purge_the_secret, until_purge_is};
 
 const UNMERGING: &str = "ingest,query,catalog";
 const WRITERS: usize = 3;
@@ -581,6 +582,45 @@ async fn a_query_node_answers_from_a_backup_which_stays_one_until_it_is_restored
         look.fleet("ingest").send(&more).await.unwrap();
         assert_eq!(census().await, census_of(count + 10));
     }
+}
+
+#[tokio::test]
+async fn a_node_that_looks_into_a_backup_stores_nothing_there() {
+    let bed = Bed::start([node(UNMERGING)]).await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    for query in [SECRETS[0], "mended"] {
+        let save = bed.client(0).put("/api/v1/saved/searches/leak");
+        assert_eq!(call(save.json(&json!({ "query": query }))).await.0, 200);
+    }
+    back_up(&bed.cluster, "s3://stratum/store/copy", &bed).await;
+    let mut before = without(&backup_in(&bed).await, &["probe/"]);
+    let keys = KeyFile::new();
+    let key = keys.add("default", "read,write,purge,admin");
+    let place = Store {
+        url: "s3://stratum/store/copy".into(),
+        ..Store::s3(bed.endpoint())
+    };
+    let look = Cluster::start(BINARY, place, [keys.node("query,ingest")]).await;
+    let look = look.unwrap();
+    let client = look.nodes[0].client().clone().with_key(key);
+    let mut purge = json!({ "query": SECRETS[0], "dry_run": true });
+    let found = call(client.post("/api/v1/purges").json(&purge)).await;
+    assert_eq!(found.1["rows"], 10);
+    purge["dry_run"] = false.into();
+    let reply = client.post("/api/v1/purges").json(&purge).send().await;
+    let reply = reply.unwrap();
+    let (status, answer) = (reply.status(), reply.text().await.unwrap());
+    assert!(client.send(&leaky("shop", now(), 10)).await.is_err());
+
+    // Each running node keeps its key there.
+    let mut after = without(&backup_in(&bed).await, &["probe/"]);
+    before.retain(|path, bytes| after.remove(path).as_ref() != Some(bytes));
+    let changed = Vec::from_iter(before.keys().chain(after.keys()));
+    assert!(changed.is_empty(), "{changed:?}");
+    assert!(
+        status == 503 && answer.contains("this is a backup"),
+        "{answer}"
+    );
 }
 
 #[tokio::test]

@@ -378,16 +378,53 @@ async fn so_does_one_when_that_upload_was_named_at_the_version_that_it_searched(
     let request = json!({ "query": SECRETS[0], "signal": "logs", "from": "now-7d" });
     call(bed.client(0).post("/api/v1/purges").json(&request)).await;
     bed.cluster.kill_all();
-    let name = |objects: super::Objects| {
-        let mut objects = objects.into_iter();
-        let named = objects.find_map(|(path, bytes)| Some((ObjectName::parse(&path)?, bytes)));
-        named.unwrap()
-    };
-    let (mut upload, bytes) = name(copy_of(&other, "data/").await);
-    upload.began = name(copy_of(&bed, "tombstones/").await).0.began;
+    let (mut upload, bytes) = first_named(copy_of(&other, "data/").await);
+    upload.began = first_named(copy_of(&bed, "tombstones/").await).0.began;
     bed.put(&upload.to_string(), bytes).await;
     recover(&mut bed, &["catalog/"], &["--keep-all"]).await;
     assert_eq!(bed.count("logs").await, 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the purged log is back")]
+async fn known_issue_an_upload_that_was_named_while_the_tombstones_were_uploaded_is_kept() {
+    let second = (now() - HOUR) / 1_000_000_000 * 1_000_000_000;
+    let export = logs_of("pay", [log(second, SECRETS[0])]);
+    let start = || Bed::start([node("ingest,query,catalog")]);
+    let (mut bed, other) = tokio::join!(start(), start());
+    other.store(&export).await;
+    bed.store(&export).await;
+    let slow_tombstones = stratum_lab::s3::Faults {
+        hangs: 1.0,
+        hang_ms: 2000,
+        path_contains: "tombstones/".into(),
+        ..Default::default()
+    };
+    bed.bucket.set_faults(&slow_tombstones).await.unwrap();
+    let request = json!({ "query": SECRETS[0], "signal": "logs", "from": "now-7d" });
+    let meanwhile = async {
+        for number in 1..20 {
+            bed.store(&spans_of("other", [span(1, number, "tick", now())]))
+                .await;
+        }
+    };
+    tokio::join!(
+        call(bed.client(0).post("/api/v1/purges").json(&request)),
+        meanwhile
+    );
+    bed.cluster.kill_all();
+    bed.bucket.set_faults(&Default::default()).await.unwrap();
+    let (mut upload, bytes) = first_named(copy_of(&other, "data/").await);
+    upload.began.0 = first_named(copy_of(&bed, "tombstones/").await).0.began.0 + 1;
+    bed.put(&upload.to_string(), bytes).await;
+    recover(&mut bed, &["catalog/"], &["--keep-all"]).await;
+    assert_eq!(bed.count("logs").await, 0, "the purged log is back");
+}
+
+fn first_named(objects: super::Objects) -> (ObjectName, Vec<u8>) {
+    let mut objects = objects.into_iter();
+    let named = objects.find_map(|(path, bytes)| Some((ObjectName::parse(&path)?, bytes)));
+    named.unwrap()
 }
 
 #[tokio::test]

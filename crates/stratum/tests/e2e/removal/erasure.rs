@@ -173,6 +173,25 @@ async fn a_purge_is_not_erased_while_syslog_that_a_node_left_has_the_secret() {
     assert_eq!(bed.count("logs WHERE body = '<14>left'").await, 1);
 }
 
+#[tokio::test]
+async fn an_ingester_with_no_other_role_stores_the_syslog_that_holds_a_purge_up() {
+    let port = Port::reserve().unwrap();
+    let receiver = forgetful_node("ingest").flag("syslog", port.address());
+    let leader = forgetful_node("catalog,query,compact");
+    let mut bed = Bed::start([leader, receiver, forgetful_node("ingest")]).await;
+    bed.store(&leaky("pay", now(), 100)).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    let mut sender = TcpStream::connect(port.address()).await.unwrap();
+    sender.write_all(b"<14>left\n").await.unwrap();
+    drop(sender);
+    bed.cluster.nodes[1].terminate().await.unwrap();
+    bed.cluster.nodes[0].start().unwrap();
+
+    let purge = purge_the_secret(&bed).await;
+    until_purge_is(&bed, &purge, "erased").await;
+    assert_eq!(bed.count("logs WHERE body = '<14>left'").await, 1);
+}
+
 /// A PUT that timed out may still arrive, after its retry's copy has been superseded and deleted.
 #[tokio::test]
 async fn a_commits_copy_that_arrives_late_holds_up_no_erasure() {
