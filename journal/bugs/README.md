@@ -530,6 +530,14 @@ A row without a file of its own links to where it was first described. Where suc
 | [TT8](TT8-a-revoked-syslog-key-loses-what-was-read.md) | Replacing a revoked or expired `--syslog-key` loses the syslog that the node had read | fixed |
 | [N](N-a-nul-before-a-counted-message.md) | Syslog joins a message that ends in a NUL with a counted one after it | fixed |
 | [TT10](TT10-the-collector-cuts-beside-small-numbers.md) | The supplied Collector cuts records of a third of the limit, if they have many small numbers | fixed; caused by a fix |
+| [TY1](TY1-a-pair-that-could-be-a-level-is-no-field.md) | A line's `severity=` or `date=` is no field, though it is not its level or time | fixed |
+| [TY2](TY2-rsyslogs-files-get-no-fields.md) | Files in rsyslog's default format get none of syslog's fields | fixed |
+| [TY3](TY3-a-line-that-names-its-place.md) | A line that names its zone as `Asia/Tokyo` is stored hours off | fixed |
+| [TY5](TY5-a-bulk-path-with-an-index.md) | A bulk request with its index in the path is a 404 at the manual's address | partly fixed |
+| [TY6](TY6-the-readmes-batches-are-too-large.md) | The README's settings for an SDK lose spans with stack traces | fixed; caused by a fix |
+| [TY7](TY7-a-short-trace-id-fills-no-column.md) | A line's trace id of 16 digits fills no column | fixed |
+| [TY9](TY9-escapes-count-towards-a-records-size.md) | Loki's JSON and the bulk API refuse records that fit, if their letters are escaped | fixed |
+| [TY10](TY10-abbreviated-zones.md) | `event.timezone: PST` is read as UTC, and Manila's `PST` as California's | partly fixed |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
 | WP23 | Retries of format 3 are doubled | same as KN35 |

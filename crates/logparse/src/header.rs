@@ -118,6 +118,7 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
         loose_level: (!is_indented && !header.is_level_sure())
             .then(|| level::loose(text))
             .flatten(),
+        has_bare_level: header.is_level_sure() && !header.has_level_in_pair,
         prefers_second_level: header.prefers_second_level,
         is_indented,
     }
@@ -156,6 +157,7 @@ struct Header {
     doubtful_level: Option<String>,
     /// It may be the label of an alert.
     is_level_a_label: bool,
+    has_level_in_pair: bool,
     /// No other can follow.
     has_level: bool,
     /// Since the time: the words that may be of a sentence, and whether any token may be.
@@ -204,6 +206,7 @@ impl Header {
                 calendar,
             };
             let is_level = !self.has_level && self.read_level(&place);
+            self.has_level_in_pair |= is_level && matches!(field, Field::Pair(..));
             match field {
                 _ if is_level && self.stamp.is_none() => self.before |= before::LEVEL,
                 _ if is_level => self.is_level_after_time = true,

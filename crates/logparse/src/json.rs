@@ -121,6 +121,14 @@ const SERVICES: &[&str] = &[
 pub const TRACES: &[&str] = &["trace_id", "traceId", "traceID", "trace.id"];
 pub const SPANS: &[&str] = &["span_id", "spanId", "spanID", "span.id"];
 
+/// Zipkin's and Jaeger's libraries may write only the last 16 digits.
+pub fn trace_id_of(text: &str) -> Option<TraceId> {
+    match text.len() {
+        16 => TraceId::from_hex(&format!("{text:0>32}")),
+        _ => TraceId::from_hex(text),
+    }
+}
+
 /// What a line has beside its time and its level.
 #[derive(Debug, Default, PartialEq)]
 pub struct Content {
@@ -253,7 +261,7 @@ impl Objects {
         let host = find(&flat, names(Host, HOSTS), name);
         let service = find(&flat, SERVICES.iter().copied(), name);
         let trace = find(&flat, TRACES.iter().copied(), |_, id| {
-            TraceId::from_hex(id.as_str()?)
+            trace_id_of(id.as_str()?)
         });
         let span = find(&flat, SPANS.iter().copied(), |_, id| {
             SpanId::from_hex(id.as_str()?)

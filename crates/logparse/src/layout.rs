@@ -64,6 +64,8 @@ pub struct Offer {
     pub seems_timed: bool,
     pub levels: [Option<LevelOffer>; 2],
     pub loose_level: Option<LooseLevel>,
+    /// Its header states its level, and not in a pair such as `level=info`.
+    pub has_bare_level: bool,
     /// If the file does not say which of two it is.
     pub prefers_second_level: bool,
     pub is_indented: bool,

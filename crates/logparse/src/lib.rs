@@ -42,7 +42,7 @@ mod zone;
 
 pub use self::{
     flat::{rename_taken_keys, scalar as json_scalar},
-    json::Content,
+    json::{Content, trace_id_of},
     layout::Sequel,
     limits::LINE_BYTES_MAX,
     line::{Message, certain_time, value_of},
@@ -53,4 +53,5 @@ pub use self::{
     stamp::{Calendar, DateOrder},
     text::{is_control, of_bytes as text_of_bytes},
     time_zone::TimeZone,
+    zone::of_name as zone_of_name,
 };

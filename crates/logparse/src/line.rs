@@ -42,7 +42,7 @@ impl LineReader {
             && line.starts_with('<')
             && let Some(syslog::Header { text, .. }) = syslog::Header::of(&line)
         {
-            let mut content = pairs::read(&line[..line.len() - text.len()], calendar);
+            let mut content = pairs::read(&line[..line.len() - text.len()], &offer, calendar);
             let (inner_offer, inner, _) = self.read_inner(text, calendar);
             // A program's output has one priority, whatever it says.
             if inner_offer.certain_level().is_some() {
@@ -54,7 +54,8 @@ impl LineReader {
             return (offer, content);
         }
         let Some((stream, wrapped)) = containers::within_cri(line) else {
-            return (offer, pairs::read(line, calendar));
+            let content = pairs::read(line, &offer, calendar);
+            return (offer, content);
         };
         let mut content = Content {
             attributes: vec![("stream".into(), stream.into())],
@@ -68,11 +69,11 @@ impl LineReader {
     fn read_inner(&mut self, line: &str, calendar: Calendar) -> (Offer, Content, bool) {
         match self.objects.read(line, calendar) {
             Some((offer, content)) => (offer, content, true),
-            None => (
-                header::read(line, calendar),
-                pairs::read(line, calendar),
-                false,
-            ),
+            None => {
+                let offer = header::read(line, calendar);
+                let content = pairs::read(line, &offer, calendar);
+                (offer, content, false)
+            }
         }
     }
 

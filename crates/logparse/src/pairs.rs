@@ -1,11 +1,12 @@
 //! The fields of a line of text: those of its format, and its `key=value` pairs, with the values that
 //! `| parse logfmt` gives them.
 
-use stratum_model::{SpanId, TraceId, token::uncoloured};
+use stratum_model::{SpanId, token::uncoloured};
 
 use crate::{
     fields, grammars,
-    json::{Content, SPANS, TRACES},
+    json::{Content, SPANS, TRACES, trace_id_of},
+    layout::Offer,
     level,
     stamp::Calendar,
 };
@@ -16,8 +17,8 @@ const KEY_BYTES_MAX: usize = 64;
 /// By these a node knows a log again, which must not depend on how its text is read.
 const IDENTITY_KEYS: [&str; 2] = ["log.record.uid", "stratum.line"];
 
-/// The first value of each key, but for a time and a level, which have columns of their own.
-pub fn read(line: &str, calendar: Calendar) -> Content {
+/// The first value of each key, but for the time and the level of its `offer`, which have columns of their own.
+pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
     let mut content = Content::default();
     content
         .attributes
@@ -26,22 +27,29 @@ pub fn read(line: &str, calendar: Calendar) -> Content {
         return content;
     }
     let plain = line.contains('\x1b').then(|| uncoloured(line));
+    let (mut own_time, mut seeks_level) = (offer.time.map(|it| it.time), !offer.has_bare_level);
     for (key, value) in stratum_extract::logfmt_fields(plain.as_deref().unwrap_or(line)) {
         // Base64 ends with what looks like a pair without a value.
         let is_a_field = key.len() <= KEY_BYTES_MAX
             && key.starts_with(|it: char| !it.is_ascii_digit() && !".-/".contains(it))
             && !key.contains('/')
             && !(value.is_empty() || value.starts_with('='));
-        let has_a_column = (fields::is_time_key(key) && calendar.stamp(&value).is_some())
-            || (level::is_key(key) && level::of_word(&value).is_some());
-        if !is_a_field || has_a_column || IDENTITY_KEYS.contains(&key) {
+        if !is_a_field || IDENTITY_KEYS.contains(&key) {
             continue;
         }
-        if value.len() == 32 && TRACES.contains(&key) {
-            content.trace_id = content.trace_id.or(TraceId::from_hex(&value));
-        } else if value.len() == 16 && SPANS.contains(&key) {
-            content.span_id = content.span_id.or(SpanId::from_hex(&value));
-        } else if content.attributes.iter().all(|it| it.0 != key) {
+        let trace_id = TRACES.contains(&key).then(|| trace_id_of(&value)).flatten();
+        let span_id = (SPANS.contains(&key).then(|| SpanId::from_hex(&value))).flatten();
+        content.trace_id = content.trace_id.or(trace_id);
+        content.span_id = content.span_id.or(span_id);
+        let has_a_column =
+            (value.len() == 32 && trace_id.is_some() && trace_id == content.trace_id)
+                || (span_id.is_some() && span_id == content.span_id);
+        let is_own_time = |time| calendar.stamp(&value).and_then(|it| it.time) == Some(time);
+        if fields::is_time_key(key) && own_time.is_some_and(is_own_time) {
+            own_time = None;
+        } else if seeks_level && level::is_key(key) && level::of_word(&value).is_some() {
+            seeks_level = false;
+        } else if !has_a_column && content.attributes.iter().all(|it| it.0 != key) {
             content
                 .attributes
                 .push((key.to_owned(), value.into_owned().into()));

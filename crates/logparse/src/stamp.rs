@@ -348,7 +348,11 @@ impl Parts<'_> {
                 (hour, _) => hour,
             };
         }
-        if let Some(stated) = zone::read(self.rest, default, may_be_words) {
+        let reading = self.year.and_then(|year| {
+            let [hour, minute, _] = self.clock;
+            NaiveDate::from_ymd_opt(year as i32, self.month, self.day)?.and_hms_opt(hour, minute, 0)
+        });
+        if let Some(stated) = zone::read(self.rest, default, may_be_words, reading) {
             (self.zone, self.rest) = (stated.offset, stated.rest);
             self.may_be_a_number = stated.may_be_a_number;
             self.may_be_a_word = stated.may_be_a_word;

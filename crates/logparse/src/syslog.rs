@@ -1,6 +1,6 @@
 //! The header of a message of syslog: RFC 5424's, or one of the many forms of RFC 3164's.
 //!
-//! Only a priority or syslog's own form of time tells a header from the start of a sentence.
+//! Only a priority, syslog's or rsyslog's own form of time, or a process's id tells a header from the start of a sentence.
 
 use std::sync::LazyLock;
 
@@ -13,10 +13,11 @@ pub const PROGRAM_KEY: &str = "syslog.appname";
 const PROCESS_KEY: &str = "syslog.procid";
 
 /// The first that matches counts. Each has three groups: the host, the program and the process.
-static FORMS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
+static FORMS: LazyLock<[Regex; 6]> = LazyLock::new(|| {
     let priority = r"<\d{1,3}>";
     let own_time = r"[A-Z][a-z]{2} [ \d]\d \d\d:\d\d:\d\d";
     let time = r"(?:[A-Z][a-z]{2} [ \d]?\d (?:\d{4} )?\d\d:\d\d:\d\d(?:\.\d+)?|\d\S*[^\s:]|-)";
+    let iso_time = r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d";
     let host = r"([\w.:-]*(?:[\w.-]|::))";
     let tag = r#"([^\s\[\]{":=]+)(?:\[([^\s\]]+)\](?:: ?| )|:(?: |$))"#;
     // Heroku sends no structured data, not even a dash, and its `[error]` is none.
@@ -28,6 +29,9 @@ static FORMS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
         // With no time before it, a first word may be a running number, an id or a label.
         format!(r"^{priority}()(?:([A-Za-z][\w./@-]*)\[(\d+)\]: ?)?"),
         format!(r"^{own_time} {host} {tag}"),
+        // rsyslog's files, and those of `journalctl -o short-iso`.
+        format!(r"^{iso_time}\.\d{{6}}[+-]\d\d:\d\d {host} {tag}"),
+        format!(r"^{iso_time}(?:\.\d+)?[+-]\d\d:?\d\d {host} ([\w./@()-]+)\[(\d+)\]: ?"),
     ]
     .map(|it| Regex::new(&it).expect("the pattern is valid"))
 });
@@ -41,13 +45,19 @@ pub struct Header<'t> {
 
 impl<'t> Header<'t> {
     pub fn of(message: &'t str) -> Option<Self> {
-        if !message.starts_with(|it: char| it == '<' || it.is_ascii_uppercase()) {
+        let is_iso = matches!(
+            message.as_bytes(),
+            [b'0'..=b'9', _, _, _, b'-', _, _, _, _, _, b'T', ..]
+        );
+        if !is_iso && !message.starts_with(|it: char| it == '<' || it.is_ascii_uppercase()) {
             return None;
         }
         let groups = FORMS.iter().find_map(|it| it.captures(message))?;
         let names = [1, 2, 3].map(|it| groups.get(it).map_or("", |it| it.as_str()));
         // As in `<11>Jan  9 12:00:00 ERROR: no bank`.
-        let is_a_level = matches!(names, ["", word, ""] if level::of_plain_word(word).is_some());
+        let is_level = |word| level::of_plain_word(word).is_some();
+        let is_a_level = matches!(names, ["", word, ""] if is_level(word))
+            || (is_iso && (is_level(names[0]) || is_level(names[1])));
         let text = &message[groups[0].len()..];
         // rsyslog leaves the space that followed the program's name, and RFC 5424 allows the mark.
         let text = text.strip_prefix([' ', '\u{feff}']).unwrap_or(text);

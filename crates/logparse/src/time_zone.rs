@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use chrono::{DateTime, FixedOffset, Local, NaiveDateTime, TimeDelta, Utc};
-use chrono_tz::Tz;
+use chrono_tz::{OffsetName, Tz};
 use stratum_model::Nanos;
 
 /// Where a clock is.
@@ -33,6 +33,12 @@ impl TimeZone {
             Self::Place(place) => *instant.with_timezone(&place).fixed_offset().offset(),
             Self::Machine => *instant.with_timezone(&Local).offset(),
         }
+    }
+
+    /// Whether it is a place whose time has that `name`, such as `PST`, on about the day of this `reading`.
+    pub(crate) fn is_called(self, name: &str, reading: NaiveDateTime) -> bool {
+        matches!(self, Self::Place(place)
+            if reading.and_utc().with_timezone(&place).offset().abbreviation() == Some(name))
     }
 
     /// Whether a clock reads twice as it does at this time, since it is set back from summer time.

@@ -1,10 +1,11 @@
 //! The zone that a line states after its time.
 
-use chrono::FixedOffset;
+use chrono::{FixedOffset, NaiveDateTime};
 
 use super::{text::digits, time_zone::TimeZone};
 
-/// Minutes east of UTC. Where a name has several, a default that is an offset chooses, or else the first counts.
+/// Minutes east of UTC. Where a name has several, a default that is an offset, or a place with that name, chooses. Or
+/// else the first counts.
 const NAMES: [(&[&str], &[i32]); 23] = [
     (&["UTC", "GMT", "WET"], &[0]),
     (&["CET", "BST", "WEST", "WAT"], &[60]),
@@ -43,8 +44,14 @@ pub struct Stated<'t> {
     pub may_be_a_word: bool,
 }
 
-/// From the text after a clock: `Z`, an offset, or a name, perhaps with an offset from it.
-pub fn read(text: &str, default: TimeZone, may_be_named: bool) -> Option<Stated<'_>> {
+/// From the text after a clock: `Z`, an offset, or a name, perhaps with an offset from it. A place counts if the
+/// whole `reading` is known, on which its offset depends.
+pub fn read(
+    text: &str,
+    default: TimeZone,
+    may_be_named: bool,
+    reading: Option<NaiveDateTime>,
+) -> Option<Stated<'_>> {
     let word = text.strip_prefix(' ').unwrap_or(text);
     let is_apart = word.len() < text.len();
     let stated = |minutes: i32, rest| {
@@ -74,6 +81,11 @@ pub fn read(text: &str, default: TimeZone, may_be_named: bool) -> Option<Stated<
             ..stated(minutes, rest)?
         });
     }
+    let minutes_in =
+        |zone: TimeZone| Some(zone.instants(reading?)?.first.offset().local_minus_utc() / 60);
+    if let Some((place, rest)) = place(word).filter(|_| is_apart && reading.is_some()) {
+        return stated(minutes_in(place)?, rest);
+    }
     let rest = after_any_name(text).filter(|_| may_be_named)?;
     let name = &word[..word.len() - rest.len()];
     if ["UTC", "GMT"].contains(&name)
@@ -93,11 +105,29 @@ pub fn read(text: &str, default: TimeZone, may_be_named: bool) -> Option<Stated<
     let (_, minutes) = NAMES.iter().find(|(names, _)| names.contains(&name))?;
     let is_default = |minutes: &&i32| {
         FixedOffset::east_opt(**minutes * 60).map(TimeZone::Offset) == Some(default)
+            || (reading.is_some_and(|it| default.is_called(name, it))
+                && minutes_in(default) == Some(**minutes))
     };
     stated(
         *minutes.iter().find(is_default).unwrap_or(&minutes[0]),
         rest,
     )
+}
+
+/// As `Asia/Tokyo`, with what follows it.
+fn place(text: &str) -> Option<(TimeZone, &str)> {
+    let area = text.strip_prefix(|it: char| it.is_ascii_uppercase())?;
+    let city = (area.trim_start_matches(|it: char| it.is_ascii_alphabetic())).strip_prefix('/')?;
+    let rest =
+        city.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "/_+-".contains(it));
+    let place = text[..text.len() - rest.len()].parse().ok()?;
+    Some((TimeZone::Place(place), rest))
+}
+
+/// Its first meaning, if it has one that is much likelier than any other.
+pub fn of_name(name: &str) -> Option<TimeZone> {
+    let (_, minutes) = NAMES.iter().find(|(names, _)| names.contains(&name))?;
+    FixedOffset::east_opt(minutes[0] * 60).map(TimeZone::Offset)
 }
 
 /// Minutes east of UTC, if some place has them.

@@ -18,6 +18,7 @@ mod tests;
 pub mod wire;
 
 use http::Method;
+use itertools::Itertools;
 
 use crate::{
     access::policy::{Kind, Policy},
@@ -50,6 +51,28 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
             loki::handle,
             loki::about,
         )
+}
+
+/// The size of a record that is sent as this `json`. If that is too much, an escape counts as the bytes that it
+/// stands for: a shipper needs six for each NUL of a file's hole, and Python for each letter beyond ASCII.
+fn json_bytes(json: &[u8]) -> usize {
+    if json.len() <= RECORD_BYTES_MAX {
+        return json.len();
+    }
+    let bytes = json.iter().batching(|rest| {
+        if *rest.next()? != b'\\' || rest.next() != Some(&b'u') {
+            return Some(1);
+        }
+        let digits = rest
+            .as_slice()
+            .get(..4)
+            .and_then(|it| str::from_utf8(it).ok());
+        let code = digits.and_then(|it| u32::from_str_radix(it, 16).ok());
+        rest.nth(3);
+        // Half of a surrogate pair.
+        Some(code.and_then(char::from_u32).map_or(2, char::len_utf8))
+    });
+    bytes.sum()
 }
 
 /// What `String::from_utf8_lossy` allocates. Each invalid sequence becomes three bytes.

@@ -24,6 +24,15 @@ fn pairs_become_attributes_and_the_line_stays_whole() {
             "",
         ),
         ("log.record.uid=7 stratum.line=8", ""),
+        (
+            "time=2027-01-01T04:00:00Z level=INFO severity=critical timestamp=1799000000",
+            "severity=critical timestamp=1799000000",
+        ),
+        (
+            "2027-01-01T04:00:00Z INFO logger changed level=info date=2027-01-05T00:00:00Z",
+            "level=info date=2027-01-05T00:00:00Z",
+        ),
+        ("paid span_id=notahexnumber123", "span_id=notahexnumber123"),
     ] {
         let log = load(&[line]).0.remove(0);
         assert_eq!((&*attributes(&log), &*log.body), (expected, line));
@@ -46,7 +55,17 @@ fn a_format_with_a_grammar_gives_its_fields() {
             "<11>1 2027-01-01T04:00:00Z web-1 shop - - - no",
             "syslog.hostname=web-1 syslog.appname=shop",
         ),
+        (
+            "2027-01-01T04:00:00.123456+01:00 web-1 sudo: no",
+            "syslog.hostname=web-1 syslog.appname=sudo",
+        ),
+        (
+            "2027-01-01T04:00:00+0100 web-1 sshd[7]: no",
+            "syslog.hostname=web-1 syslog.appname=sshd syslog.procid=7",
+        ),
         ("2027-01-01T04:00:00Z payment failed: no", ""),
+        ("2027-01-01T04:00:00+01:00 payment failed: no", ""),
+        ("2027-01-01T04:00:00.123456+01:00 INFO shop: no", ""),
     ] {
         assert_eq!(attributes(&load(&[line]).0[0]), expected);
     }
@@ -85,6 +104,22 @@ fn a_pair_may_name_the_trace() {
         attributes(&load(&["paid trace_id=none"]).0[0]),
         "trace_id=none"
     );
+}
+
+#[test]
+fn a_trace_id_may_have_sixteen_digits() {
+    let id = "a3ce929d0e0e4736";
+    for line in [
+        format!("trace_id={id}"),
+        format!(r#"{{"trace_id":"{id}"}}"#),
+    ] {
+        let log = load(&[line]).0.remove(0);
+        assert_eq!(
+            log.content.trace_id.unwrap().to_string(),
+            format!("{id:0>32}")
+        );
+        assert_eq!(attributes(&log), format!("trace_id={id}"));
+    }
 }
 
 #[test]

@@ -13,6 +13,29 @@ fn check_in(zone: &str, lines: &[(&str, &str)]) {
 }
 
 #[test]
+fn a_line_may_name_its_place() {
+    check_in(
+        "+01:00",
+        &[
+            (
+                "2026-07-01 08:00:00",
+                "[01-Jul-2026 04:00:00 America/New_York]",
+            ),
+            ("09:00:00", "[01-Jan-2027 04:00:00 America/New_York]"),
+            ("09:30:00", "[01-Jan-2027 18:30:00 Asia/Tokyo]"),
+        ],
+    );
+    check_in("+01:00", &[("03:00:00", "2027-01-01 04:00:00 Shop/Cart")]);
+}
+
+#[test]
+fn a_name_with_two_meanings_has_that_of_the_place_which_bears_it() {
+    let line = "2027-01-01 09:00:00 PST";
+    check_in("Asia/Manila", &[("01:00:00", line)]);
+    check_in("Asia/Singapore", &[("17:00:00", line)]);
+}
+
+#[test]
 fn a_place_has_the_offset_of_each_lines_day() {
     check_in(
         "America/New_York",

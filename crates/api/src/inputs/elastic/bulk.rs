@@ -14,11 +14,11 @@ use serde::Deserialize;
 use serde_json::{Value as Json, value::RawValue};
 use stratum_dedup::are_certain;
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Calendar, Content, Message};
+use stratum_logparse::{Calendar, Content, Message, zone_of_name};
 use stratum_model::{Log, Nanos, Rejection, Value};
 
 use crate::inputs::{
-    RECORD_BYTES_MAX,
+    RECORD_BYTES_MAX, json_bytes,
     names::{self, LineNames},
     parsing::{IN_UTC, Writer},
 };
@@ -206,7 +206,7 @@ fn store(
     name: Name,
     document: &[u8],
 ) -> Result<Option<Fault>, WriteError> {
-    if is_too_large(document) {
+    if json_bytes(document) > RECORD_BYTES_MAX {
         writer.intake().reject(Rejection::TooLarge);
         return Ok(Some(Fault::Rejected(Rejection::TooLarge)));
     }
@@ -249,24 +249,12 @@ fn store(
     Ok(writer.push(sent, record)?.err().map(Fault::Rejected))
 }
 
-/// An escape counts as the bytes that it stands for, at most. A shipper needs six for each NUL of a file's hole.
-fn is_too_large(document: &[u8]) -> bool {
-    let bytes = document.iter().batching(|rest| {
-        if *rest.next()? != b'\\' || rest.next() != Some(&b'u') {
-            return Some(1);
-        }
-        let is_ascii = matches!(rest.as_slice(), [b'0', b'0', b'0'..=b'7', ..]);
-        rest.nth(3);
-        Some(if is_ascii { 1 } else { 3 })
-    });
-    document.len() > RECORD_BYTES_MAX && bytes.sum::<usize>() > RECORD_BYTES_MAX
-}
-
 /// A time without a zone is in that of `event.timezone`, as in Elastic's schema, or else in UTC.
 fn read_document(text: &str) -> Option<Message> {
     let message = Message::read_document(text, IN_UTC)?;
     let member = (message.content.attributes.iter()).find(|it| it.0 == "event.timezone");
-    match member.and_then(|it| it.1.as_str()?.parse().ok()) {
+    let name = member.and_then(|it| it.1.as_str());
+    match name.and_then(|it| it.parse().ok().or_else(|| zone_of_name(it))) {
         Some(zone) if zone != IN_UTC.zone => {
             Message::read_document(text, Calendar { zone, ..IN_UTC })
         }

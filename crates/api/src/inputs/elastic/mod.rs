@@ -40,11 +40,12 @@ pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
         refuse,
     };
     for method in [Method::POST, Method::PUT] {
-        router = router
-            .route(method.clone(), "/_bulk", write, handle, about)
-            .route(method, "/{index}/_bulk", write, handle, |it| {
+        router = router.route(method.clone(), "/_bulk", write, handle, about);
+        for path in ["/{index}/_bulk", "/elasticsearch/{index}/_bulk"] {
+            router = router.route(method.clone(), path, write, handle, |it| {
                 about(it.in_path("index", "shop", "For actions that name none."))
             });
+        }
     }
     let look = Policy {
         kind: Kind::Control(&[Scope::Write]),

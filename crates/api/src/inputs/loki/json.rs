@@ -16,7 +16,7 @@ use stratum_logparse::{Members, json_scalar, value_of};
 use stratum_model::Attributes;
 
 use super::streams::{Entry, METADATA_PAIRS_MAX, Streams};
-use crate::inputs::mended_bytes;
+use crate::inputs::{json_bytes, mended_bytes};
 
 #[derive(Deserialize)]
 struct Push<'r> {
@@ -42,7 +42,9 @@ pub fn decode(request: &[u8], intake: &mut Intake) -> Result<(), WriteError> {
             read_pairs(labels, usize::MAX).map_err(malformed)
         })?;
         for_each(values, |entry| {
-            streams.push(entry.get().len(), || read_entry(entry.get()))
+            streams.push(json_bytes(entry.get().as_bytes()), || {
+                read_entry(entry.get())
+            })
         })
     })
 }

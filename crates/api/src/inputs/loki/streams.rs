@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use stratum_ingest::{Intake, Sent, WriteError};
 use stratum_logparse::{Message, rename_taken_keys};
-use stratum_model::{Attributes, Level, Log, Nanos, Rejection, SpanId, TraceId, Value, attribute};
+use stratum_model::{Attributes, Level, Log, Nanos, Rejection, SpanId, Value, attribute};
 
 use crate::inputs::{
     EXPANDED_BYTES_MAX, RECORD_BYTES_MAX,
@@ -115,7 +115,8 @@ impl<'i> Streams<'i> {
             Message::read(&line, IN_UTC).into_record(&line, Some(time).filter(|it| *it != 0));
         let content = &mut record.content;
         let id = |keys: &[&str]| first_of(&metadata, keys);
-        let trace_id = id(&["trace_id", "traceID"]).and_then(|it| TraceId::from_hex(&it));
+        let trace_id =
+            id(&["trace_id", "traceID"]).and_then(|it| stratum_logparse::trace_id_of(&it));
         let span_id = id(&["span_id", "spanID"]).and_then(|it| SpanId::from_hex(&it));
         for (key, own) in [
             (

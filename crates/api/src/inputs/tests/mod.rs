@@ -286,6 +286,41 @@ async fn a_time_of_iso_8601_may_lack_its_seconds() {
     assert_eq!(logs(&node, "time").await, json!(vec![[stamp(time)]; 3]));
 }
 
+#[tokio::test]
+async fn a_documents_zone_may_be_an_abbreviation() {
+    let node = ready_node().await;
+    let time = (now(&node) - DAY) / HOUR * HOUR;
+    let local = &stamp(time - 8 * HOUR)[..19];
+    let document = json!({ "@timestamp": local, "event": { "timezone": "PST" }, "message": "up" });
+    create(&node, document).await;
+    assert_eq!(logs(&node, "time").await, json!([[stamp(time)]]));
+}
+
+#[tokio::test]
+async fn an_index_may_follow_the_address_for_shippers_that_ask_for_the_version() {
+    let node = ready_node().await;
+    let body = ndjson(&[json!({ "create": {} }), json!({ "message": "up" })]);
+    send(&node, "POST /elasticsearch/trace/_bulk", &[], body).await;
+    assert_eq!(logs(&node, "service").await, json!([["trace"]]));
+}
+
+#[tokio::test]
+async fn an_escape_counts_as_the_bytes_that_it_stands_for() {
+    let node = ready_node().await;
+    for (escape, bytes) in [(r"\u044f", 2), (r"\ud83d\ude00", 4), (r#"\""#, 1)] {
+        for (size, stored) in [(1_000_000, 2), (1_050_000, 0)] {
+            let (text, before) = (escape.repeat(size / bytes), count(&node).await);
+            let values = format!(r#"[["{}","{text}"]]"#, now(&node));
+            let push = format!(r#"{{"streams":[{{"values":{values}}}]}}"#);
+            send(&node, LOKI, &[JSON], push).await;
+            let bulk = format!("{{\"create\":{{}}}}\n{{\"message\":\"{text}\"}}\n");
+            send(&node, "POST /_bulk", &[], bulk).await;
+            let expected = before.as_u64().unwrap() + stored;
+            assert_eq!(count(&node).await, expected, "{size} bytes of {escape}");
+        }
+    }
+}
+
 /// Its sender is five hours behind UTC.
 #[tokio::test]
 #[should_panic(expected = "it is stored five hours early")]

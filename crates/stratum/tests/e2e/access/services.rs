@@ -82,7 +82,10 @@ fn duty(method: &str, path: &str) -> Duty {
         ) => Duty::Answers,
         // These examples have no record, and the next are of other services.
         ("post", "/v1/traces" | "/v1/lines" | "/loki/api/v1/push") => Duty::Answers,
-        (_, "/v1/logs" | "lines" | "/_bulk" | "/{index}/_bulk") => Duty::Refuses,
+        (
+            _,
+            "/v1/logs" | "lines" | "/_bulk" | "/{index}/_bulk" | "/elasticsearch/{index}/_bulk",
+        ) => Duty::Refuses,
         ("put", "retention") | ("get", "/metrics") | ("post", "audit/fingerprints") => {
             Duty::Refuses
         }

@@ -223,3 +223,14 @@ async fn stop_a_pipe(signals: &[Signal]) {
     ingest.wait().await.unwrap();
     assert_eq!(shell.bed.count("logs").await, 3);
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is read as California's")]
+async fn known_issue_the_machines_zone_does_not_choose_a_names_meaning() {
+    let shell = Shell::new().await;
+    shell.append("app.log", "2027-01-01 09:00:00 PST INFO up\n");
+    let mut command = shell.command(BINARY, &["ingest", "--dry-run", "app.log"]);
+    command.env("TZ", "PST-8");
+    let out = finish(command).await.out;
+    assert!(!out.contains("T17:00:00"), "it is read as California's");
+}

@@ -129,11 +129,24 @@ async fn a_line_that_python_repeats_is_stored_each_time() {
     assert_eq!(bed.count("logs").await, 2000);
 }
 
-#[tokio::test]
-async fn with_the_readmes_settings_a_burst_outruns_no_acks() {
+fn readmes_settings() -> Vec<(&'static str, &'static str)> {
     let words = include_str!("../../../../../README.md").split_whitespace();
     let settings = words.filter(|it| it.starts_with("OTEL_"));
-    let settings = Vec::from_iter(settings.filter_map(|it| it.split_once('=')));
+    Vec::from_iter(settings.filter_map(|it| it.split_once('=')))
+}
+
+#[tokio::test]
+async fn with_the_readmes_settings_stack_traces_make_no_batch_too_large() {
+    let bed = Bed::single().await;
+    let mut program = Program::python_with(&readmes_settings(), "http", bed.client(0).url());
+    program.log(vec!["x".repeat(32_000); 3000], 0).await;
+    program.finish().await;
+    assert_eq!(bed.count("logs").await, 3000);
+}
+
+#[tokio::test]
+async fn with_the_readmes_settings_a_burst_outruns_no_acks() {
+    let settings = readmes_settings();
     let bed = Bed::start_on(stratum_lab::s3::Config::default(), [node("all")]).await;
     let mut program = Program::python_with(&settings, "http", bed.client(0).url());
     program.log(numbers(0..30_000), 0).await;

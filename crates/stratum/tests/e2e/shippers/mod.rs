@@ -391,6 +391,15 @@ async fn known_issue_a_foreign_document_costs_a_limited_shipper_its_batch() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the web UI has that path")]
+async fn known_issue_the_index_trace_cannot_be_the_first_part_of_a_path() {
+    let bed = Bed::single().await;
+    let request = bed.client(0).post("/trace/_bulk");
+    let reply = request.body("{\"create\":{}}\n{}\n").send().await.unwrap();
+    assert_ne!(reply.status(), 405, "the web UI has that path");
+}
+
+#[tokio::test]
 async fn lines_under_a_key_are_stored_once_across_a_crash() {
     let mut rig = Rig::start().await;
     let url = format!("{}/api/v1/lines?service=shop", rig.bed.client(0).url());
