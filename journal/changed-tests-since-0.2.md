@@ -9,12 +9,12 @@ The list was made from every changed or removed line of test code, and from a co
 
 | test | verdict | reason |
 |---|---|---|
-| `a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown` | **Weaker** | It now runs only at feature level 1. At level 2 the two new tests have every receiver down, or forget what the sound one heard. So nothing shows there that a sound receiver hears all beside a dead one, or that a rule fails when the bucket refuses a backlog. Mend: run it at level 2 too, once with a full bucket |
+| `a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown` | Was weaker; mended | It now runs only at feature level 1. At level 2 the two new tests have every receiver down, or forget what the sound one heard. So nothing showed there that a sound receiver hears all beside a dead one, or that a rule fails when the bucket refuses a backlog. [Two further tests](bugs/N-a-dead-receiver-blocks-the-others.md) now show both |
 | `known_issue_the_secret_of_a_backup_reaches_the_live_catalog` | **Removed, though [KN51](bugs/KN51-a-backups-secret-follows-the-catalog.md) is partly open** | Its successor is stricter for a bucket at level 2. No test shows what is left. Mend: the same calls at level 1, expected to fail |
 | `known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value` | Stricter, but **[CV22](bugs/CV22-a-purged-value-stays-in-old-revisions.md) now has no such test** | It passes, at 36 timings. Mend: purge the value of a group that still fires, and seek it in `alerts/` |
 | `dropped_rows::tests`, the model | New, and **narrower than its invariant** | See [below](#the-model-of-dropped-rows) |
 | `pacing::tests` | New, and **misses its wiring** | It calls `pace` itself, so it would pass if `dedicated.rs` did not. That call is all that makes a large statement yield, now that its niceness is gone. Mend: demand that a real dedicated worker is paused |
-| The alerts' simulation | Stricter, but **six known seeds fail** | It has twelve more seeds, and its checks are the same. [Seeds 1364, 1825, 1919, 1924, 2474 and 2967 fail](bugs/N-merges-of-alert-states-go-wrong.md#what-is-left), and only 2474 has a test. Mend: run the others as a known issue |
+| The alerts' simulation | Stricter, but **a known seed fails** | It has twelve more seeds, and its checks are the same. Of six seeds that failed, five now run in CI, and [2967 as a known issue](bugs/N-merges-of-alert-states-go-wrong.md#what-is-left) |
 | `decoding_and_encoding_rank_below_the_catalog…` | Was weaker; mended as proposed, by `…rank_above_queries_of_every_size` | It showed that a node's writes outrank all queries, and now shows that only of large ones. The others step aside through the crate `cpu`, whose tests use a `Cores` of their own. Those would pass without `stratum_cpu::share` in `serve.rs`, `for_write` in `cpu_pool.rs` or `for_query` in `run_queue.rs`. Mend: call `share` in `Runtimes::start`, fill the cores through a `CpuPool`, and demand that a scan's polls are rationed |
 | `put_back::check_is_whole` | Stricter, but **it repeats until it passes** | It used to pass even if no node mended its catalog. Now one attempt must, and each must end whole. A node that refused most restores without cause passed too. Mended: after a refusal, the catalog must lack two versions or more |
 | The exact count in `the_calls_of_a_burst…`, and `so_are_they_if_the_logs_have_no_traces` | Stricter, but **looser than at first** | The first passes on any 504, which is mended: a unit test in `call_graph.rs` demands the count. The second takes a start anywhere in 240 s ([WT18](bugs/WT18-two-tests-got-easier-inputs.md)). Mend: give the logs fixed times and demand the first that is sampled |

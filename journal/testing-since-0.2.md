@@ -108,7 +108,7 @@ New leads:
 - A purge that is sent to a query node on a backup gets a 503, yet writes tombstones and audit objects there.
 - A row with both a flat and a nested `u.plan` is found by either value, and counted under one. That is [fixed](bugs/N-a-key-and-a-path-of-one-name.md).
 - `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests. That is [fixed](bugs/N-a-full-list-of-traces-differs.md).
-- Four rules failed with purges during takeovers. `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
+- [Four rules failed with purges during takeovers](bugs/N-a-kill-after-a-purge-fails-rules.md). `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
 - A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, [left its set-aside lines unsent](bugs/N-set-aside-lines-after-two-changes.md).
 - Syslog [joined a message that ends in a NUL with a counted one after it](bugs/N-a-nul-before-a-counted-message.md). ID tokens with two audiences are refused.
 

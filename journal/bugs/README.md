@@ -71,7 +71,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-moved-file-is-found-only-once.md) | A file that was moved out of the patterns is found by one start only | fixed |
 | [N](N-set-aside-lines-after-two-changes.md) | Set-aside lines stay unsent after a follower's key and then its patterns have changed | fixed |
 | [CV9](CV9-a-purge-leaves-older-logs-and-spans.md) | A purge says `erased`, and leaves older logs and all spans | fixed |
-| [CV10](CV10-a-rule-without-a-value-says-ok.md) | A rule on a misspelt field says `ok` | partly fixed |
+| [CV10](CV10-a-rule-without-a-value-says-ok.md) | A rule on a misspelt field says `ok` | partly fixed; the rest is proved impossible |
 | [CV11](CV11-a-dead-service-resolves-after-a-day.md) | A service that stays dead resolves after a day | partly fixed |
 | [CV12](CV12-overdue-windows-are-skipped.md) | Overdue windows are skipped, some in silence | fixed |
 | [CV13](CV13-the-collector-drops-what-a-refused-key-sent.md) | The Collector drops what it has acknowledged if its key is wrong, expired or revoked | fixed |
@@ -477,6 +477,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TW9](TW9-two-patterns-pass-for-overlapping.md) | A retention of `dev-*` fails a rule on `prod-*`, and hides its silence | fixed; caused by a fix |
 | [TW11](TW11-one-backlog-blocks-the-others.md) | A backlog that the bucket will not delete is sent for ever, and blocks the others | fixed; caused by a fix |
 | [TW14](TW14-a-slow-alertmanager-ends-finished-alerts-at-once.md) | If sending takes over 2 s, Alertmanager holds finished alerts too briefly to page | fixed |
+| [TW10](TW10-a-backup-misses-alerts-that-are-being-moved.md) | A backup lacks the alerts that are moved into a backlog while it runs | fixed; caused by a fix |
+| [TW12](TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | open; caused by a fix |
+| [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | fixed; caused by a fix |
+| [N](N-a-kill-after-a-purge-fails-rules.md) | A kill within minutes of a purge fails rules that had judged their windows | fixed; caused by a fix |
 | [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |
 | [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | fixed; caused by a fix |
 | [N](N-a-purge-writes-into-a-backup.md) | A purge that is sent to a node on a backup writes into the backup | fixed; caused by a fix |

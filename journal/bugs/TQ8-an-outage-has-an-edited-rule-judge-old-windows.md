@@ -18,6 +18,8 @@ Keeping the earlier limits was turned down. It would miss late records that trip
 ## What is left
 The last hour before the edit is judged again as it was, if nothing was counted: the rule was edited within the outage or a second before it, or has a relation. So are the steps that have lost rows to a purge or an expiry. Ten records that came on time and ten that came during the outage then leave the same store and the same state. Only counting for every rule all the time would tell them apart.
 
+An edit just after a kill also reaches the up to 20 windows that the lost owner had judged and not written. To the next owner they were missed.
+
 ## Cost
 One count from the rollups for each edit, and 2 KB of state for as long as those windows can be judged again.
 

@@ -3,7 +3,8 @@
 //! 1. [`note_arrivals`] learns from the commits which windows have gained rows.
 //! 2. A *pass* asks each of those again. Mostly all that meets the condition there has fired already.
 //!    If the window has lost rows too, a ratio counts only in the groups that the late rows can have tripped.
-//!    If it is from before an edit, a group counts only if they have changed its value.
+//!    If it is from before an edit, a group counts only if they have changed its value. If its firings have been
+//!    forgotten, a group counts only if it was healthy without them.
 //! 3. Otherwise the windows around it are replayed on an empty state, since `for` depends on them. An alert of the
 //!    replay that overlaps none of the same group is news, and the rule's state takes it over.
 
@@ -106,7 +107,8 @@ struct Replay<'m> {
     tripped: HashSet<u64>,
     /// A snapshot whose rows all of its searches have seen.
     noted: Option<u64>,
-    edited: Nanos,
+    /// In earlier windows, other groups may meet the condition and yet be no news.
+    only_tripped_before: Nanos,
     state: RuleState,
 }
 
@@ -121,6 +123,10 @@ struct News {
     doubted_after: Option<u64>,
     /// If the late rows may have nothing to do with them, a snapshot in which the window had its verdict.
     judged_in: Option<u64>,
+    /// Any of them may have fired already.
+    is_forgotten: bool,
+    /// The verdict was by the rule as it is now.
+    is_unedited: bool,
 }
 
 /// It ends at the first window that fails. So that one which always does keeps no other waiting, windows that
@@ -173,10 +179,11 @@ async fn find_news<'m>(
         }
         for (member, mut news) in found {
             let rule = &member.rule;
-            if let Some(snapshot) = news.judged_in
-                && let Some(before) = values_in(searcher, rule, end, snapshot).await
-            {
-                (news.tripped).retain(|group, value| before.get(group) != Some(value));
+            let is_told = news.drop_unchanged(searcher, rule, end).await.is_some();
+            if news.is_forgotten && !is_told {
+                news.tripped.clear();
+                let now = searcher.context.node.now().unwrap_or(end);
+                member.with(|state, _| state.give_up(rule, end, end, now));
             }
             if let Some(after) = news.doubted_after.filter(|_| !news.tripped.is_empty())
                 && let Some(moved) = tripped_by_late_rows(searcher, rule, end, after).await
@@ -193,7 +200,7 @@ async fn find_news<'m>(
                     needed: Windows::default(),
                     tripped: HashSet::new(),
                     noted,
-                    edited: state.edited,
+                    only_tripped_before: state.edited.max(state.forgotten),
                     state: RuleState::default(),
                 });
                 replay.news.insert(end..end + every);
@@ -208,24 +215,28 @@ async fn find_news<'m>(
     replays
 }
 
-/// Those that the groups of a window had in an earlier `snapshot`, if that can still be read.
-async fn values_in(
-    searcher: &Searcher,
-    rule: &Rule,
-    end: Nanos,
-    snapshot: u64,
-) -> Option<HashMap<u64, Option<f64>>> {
-    let question = Question {
-        snapshot: Some(snapshot),
-        minds_silence: false,
-        ..question(&[rule], end)
-    };
-    let _place = searcher.quota.searches.acquire().await;
-    let table = searcher.context.node.search(question).await.ok()?;
-    let readings = Readings::new(&table, rule);
-    let reading = readings.of(rule);
-    let rows = reading.rows.iter();
-    Some(rows.map(|it| (reading.group(it), it.value)).collect())
+impl News {
+    /// Drops the groups that were no different when the window had its verdict. `None` if that cannot be told.
+    async fn drop_unchanged(&mut self, searcher: &Searcher, rule: &Rule, end: Nanos) -> Option<()> {
+        let question = Question {
+            snapshot: Some(self.judged_in?),
+            minds_silence: false,
+            ..question(&[rule], end)
+        };
+        let _place = searcher.quota.searches.acquire().await;
+        let table = searcher.context.node.search(question).await.ok()?;
+        let readings = Readings::new(&table, rule);
+        let reading = readings.of(rule);
+        for row in reading.rows {
+            let group = reading.group(row);
+            if self.tripped.get(&group) == Some(&row.value)
+                || self.is_unedited && breach_of_row(rule, &reading, row).is_some()
+            {
+                self.tripped.remove(&group);
+            }
+        }
+        Some(())
+    }
 }
 
 /// The groups that the rows stored `after` a snapshot can have tripped, in a window that was healthy without them.
@@ -290,7 +301,7 @@ impl Replay<'_> {
     fn judge(&mut self, reading: &Reading, end: Nanos, memory: &mut Reservation) {
         let (member, rule) = (self.member, &self.member.rule);
         self.state.judge(rule, reading, end, memory);
-        if reading.may_be_skewed() || end < self.edited {
+        if reading.may_be_skewed() || end < self.only_tripped_before {
             let others = self.state.series.iter_mut();
             for series in others.filter(|it| !self.tripped.contains(&group_of(&it.labels))) {
                 (series.breached, series.firing) = (None, None);
@@ -423,7 +434,8 @@ impl RuleState {
             let noted = self.gained_after.iter().find(|it| it.1.contains(end));
             let after = noted.map(|it| it.0);
             news.doubted_after = after.filter(|_| reading.may_be_skewed());
-            news.judged_in = after.filter(|_| end < self.edited);
+            (news.is_forgotten, news.is_unedited) = (end < self.forgotten, self.edited <= end);
+            news.judged_in = after.filter(|_| news.is_forgotten || !news.is_unedited);
         }
         news
     }

@@ -107,10 +107,9 @@ impl RuleState {
 
     /// Has those alerts sent again of which the owner of a copy that is `behind` may last have sent an end.
     fn start_again(&mut self, behind: &Self, was_own: bool) {
-        let ends = behind
-            .past
-            .iter()
-            .filter(|it| it.ended > self.settled && (was_own || !self.past.contains(it)));
+        let ends = behind.past.iter().filter(|it| {
+            it.ended > self.settled.max(self.forgotten) && (was_own || !self.past.contains(it))
+        });
         let resolved = HashSet::<_>::from_iter(ends.map(|it| it.group));
         let firing = behind
             .firing()

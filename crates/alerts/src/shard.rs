@@ -80,6 +80,8 @@ pub struct Held {
     /// When another copy last brought other rules or revisions. No earlier listing may overrule those.
     revised_at: Option<Instant>,
     pub rivalled_at: Option<Instant>,
+    /// When its tenant's last purge was asked for, once that has been looked up.
+    purged_at: Option<Nanos>,
     /// The objects into which refused alerts have been moved, and that have yet to be sent.
     pub backlogs: BTreeSet<Path>,
     /// Since the writer last looked, the refused alerts have taken over half of their memory.
@@ -124,6 +126,7 @@ impl Shard {
             is_being_written: false,
             revised_at: None,
             rivalled_at: None,
+            purged_at: None,
             backlogs: BTreeSet::new(),
             is_overflowing: false,
         };
@@ -159,6 +162,20 @@ impl Shard {
         }
         held.assignment = assignment.map(Arc::new);
         self.changed.notify_one();
+    }
+
+    /// A new purge has the state written. A new owner could otherwise not know that the last windows were judged
+    /// while they still had their rows.
+    pub fn note_purge(&self, asked_at: Nanos) {
+        let mut held = self.held.lock();
+        let is_new = held
+            .purged_at
+            .replace(asked_at)
+            .is_some_and(|it| it < asked_at);
+        if is_new && held.write_at.is_some() {
+            held.touch();
+            self.changed.notify_one();
+        }
     }
 
     pub fn quota(&self) -> Arc<Quota> {

@@ -21,7 +21,7 @@ use crate::{
 
 /// Of each rule.
 const HISTORY_MAX: usize = 50;
-/// Of each rule. Beyond that its oldest windows are no longer judged again.
+/// Of each rule. Beyond that the oldest are `forgotten`.
 const PAST_FIRINGS_MAX: usize = 20_000;
 
 /// Of one shard, as it is stored.
@@ -92,8 +92,10 @@ pub struct RuleState {
     pub is_judged: bool,
     /// The last had no value to judge.
     pub has_no_data: bool,
-    /// No window up to this one is judged again, since `past` does not say what fired in it.
+    /// No window up to this one is judged again.
     pub settled: Nanos,
+    /// `past` lacks the firings that had ended by then, since they were too many.
+    pub forgotten: Nanos,
     /// Those that were put off, or have gained rows.
     pub unjudged: Windows,
     /// Of those, the ones that have never been judged.
@@ -390,6 +392,7 @@ impl RuleState {
         if self.evaluated > now + MINUTE {
             self.evaluated = last_due - rule.every();
             (self.settled, self.evaluated_by_rival) = (self.settled.min(self.evaluated), 0);
+            self.forgotten = self.forgotten.min(self.evaluated);
         }
         let next = rule.last_end(self.evaluated) + rule.every();
         let oldest = rule.last_end(last_due - rule.catch_up_max().min(now));
@@ -436,9 +439,10 @@ impl RuleState {
         self.settled = self.settled.max(self.evaluated - 2 * rule.lateness_max());
         if let Some(excess) = self.past.len().checked_sub(PAST_FIRINGS_MAX) {
             let mut ends = Vec::from_iter(self.past.iter().map(|it| it.ended));
-            self.settled = self.settled.max(*ends.select_nth_unstable(excess).1);
+            self.forgotten = self.forgotten.max(*ends.select_nth_unstable(excess).1);
         }
-        self.past.retain(|it| it.ended > self.settled);
+        self.past
+            .retain(|it| it.ended > self.settled.max(self.forgotten));
         if !self.erased.is_empty() {
             let firing = BTreeSet::from_iter(self.firing().map(|it| it.group));
             (self.erased).retain(|group, time| *time > self.settled || firing.contains(group));
@@ -466,7 +470,7 @@ impl RuleState {
     }
 
     /// The only way in which a window goes unjudged.
-    fn give_up(&mut self, rule: &Rule, first: Nanos, last: Nanos, now: Nanos) {
+    pub fn give_up(&mut self, rule: &Rule, first: Nanos, last: Nanos, now: Nanos) {
         let [first, last] = [first, last].map(format_time);
         let why = format!(
             "windows that ended from {first} to {last} were skipped, since they are too old by now"

@@ -377,3 +377,59 @@ async fn a_late_burst_fires_and_ends_though_all_later_windows_have_lost_rows() {
         ORIGIN + 140 * stratum_model::SECOND
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_records_are_judged_however_many_alerts_a_rule_has_had() {
+    for is_down in [false, true] {
+        let burst = |it: i64| {
+            (
+                &*(it % 4000).to_string().leak(),
+                100 + it / 4000 * 20..101 + it / 4000 * 20,
+            )
+        };
+        let world = World::new(&(0..28_000).map(burst).collect_vec());
+        for service in ["late", "0"] {
+            world.lines.lock().push(Lines {
+                service,
+                seconds: 100..101,
+                stored: 300,
+            });
+        }
+        world
+            .save("busy", json!({ "above": 0, "window": "10s" }))
+            .await;
+        let mut _node = world.start_with("a", 256 << 20, &[WEBHOOK]);
+        world.until(290).await;
+        world.received.lock().clear();
+        // The catalog then no longer has the snapshot by which to tell what is new.
+        if is_down {
+            _node.stop().await;
+            world.until(1000).await;
+            _node = world.start_with("a", 256 << 20, &[WEBHOOK]);
+        }
+        world.until(1100).await;
+        let name = if is_down {
+            "StratumRuleFailed"
+        } else {
+            "busy late"
+        };
+        assert_eq!(
+            world.heard(),
+            ["firing", "resolved"].map(|it| format!("{it} {name}"))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_before_a_kill_fails_no_rule_that_had_judged_its_windows() {
+    let world = World::new(&[("cart", -99..900)]);
+    world.save("quiet", json!({ "below": 1 })).await;
+    let node = world.start("a");
+    world.at(150, |it| it.purged = Some((100..101, 150))).await;
+    world.until(155).await;
+    drop(node);
+    world.until(170).await;
+    let _node = world.start("b");
+    world.until(300).await;
+    assert_eq!(world.heard(), [""; 0]);
+}
