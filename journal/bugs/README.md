@@ -68,6 +68,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV6](../testing-loader.md) | A touched or copied file is stored again | same as KN23 |
 | [CV7](CV7-lines-that-a-load-leaves-out.md) | `stratum ingest` leaves out the first lines of a file that equals a known one | fixed as far as is possible; the rest is proved impossible |
 | [CV8](CV8-what-the-follower-loses.md) | The follower loses files that only it held, or that were moved out of its patterns | partly fixed |
+| [N](N-a-relative-pattern-takes-another-followers-files.md) | A follower takes the files of another that has the same relative pattern | fixed; caused by a fix |
 | [N](N-a-moved-file-is-found-only-once.md) | A file that was moved out of the patterns is found by one start only | fixed |
 | [N](N-set-aside-lines-after-two-changes.md) | Set-aside lines stay unsent after a follower's key and then its patterns have changed | fixed |
 | [CV9](CV9-a-purge-leaves-older-logs-and-spans.md) | A purge says `erased`, and leaves older logs and all spans | fixed |

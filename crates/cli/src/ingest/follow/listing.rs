@@ -30,6 +30,8 @@ pub struct Patterns {
     patterns: Vec<Pattern>,
     /// Of them all.
     text: String,
+    /// Of where they lead: `*.log` in another folder is another follower's.
+    hash: String,
     /// A rotated file that matches no pattern is left alone if it was last written before this,
     first_start: Nanos,
     /// and before any file that was followed at its log's path,
@@ -60,7 +62,10 @@ pub fn inode_of(file: &Metadata) -> Inode {
 impl Patterns {
     pub fn new(patterns: &[PathBuf]) -> Result<Self> {
         let parse = |it: &PathBuf| Pattern::new(it).map_err(Failure::Mistake);
+        let absolute = |it: &PathBuf| std::path::absolute(it).unwrap_or_else(|_| it.clone());
+        let places = (patterns.iter().map(|it| absolute(it).display().to_string())).join("\0");
         Ok(Self {
+            hash: blake3::hash(places.as_bytes()).to_hex()[..16].to_owned(),
             patterns: patterns.iter().map(parse).collect::<Result<_>>()?,
             text: patterns.iter().map(|it| it.display()).join("\0"),
             first_start: 0,
@@ -70,7 +75,7 @@ impl Patterns {
     }
 
     pub fn hash(&self) -> String {
-        blake3::hash(self.text.as_bytes()).to_hex()[..16].to_owned()
+        self.hash.clone()
     }
 
     /// Learns what earlier followers were responsible for, whatever their addresses and keys.

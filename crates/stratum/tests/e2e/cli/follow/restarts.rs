@@ -301,6 +301,25 @@ async fn a_file_that_was_found_outside_the_patterns_is_found_again_while_it_has_
     rig.expect(&["1", "2"]).await;
 }
 
+#[tokio::test]
+async fn a_follower_with_the_same_pattern_in_another_folder_takes_over_no_file() {
+    let mut rig = Rig::following("1\n").await;
+    rig.shell.bed.cluster.nodes[0].kill();
+    rig.append("app.log", "2\n");
+    rig.wait_until_said("Trying again").await;
+    rig.terminate().await;
+
+    let other = Shell::new().await;
+    other.append("app.log", "its own\n");
+    let mut command = other.command(BINARY, &["ingest", "--follow"]);
+    command.env("HOME", rig.shell.folder.path());
+    let follower = command.args(&rig.patterns).spawn().unwrap();
+    let stored = async || other.bodies("true").await;
+    eventually("it has begun", stored, |it| !it.is_empty()).await;
+    terminate(follower).await;
+    assert_eq!(stored().await, ["its own"]);
+}
+
 /// Gives the stored lines, after `app.log` has got a second one and another name while the follower was down.
 #[cfg(target_os = "linux")]
 async fn moved_without_births(lines: &[String]) -> Vec<String> {
