@@ -524,7 +524,7 @@ A row without a file of its own links to where it was first described. Where suc
 | WP17 | A lost data file goes unnoticed behind a local copy | same as KN19 |
 | WP18 | A partial restore loses logs without an identity | same as KN16 |
 | [WP19](../testing-loader.md) | The loader stores more files twice | same as KN23 |
-| [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | proved impossible |
+| [WP20](WP20-arrays-that-0.1-loaded.md) | A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload | proved impossible once release 0.2 has taken the load state over; otherwise open |
 | [TR5](TR5-an-indented-array-is-never-timed.md) | An indented JSON array never counts as timed or unique | partly fixed |
 | [TR12](TR12-a-rotated-files-last-line-waits-an-hour.md) | The follower holds a rotated file's last line without a line break for an hour | fixed |
 | [TT1](TT1-links-and-names-beside-a-cut.md) | The supplied Collector drops a large span beside small links or names | fixed, but for links, which the Collector gives no way to measure |

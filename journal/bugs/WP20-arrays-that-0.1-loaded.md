@@ -1,6 +1,6 @@
 # WP20: A JSON array, or a file whose lines end in CR alone, that release 0.1 loaded is stored again by a reload
 
-- **State:** proved impossible
+- **State:** proved impossible once release 0.2 has taken the load state over; otherwise open
 - **Test:** `ingest::file_identity::tests::upgrade::known_issue_an_array_that_was_stored_as_text_is_stored_again`
 
 Found by a review of changed promises. Release 0.1 stored such a file as pieces of text. Since 0.2 each object or line is a log with a uid of its own, as its changelog says.
