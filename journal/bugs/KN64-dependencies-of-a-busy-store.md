@@ -9,4 +9,4 @@ An independent reading of the journal and the manual listed it. With 12 million 
 
 **Turned down.** Falling back on the estimate unasked. That UI would show it as exact, and a rare caller may be missing from it. So without the flag the answer is still exact or refused.
 
-The script that showed the bug starts its node without the flag, and so still gets the 504. The test was not run against the earlier server, which has no such flag.
+The script that showed the bug starts its node without the flag, and so still gets the 504. It asks for an estimate that nobody chose, which was turned down above. With that one flag added to its node, and nothing else changed, it holds: 12 million spans in 2.3 s. The test was not run against the earlier server, which has no such flag.

@@ -94,9 +94,9 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV27](CV27-the-collector-drops-large-or-early-logs.md) | The supplied Collector acknowledges large and early logs that are then dropped | partly fixed |
 | [CV28](CV28-lokis-400-after-a-commit.md) | One expired line makes `winston-loki` store its batch again and again | fixed |
 | [CV29](CV29-a-mistyped-store-becomes-a-new-one.md) | A mistyped `--store` becomes a second store | partly fixed |
-| [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed |
+| [CV30](CV30-stale-answers-look-whole.md) | Stale answers of Jaeger's API look whole | partly fixed; the rest was tried and failed |
 | [CV31](CV31-patterns-come-from-a-sample.md) | Beyond a million logs, a rare pattern is not listed | partly fixed |
-| [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | open |
+| [CV32](CV32-relations-look-15-minutes.md) | A negated relation is wrong for a trace that is longer than its reach | tried and failed |
 | [TP1](TP1-an-ingester-leaves-a-serving-peer.md) | With keys alone, an ingester does not wait for a stopping peer that still serves | fixed; caused by a fix |
 | [TR1](TR1-apply-fails-under-a-limited-key.md) | Under a limited key, `stratum apply` fails after 16 documents | fixed |
 | [TR2](TR2-a-followed-audit-ignores-the-value.md) | `stratum audit --asked-for VALUE --follow` prints everybody's requests | fixed |
@@ -200,11 +200,11 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN37](KN37-extract-divides-as-an-integer.md) | A field of `extract` divides as an integer after a subquery | fixed |
 | [KN38](KN38-a-sum-of-unknown-width.md) | A sum whose width cannot be traced divides as an integer | partly fixed |
 | [KN39](KN39-a-negated-list-with-slashes.md) | `-region:eu/us` excludes nothing, and says nothing | fixed |
-| [KN40](KN40-short-pasted-lines.md) | Some short pasted lines do not find themselves | partly fixed |
+| [KN40](KN40-short-pasted-lines.md) | Some short pasted lines do not find themselves | partly fixed; the rest is proved impossible |
 | [KN41](KN41-the-shown-sql-differs.md) | The SQL that is shown for a search gives another answer | fixed |
 | [KN42](KN42-live-misses-a-row-stamped-ahead.md) | Live does not count a row that is stamped ahead, and an empty key finds nothing | fixed |
 | [KN43](KN43-logs-without-an-observed-time.md) | Among logs of one time, those without an observed time come first | partly fixed |
-| [KN44](KN44-a-dotted-capital-i.md) | A word search misses a dotted capital I | partly fixed |
+| [KN44](KN44-a-dotted-capital-i.md) | A word search misses a dotted capital I | partly fixed; the rest was tried and failed |
 | [KN45](KN45-old-rows-keep-their-reading.md) | Rows of 0.1 keep their old reading until they expire | open |
 | [KN46](LI3-the-message-gives-the-time.md) | Lines of two programs can have the same bytes and mean other times or levels | proved impossible |
 | [KN47](KN47-timeouts-lose-a-firing.md) | Five minutes of timeouts lose a rule's firing | fixed |
@@ -460,6 +460,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-full-list-of-traces-differs.md) | "Find the cause" compares other traces each time, if over 8,000 match | fixed |
 | [N](N-a-key-and-a-path-of-one-name.md) | A name that is both a key and a path is found by either value, and listed under one | fixed |
 | [TY4](TY4-jaeger-misses-bytes-that-are-text.md) | Jaeger's API does not find a tag of bytes by the value that it shows, if they are text | fixed; caused by a fix |
+| [TW15](TW15-a-traced-services-flood-is-missed.md) | "Find the cause" misses a flood of a traced service's errors outside traces | fixed |
+| [TY8](TY8-a-p95-leads-to-no-spans.md) | In Services, a p95 leads to no spans if the slow ones are time-outs | fixed |
 | [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | fixed; caused by a fix |
 | [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | fixed |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | open |

@@ -95,6 +95,18 @@ test("Services counts nothing after an end that was typed, nor do its links", as
   await expectTotal(page, "1 span");
 });
 
+test.each([1000, 5000, 10_000])("a p95 leads to the spans that timed out after %i ms", async (timeoutMs) => {
+  const service = `waits-${timeoutMs}-ms`;
+  const calls = Array.from({ length: 100 }, (_, number) => ({
+    ...call(timeoutMs + number, START_MS + number, false),
+    lastsMs: number < 30 ? timeoutMs + 1 : 20,
+  }));
+  await cluster.send("/v1/traces", spans({ "service.name": service }, calls));
+  const page = await open(address("/services", { ...RANGE, find: service }));
+  await page.getByTitle("Show the spans that are this slow").filter({ hasText: /\d/ }).click();
+  await expectTotal(page, "30 spans");
+});
+
 test("a sparkline does not fall where time has not yet come", async () => {
   const nowMs = Date.now();
   const calls = Array.from({ length: 900 }, (_, number) => call(100 + number, nowMs - number * 2000, true));

@@ -144,14 +144,17 @@ impl<'a> Service<'_, 'a> {
         chances_of_none.values().map(|it| 1.0 - it).sum()
     }
 
-    /// Whether errors outside spans are most of what the service does, and come far faster than usually.
+    /// Whether errors are most of the service's lines outside spans, and come far faster than usually.
     /// Each run of a job is far above the mean of all seconds, so they must be no habit either.
     fn flood(&self) -> Option<Anomaly<'a>> {
         let (_, lines) = self.operations.iter().find(|it| it.0.name.is_empty())?;
         let errors = lines.iter().map(|run| run.point_of(Event::AnyError));
         let errors = Vec::from_iter(errors.filter(Point::is_hit));
-        let selected = self.runs().filter(|run| run.point.is_selected()).count();
-        if 2 * errors.iter().filter(|it| it.is_selected()).count() <= selected {
+        let selected_errors = errors.iter().filter(|it| it.is_selected()).count();
+        let are_most_of = |runs: &mut dyn Iterator<Item = &Run>| {
+            2 * selected_errors > runs.filter(|run| run.point.is_selected()).count()
+        };
+        if !are_most_of(&mut lines.iter()) {
             return None;
         }
         let counts = self.count_by_second(&errors);
@@ -161,14 +164,25 @@ impl<'a> Service<'_, 'a> {
             ..*it
         });
         let rise = self.rise(&flooded.collect_vec())?;
-        let [now, usual] = Moments::split(&rise.sides.points(&counts), Point::is_selected);
-        let factor = now.mean / usual.mean;
-        (factor >= FLOOD_FACTOR && !rise.sides.is_habit(&counts))
+        let growth_of = |counts: &[Point]| {
+            let [now, usual] = Moments::split(&rise.sides.points(counts), Point::is_selected);
+            now.mean / usual.mean
+        };
+        // Where they are few beside its spans, more traffic may bring more of them.
+        let mut traffic = 1.0;
+        if !are_most_of(&mut self.runs()) {
+            let spans = self.operations.iter().filter(|it| !it.0.name.is_empty());
+            let spans = spans.flat_map(|it| it.1).map(|run| run.point);
+            let spans = spans.sorted_by_key(|it| it.time).collect_vec();
+            traffic = growth_of(&self.count_by_second(&spans)).max(1.0);
+        }
+        let factor = growth_of(&counts);
+        (factor / traffic >= FLOOD_FACTOR && !rise.sides.is_habit(&counts))
             .then(|| Anomaly::of_service(self.name, Change::Floods { factor }, rise))
     }
 
-    /// A point for each second that was watched. One with errors has the trace of its first.
-    fn count_by_second(&self, errors: &[Point]) -> Vec<Point> {
+    /// A point for each second that was watched. One with any of `all` has the trace of its first.
+    fn count_by_second(&self, all: &[Point]) -> Vec<Point> {
         let known_from = self.seen.known_from(self.name, Event::AnyError);
         let seconds = &self.seen.seconds;
         let seconds = &seconds[seconds.partition_point(|it| it.0 < known_from)..];
@@ -178,14 +192,14 @@ impl<'a> Service<'_, 'a> {
             let side = usize::from(is_selected);
             let period = Period::of(is_selected, ranks[side], sizes[side]);
             ranks[side] += 1;
-            let later = &errors[errors.partition_point(|it| it.time < time)..];
+            let later = &all[all.partition_point(|it| it.time < time)..];
             let within = later.iter().take_while(|it| it.time - time < SECOND);
             let mut within = within.filter(|it| it.is_selected() == is_selected);
             Point {
                 time,
                 period,
                 value: within.clone().count() as f64,
-                ..*within.next().unwrap_or(&errors[0])
+                ..*within.next().unwrap_or(&all[0])
             }
         });
         counts.collect()

@@ -754,3 +754,34 @@ fn one_run_of_a_job_that_logs_only_errors_is_no_flood() {
         }
     }
 }
+
+#[test]
+fn a_traced_services_errors_outside_traces_are_a_flood_unless_its_traffic_explains_them() {
+    // Each second has three spans, and so many where it is selected.
+    let sentences = |spans: usize, seconds_per_error: i64| {
+        let rows = Rows::of(|rows, second, selected| {
+            for _ in 0..if selected { spans } else { 3 } {
+                rows.request("charge", second, false);
+            }
+            if second % if selected { seconds_per_error } else { 60 } == 0 {
+                rows.log("pay", second, true);
+            }
+        });
+        rows.sentences()
+    };
+    let flood = ["pay logs about 60 times as many errors or warnings as usually."];
+    assert_eq!(sentences(3, 1), flood);
+    assert_eq!(sentences(6, 1), flood);
+    assert_eq!(sentences(60, 3), [""; 0]);
+    for seed in 0..60 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let chance = [0.002, 0.02, 0.3][seed as usize % 3];
+        let rows = Rows::of(|rows, second, _| {
+            rows.request("charge", second, false);
+            if random.random_bool(chance) {
+                rows.log("pay", second, true);
+            }
+        });
+        assert_eq!(rows.sentences(), [""; 0], "seed {seed}");
+    }
+}

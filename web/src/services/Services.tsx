@@ -27,6 +27,8 @@ import { ServicePage } from "./ServicePage";
 
 /** Only the services in view get sparklines, which bounds what is asked when there are thousands. */
 const PAGE_SERVICES = 40;
+/** An estimate may be so far above the true percentile, and then above every span, as of time-outs. */
+const PERCENTILE_FACTOR_MAX = 1.01;
 
 export function Services() {
   const { service } = useRoute().params;
@@ -226,7 +228,7 @@ function ServiceRow({
         <td>
           <Link
             title="Show the spans that are this slow"
-            to={p95 ? counted(`duration>=${Math.floor(p95 / 1000)}us`) : counted()}
+            to={p95 ? counted(`duration>=${Math.floor(p95 / PERCENTILE_FACTOR_MAX / 1000)}us`) : counted()}
           >
             <span>{p95 === undefined ? "…" : duration(p95)}</span>
             <Sparkline values={trend?.p95} color="--series-2" />
