@@ -11,3 +11,5 @@ A review of that fix found that `user.id:/^\d+$/` and `status:/^5/` were refused
 **Fix.** A pattern for the start or the end of a named field is refused only if it would match most values. So `/^\d*$/` and `/^\S+$/` still are. The body and `*:` keep the low limit, since most lines begin alike and most records have some number.
 
 **Cost.** `user.id:/^$V\d+$/` with its variable unset is the same text, and is taken too, as `user.id:$V*` is. A test that expected its refusal now expects that.
+
+The test was not run without the fix.

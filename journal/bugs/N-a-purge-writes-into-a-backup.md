@@ -10,4 +10,6 @@ Independent testing sent a purge to a query node on a backup. It got a 503, yet 
 
 **Fix.** A node on a backup names no object, so it uploads neither tombstones nor data files. Purges and the audit trail make the check that saves make. Until the node has heard of a leader or read the snapshot, that check asks the bucket: a save in its first seconds used to pass.
 
+The node still keeps its key under `probe/`, as every running node does. The test was not run without the fix.
+
 **Cost.** One listing for each change on a node that has never heard of a leader. The refused change has no event in any store.

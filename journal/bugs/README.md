@@ -486,6 +486,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-kill-after-a-purge-fails-rules.md) | A kill within minutes of a purge fails rules that had judged their windows | fixed; caused by a fix |
 | [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |
 | [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | fixed; caused by a fix |
+| [TX1](TX1-a-run-fails-queries-on-its-backup.md) | A run of a backup has a node that looks into it report sound files as lost | fixed; caused by a fix |
+| [TX2](TX2-a-node-exits-on-a-read-only-backup.md) | A query node exits on a backup that takes no writes | fixed |
 | [N](N-a-purge-writes-into-a-backup.md) | A purge that is sent to a node on a backup writes into the backup | fixed; caused by a fix |
 | [N](N-a-fields-pattern-passes-for-vague.md) | A purge by the shape of a field's value is refused as vague | fixed; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |

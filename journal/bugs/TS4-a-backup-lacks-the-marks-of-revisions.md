@@ -14,4 +14,4 @@ The former known issue saved *another* purged value in its edit, which is a new 
 
 **What is left.** A node of 0.2 that takes the edit does not heed the mark, so the value stays until the next save or purge. No test shows that, since tests do not run that release.
 
-The first test was not run without the fix. The script that first showed the bug now holds for a backup, and still breaks for a node of 0.2. Its cases must run in turn, since in threads they can get one another's program.
+Neither test was run without the fix. The script that first showed the bug now holds for a backup, and still breaks for a node of 0.2. Its cases must run in turn, since in threads they can get one another's program.

@@ -17,3 +17,5 @@ So what is erased follows from the search and the text, whatever the records, th
 An id that only narrows a purge, such as a pod's, is erased too.
 
 Two tests expected the rarest term to go. `a_term_that_only_narrows_it_is_not_erased` has replaced both, and their first case is now a known issue.
+
+The new tests were not run without the fix. The scripts that showed TO2, TP3, TS1, TS6 and TV4 all hold.

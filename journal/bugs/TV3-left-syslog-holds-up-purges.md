@@ -11,3 +11,5 @@ Found by independent testing. A syslog node was stopped after the leader, and le
 **Fix.** The leader says so in its heartbeats, which every node gets. A leader of 0.2 does not, and does not wait for that folder either.
 
 **Cost.** A pass over the purges for each heartbeat.
+
+The test was not run without the fix. The script that first showed the bug now holds.

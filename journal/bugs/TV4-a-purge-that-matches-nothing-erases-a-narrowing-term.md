@@ -8,3 +8,5 @@ Found by independent testing of [TS1](TS1-a-narrowing-term-is-erased-uncounted.m
 **Cause.** Terms were counted only in the purge's signal, where `env:prod` had no record and so was the rarest.
 
 **Fix.** Nothing is counted any more. [TS6](TS6-a-purge-reads-other-services-files.md) has the rule, and its cost.
+
+The tests were not run without the fix. The script that first showed the bug now holds.

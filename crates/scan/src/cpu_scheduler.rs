@@ -208,6 +208,11 @@ impl Account {
         }
     }
 
+    /// No object that its reads find missing is reported as lost.
+    pub fn unpin_reads(&self) {
+        self.standing.is_unpinned.store(true, Relaxed);
+    }
+
     /// New counts, for reads that have its standing.
     pub fn reads(&self) -> Reads {
         Reads::of_query(self.waits.clone(), self.standing.clone())

@@ -38,6 +38,8 @@ pub struct Standing {
     pub is_large: AtomicBool,
     /// Those that this node has sent for it.
     pub gets: AtomicU64,
+    /// Whether its snapshot keeps no object from being deleted. See [`Reads::unpinned`].
+    pub is_unpinned: AtomicBool,
 }
 
 impl Default for Priority {
@@ -88,7 +90,7 @@ impl Reads {
     }
 
     pub(crate) fn is_pinned(&self) -> bool {
-        !self.0.is_unpinned
+        !self.0.is_unpinned && !self.1.standing.is_unpinned.load(Relaxed)
     }
 
     pub(crate) fn hedges_sparingly(&self) -> bool {

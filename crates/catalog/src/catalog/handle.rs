@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::clock::{Clock, Now};
 use crate::{
     backup,
+    backup::folder::Folder,
     config::Config,
     env::{Bucket, within},
     error::{CatalogError, Result},
@@ -128,16 +129,14 @@ impl Catalog {
         self.link.context.config.may_lead
     }
 
-    /// Whether the store has a catalog, and can be read just now.
+    /// Whether the store has a catalog or is a backup, and can be read just now.
     pub async fn exists(store: &Store) -> bool {
         let bucket = StoreBucket::new(store.clone());
-        within(
-            Duration::from_secs(3),
-            "looking for a catalog",
-            bucket.has_metadata_db(),
-        )
-        .await
-            == Ok(true)
+        let look = async {
+            Ok(bucket.has_metadata_db().await?
+                || (Folder::of_backup(&bucket).await?).is_some_and(|it| it.snapshot().is_some()))
+        };
+        within(Duration::from_secs(3), "looking for a catalog", look).await == Ok(true)
     }
 
     /// A lone leader with the default settings, ready for use. It runs until its runtime ends.
@@ -222,6 +221,11 @@ impl Catalog {
         if self.link.is_on_backup() {
             self.link.contact.wait_until(|it| it.latest.is_some()).await;
         }
+    }
+
+    /// Whether this node answers from a backup, whose next run deletes files whatever queries read them.
+    pub fn is_on_backup(&self) -> bool {
+        self.link.is_on_backup()
     }
 
     /// Before a write that passes no leader. A node that has yet to hear of one asks the bucket.

@@ -288,6 +288,10 @@ impl Admitted<'_> {
             partial_at,
         );
         query.charge_to(inner.resources.scheduler.open_account_with(waits.clone()));
+        let is_on_backup = inner.catalog.is_on_backup();
+        if is_on_backup {
+            query.account.unpin_reads();
+        }
         if let Some(run) = &asker.run {
             query.account.inherit_age(run.waited);
             (query.account).defer(inner.repeats.deferral(run).min(timeout / 4));
@@ -333,7 +337,19 @@ impl Admitted<'_> {
             inner.repeats.charge(run, cpu);
         }
         let bug = |_| Err(QueryError::Internal("see this node's log".to_owned()));
-        (query, value.unwrap_or_else(bug))
+        let mut value = value.unwrap_or_else(bug);
+        if is_on_backup
+            && matches!(value, Err(QueryError::Damaged(_)))
+            && (inner.catalog.fresh_snapshot().await)
+                .ok()
+                .map(|it| it.number())
+                != Some(query.snapshot.number())
+        {
+            value = Err(QueryError::Unavailable(
+                "a later run of the backup has replaced its snapshot: try again".to_owned(),
+            ));
+        }
+        (query, value)
     }
 
     /// Only once the snapshot is confirmed, which may show that a clock was wrong.

@@ -12,7 +12,7 @@ use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use serde_json::json;
 use stratum_lab::{
     client::{Export, Fleet},
-    cluster::{Cluster, Store},
+    cluster::{Cluster, NodeSpec, Store},
     s3::{self, Faults, Outage},
 };
 use tokio::process::Command;
@@ -25,7 +25,7 @@ use super::{
 use crate::access::KeyFile;
 use crate::bed::{BINARY, Bed, eventually, forgetful_node, node};
 use crate::operation::starting::check_refusal;
-use crate::records::{CENSUS, attributes, census_of, log, logs_of, now, numbered};
+use crate::records::{CENSUS, HOUR, attributes, census_of, log, logs_of, now, numbered};
 use crate::removal::{SECRETS, call, leaky, purge_the_secret, until_purge_is};
 
 const UNMERGING: &str = "ingest,query,catalog";
@@ -592,16 +592,11 @@ async fn a_node_that_looks_into_a_backup_stores_nothing_there() {
         let save = bed.client(0).put("/api/v1/saved/searches/leak");
         assert_eq!(call(save.json(&json!({ "query": query }))).await.0, 200);
     }
-    back_up(&bed.cluster, "s3://stratum/store/copy", &bed).await;
+    back_up(&bed.cluster, COPY, &bed).await;
     let mut before = without(&backup_in(&bed).await, &["probe/"]);
     let keys = KeyFile::new();
     let key = keys.add("default", "read,write,purge,admin");
-    let place = Store {
-        url: "s3://stratum/store/copy".into(),
-        ..Store::s3(bed.endpoint())
-    };
-    let look = Cluster::start(BINARY, place, [keys.node("query,ingest")]).await;
-    let look = look.unwrap();
+    let look = look_into_copy(&bed, keys.node("query,ingest")).await;
     let client = look.nodes[0].client().clone().with_key(key);
     let mut purge = json!({ "query": SECRETS[0], "dry_run": true });
     let found = call(client.post("/api/v1/purges").json(&purge)).await;
@@ -621,6 +616,71 @@ async fn a_node_that_looks_into_a_backup_stores_nothing_there() {
         status == 503 && answer.contains("this is a backup"),
         "{answer}"
     );
+}
+
+const COPY: &str = "s3://stratum/store/copy";
+
+async fn look_into_copy(bed: &Bed, node: NodeSpec) -> Cluster {
+    let place = Store {
+        url: COPY.into(),
+        ..Store::s3(bed.endpoint())
+    };
+    Cluster::start(BINARY, place, [node]).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_query_node_starts_on_a_backup_that_takes_no_writes() {
+    let bed = Bed::start([node(UNMERGING)]).await;
+    store_batch(&bed, 0).await;
+    back_up(&bed.cluster, COPY, &bed).await;
+    let read_only = Faults {
+        outage: Some(Outage::Quota),
+        path_contains: "store/copy/".into(),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&read_only).await.unwrap();
+    let look = look_into_copy(&bed, node("query")).await;
+    let census = look.fleet("query").sql(CENSUS).await.unwrap();
+    assert_eq!(json!(census.rows), census_of(10));
+}
+
+#[tokio::test]
+async fn a_query_that_a_run_overtakes_may_be_retried_and_reports_no_loss() {
+    let mut bed = Bed::start([node(UNMERGING)]).await;
+    bed.store(&numbered(now() - 3 * HOUR, 0..10)).await;
+    back_up(&bed.cluster, COPY, &bed).await;
+    let (flushed, _) = copy_of(&bed, "data/").await.pop_first().unwrap();
+    bed.cluster.add(node("compact")).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let status = async || call(bed.client(0).get("/api/v1/status")).await.1;
+    eventually("it is merged", status, |it| it["compaction_backlog"] == 0).await;
+
+    // Reads of that file are held, and no others.
+    let slow = Faults {
+        hangs: 1.0,
+        hang_ms: 3_600_000,
+        path_contains: format!("copy/{flushed}"),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&slow).await.unwrap();
+    let look = look_into_copy(&bed, node("query")).await;
+    let client = look.nodes[0].client();
+    let overtake = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        look.nodes[0].pause();
+        bed.bucket.set_faults(&Faults::default()).await.unwrap();
+        back_up(&bed.cluster, COPY, &bed).await;
+        look.nodes[0].resume();
+    };
+    if let (Err(failure), ()) = tokio::join!(client.sql(CENSUS), overtake) {
+        assert!(!failure.to_string().contains("is missing"), "{failure}");
+    }
+    let census = look.fleet("query").sql(CENSUS).await.unwrap();
+    assert_eq!(json!(census.rows), census_of(10));
+    let metrics = client.metrics().await.unwrap();
+    let losses =
+        (metrics.lines()).find_map(|it| it.strip_prefix("stratum_store_lost_reads_total "));
+    assert_eq!(losses.unwrap_or("0"), "0");
 }
 
 #[tokio::test]
