@@ -35,3 +35,4 @@ At the upgrade, an owner of an old object may write the shards once more. While 
 
 ## Checks
 Each seed was seen to fail. A change of timing deals a seed other faults, so a seed that passes now need not reach its fix.
+With all of these fixes, seeds 0 to 399, 540 to 1619 and 2040 to 3499 ran with and without pauses. Only 2967 failed.

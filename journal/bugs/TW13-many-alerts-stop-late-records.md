@@ -14,7 +14,7 @@ A rule remembers 20,000 firings, so as not to raise them again. Windows from bef
 They are. What had fired there is told by asking the snapshot before the late rows, as for [TW8](TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md). If that can no longer be read, as after a long outage, the rule fails and names a window that it skipped.
 
 ## Cost
-One more search for each such window. A late record that only prolongs a forgotten firing is sent as a new alert.
+One more search for each such window. A late record that only prolongs a forgotten firing is sent as a new alert. Such a rule fails briefly after a long outage or a restore, where it used to say nothing.
 
 ## Checks
 The test fails on 9b607ce3.
