@@ -483,6 +483,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [TW10](TW10-a-backup-misses-alerts-that-are-being-moved.md) | A backup lacks the alerts that are moved into a backlog while it runs | fixed; caused by a fix |
 | [TW12](TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | open; caused by a fix |
 | [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | fixed; caused by a fix |
+| [UA2](UA2-a-late-log-lets-an-edit-reach-back.md) | After a long outage, another service's late log has an edited rule page for an old burst | open; caused by a fix |
+| [UA1](UA1-steady-groups-crowd-out-late-ones.md) | After an edit, groups that fire steadily leave no memory for late alerts | fixed; caused by a fix |
 | [N](N-a-kill-after-a-purge-fails-rules.md) | A kill within minutes of a purge fails rules that had judged their windows | fixed; caused by a fix |
 | [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |
 | [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | fixed; caused by a fix |

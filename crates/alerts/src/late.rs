@@ -278,6 +278,7 @@ async fn replay(searcher: &Searcher, mut replays: BTreeMap<&str, Replay<'_>>) {
     let mut own_memory = None;
     while let Some(end) = replays.values().filter_map(first).min() {
         let memory = own_memory.get_or_insert_with(|| Reservation::new(searcher.quota.clone()));
+        memory.resize(replays.values().map(|it| it.state.bytes()).sum());
         let members = replays.values().filter(|it| first(it) == Some(end));
         let members = Vec::from_iter(members.map(|it| it.member));
         let judge = |member: &Member, reading: &Reading| {
@@ -300,8 +301,17 @@ async fn replay(searcher: &Searcher, mut replays: BTreeMap<&str, Replay<'_>>) {
 impl Replay<'_> {
     fn judge(&mut self, reading: &Reading, end: Nanos, memory: &mut Reservation) {
         let (member, rule) = (self.member, &self.member.rule);
-        self.state.judge(rule, reading, end, memory);
-        if reading.may_be_skewed() || end < self.only_tripped_before {
+        let spares_others = reading.may_be_skewed() || end < self.only_tripped_before;
+        // Their alerts would take the room of those that are news.
+        let is_spared = |row: &Row| {
+            spares_others
+                && breach_of_row(rule, reading, row).is_some()
+                && !self.tripped.contains(&reading.group(row))
+        };
+        let rows = Vec::from_iter(reading.rows.iter().copied().filter(|it| !is_spared(it)));
+        self.state
+            .judge(rule, &reading.with_rows(&rows), end, memory);
+        if spares_others {
             let others = self.state.series.iter_mut();
             for series in others.filter(|it| !self.tripped.contains(&group_of(&it.labels))) {
                 (series.breached, series.firing) = (None, None);

@@ -79,6 +79,15 @@ impl Reading<'_> {
         self.names.iter().filter_map(label).collect()
     }
 
+    pub fn with_rows<'r>(&'r self, rows: &'r [&'r Row]) -> Reading<'r> {
+        Reading {
+            table: self.table,
+            loss: self.loss,
+            rows,
+            names: self.names.clone(),
+        }
+    }
+
     pub fn group(&self, row: &Row) -> u64 {
         group_of(&owned(&self.labels(row)))
     }

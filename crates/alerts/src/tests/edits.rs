@@ -313,3 +313,50 @@ async fn late_rows_let_an_edit_reach_back_only_in_the_groups_whose_values_they_c
         drop(node);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn groups_that_fire_steadily_take_no_room_from_late_ones_after_an_edit() {
+    let name = |kind: &str, number: i64| &*format!("{kind}{number}").leak();
+    let world = World::new(&Vec::from_iter(
+        (0..100).map(|it| (name("busy", it), -99..2000)),
+    ));
+    let late = |it| Lines {
+        service: name("late", it),
+        seconds: 100 + 20 * it..101 + 20 * it,
+        stored: 1100,
+    };
+    world.lines.lock().extend((0..40).map(late));
+    world.save("busy", json!({ "above": 0 })).await;
+    let _node = world.start_with("a", 1 << 20, &[WEBHOOK]);
+    world.until(1000).await;
+    world.save("busy", json!({ "above": 0.5 })).await;
+    world.until(1090).await;
+    world.received.lock().clear();
+    world.until(1200).await;
+    let heard = world.heard();
+    assert!(
+        heard.len() == 80 && heard.iter().all(|it| it.contains("late")),
+        "{heard:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old burst pages")]
+async fn known_issue_another_services_late_log_lets_an_edit_reach_back_after_an_outage() {
+    let world = World::new(&[("cart", 100..110)]);
+    world.lines.lock().push(Lines {
+        service: "other",
+        seconds: 105..106,
+        stored: 5500,
+    });
+    world.save("busy", json!({ "above": 100 })).await;
+    let node = world.start("a");
+    world.until(5000).await;
+    world.save("busy", STRICT.parse().unwrap()).await;
+    world.until(5050).await;
+    node.stop().await;
+    world.until(7000).await;
+    let _node = world.start("a");
+    world.until(7100).await;
+    assert!(world.heard().is_empty(), "the old burst pages");
+}
