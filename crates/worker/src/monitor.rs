@@ -54,6 +54,7 @@ pub(crate) struct Process {
     bytes: AtomicUsize,
     verdict: OnceLock<Verdict>,
     is_killed: AtomicBool,
+    may_be_held: AtomicBool,
     /// Whether the node itself has paused it.
     is_held: AtomicBool,
     /// How many checks in a row have found it paused.
@@ -104,6 +105,7 @@ impl Monitor {
             bytes: 0.into(),
             verdict: OnceLock::new(),
             is_killed: false.into(),
+            may_be_held: false.into(),
             is_held: false.into(),
             pauses: 0.into(),
         });
@@ -242,8 +244,16 @@ impl Process {
         let _ = self.child.lock().kill();
     }
 
-    /// Pauses it, or lets it go on.
+    /// To be called once the node's death would wake it.
+    pub fn allow_holds(&self) {
+        self.may_be_held.store(true, Relaxed);
+    }
+
+    /// Pauses it, or lets it go on. Does nothing before [`Self::allow_holds`].
     pub fn hold(&self, is_held: bool) {
+        if !self.may_be_held.load(Relaxed) {
+            return;
+        }
         let signal = match is_held {
             true => Signal::SIGSTOP,
             false => Signal::SIGCONT,

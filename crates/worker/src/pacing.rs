@@ -58,6 +58,11 @@ mod tests {
             .spawn();
         let process = monitor.watch(busy.unwrap());
         let watch = async {
+            while process.cpu_time() < Some(10 * TURN_TIME) {
+                assert!(!process.is_paused(), "nothing would wake it yet");
+                sleep(TURN_TIME / 4).await;
+            }
+            process.allow_holds();
             for _ in 0..3 {
                 while !process.is_paused() {
                     sleep(TURN_TIME).await;

@@ -120,6 +120,19 @@ impl Worker {
         memory: &MemoryReservation,
         bytes_max: usize,
     ) -> Result<Report, Stopped> {
+        loop {
+            match self.read(memory, bytes_max).await? {
+                Report::Started => self.process.allow_holds(),
+                report => return Ok(report),
+            }
+        }
+    }
+
+    async fn read(
+        &mut self,
+        memory: &MemoryReservation,
+        bytes_max: usize,
+    ) -> Result<Report, Stopped> {
         let Ok(length) = self
             .reports
             .read_u64_le()

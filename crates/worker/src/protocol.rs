@@ -101,6 +101,8 @@ pub(crate) enum Report {
     Spans(Bytes),
     /// No scan of the statement may leave rows out.
     NeedsEveryRow,
+    /// Its first report. From here on its node's death wakes it, so it may be paused.
+    Started,
 }
 oneof!(Report {
     1 Estimate(request),
@@ -118,6 +120,7 @@ oneof!(Report {
     13 Heading(columns),
     14 Spans(spans),
     15 NeedsEveryRow,
+    16 Started,
 });
 
 /// All that a statement's plan depends on.

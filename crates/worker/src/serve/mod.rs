@@ -47,6 +47,7 @@ pub fn serve() -> io::Result<()> {
         answers: Mutex::new(answers),
         scans: run::Scans::default(),
     });
+    node.report(&Report::Started);
     let scans = node.scans.clone();
     let work = move || {
         let mut steps = step::Steps::default();
