@@ -105,6 +105,11 @@ async function signInWith(name: string, claims: object, key = provider.published
   };
 }
 
+test("a token that was issued to this client may name further audiences", async () => {
+  const ask = await signInWith("operator", { aud: ["a project", CLIENT.client_id], azp: CLIENT.client_id });
+  expect(JSON.stringify(await ask("me"))).toContain("operator@example.com");
+});
+
 test("each scope reaches the services of the groups that give it, and no others", async () => {
   const ask = await signInWith("ann", { groups: ["billing", "team-cart"] });
   expect((await ask("usage?service=payments")).patterns ?? []).toEqual([]);
@@ -165,6 +170,9 @@ test("forged, expired and replayed tokens are refused", async () => {
     [/signature|parse/i, (token) => `${encoded({ alg: "none" })}.${token.split(".")[1]}.`],
     [/expired/i, (token) => provider.rewrite(token, { exp: 1_700_000_000 })],
     [/audience/i, (token) => provider.rewrite(token, { aud: "another client" })],
+    [/audience/i, (token) => provider.rewrite(token, { aud: [CLIENT.client_id, "another client"] })],
+    [/audience/i, (token) => provider.rewrite(token, { aud: [CLIENT.client_id, "another"], azp: "another" })],
+    [/audience/i, (token) => provider.rewrite(token, { aud: ["a project", "another"], azp: CLIENT.client_id })],
     [/issuer/i, (token) => provider.rewrite(token, { iss: `${provider.issuer}/another` })],
     [/nonce/i, () => earlier],
   ];

@@ -135,9 +135,14 @@ impl Provider {
         let token = tokens.id_token().ok_or_else(no_token)?;
         // It may have just changed its signing key. Only a code that it has accepted gets this far.
         let client = self.client(self.discover(Duration::ZERO).await?, challenge.callback);
-        let verified = token
-            .claims(&client.id_token_verifier(), &challenge.nonce)
-            .map_err(refused)?;
+        // Some providers name further audiences, such as the client's project.
+        let verifier = (client.id_token_verifier()).set_other_audience_verifier_fn(|_| true);
+        let verified = token.claims(&verifier, &challenge.nonce).map_err(refused)?;
+        let is_for_this_client = verified.authorized_party() == Some(&self.client_id);
+        if verified.audiences().len() > 1 && !is_for_this_client {
+            let message = "the ID token has several audiences, and its `azp` is not this client";
+            return Err(Failure::new(StatusCode::UNAUTHORIZED, message));
+        }
         let subject = verified.subject();
         let mut claims = Claims {
             email: verified.email().map(|it| it.to_string()),
