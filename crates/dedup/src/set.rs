@@ -34,6 +34,11 @@ pub(crate) fn is_legacy_part((id, receipt): &Item) -> bool {
     id.is_legacy() && receipt.is_none()
 }
 
+/// Whether an index still knows it, once the rows before `dropped_before` are gone.
+pub(crate) fn outlasts(item: &Item, dropped_before: Nanos) -> bool {
+    newest_row(item) >= dropped_before || is_legacy_part(item)
+}
+
 /// Ids of one kind, in order and without repeats.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct IdSet {
@@ -513,6 +518,12 @@ impl Ids {
             IdKind::Block => self[kind].filtered(|it| it.0.is_timeless()),
             IdKind::Record => IdSet::default(),
         })
+    }
+
+    /// Those that no index knows, stored or not, since their rows are all before `dropped_before`.
+    #[must_use]
+    pub fn of_rows_dropped_before(&self, dropped_before: Nanos) -> Self {
+        Self::from_fn(|kind| self[kind].filtered(|it| !outlasts(it, dropped_before)))
     }
 
     pub fn intersects(&self, other: &Self) -> bool {

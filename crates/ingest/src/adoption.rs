@@ -90,6 +90,8 @@ pub(crate) async fn adopt(
     if horizon.expired.may_be_since(file.began) || horizon.lost.may_be_since(file.began) {
         return Ok(false);
     }
+    // Whether those were stored is not known. No search would find them, but a tail would repeat them.
+    let stored = stored.merged(&ids.of_rows_dropped_before(horizon.dropped_before));
     let mut outcome = CommitOutcome::Withdrawn;
     if stored.is_empty() {
         // Its ingester may be alive. The leader takes both their commits for one.

@@ -58,10 +58,7 @@ pub use self::{
     objects::{SegmentName, SegmentStore, Unavailable},
 };
 use self::{memtable::Memtable, objects::Result, reader::Reader, search::Search};
-use crate::{
-    Cutoff, IdKind, Ids, Item, Known,
-    set::{is_legacy_part, newest_row},
-};
+use crate::{Cutoff, IdKind, Ids, Item, Known, set::outlasts};
 
 /// Of ids that wait to be written to segments. Within this range, it is a quarter of the index's memory.
 /// The most is seven seconds of the busiest cluster that we design for.
@@ -359,7 +356,7 @@ impl IdIndex {
                 .flat_map(|set| set.matching(&wanted[kind]))
                 .chain(archived);
             items
-                .filter(|item| newest_row(item) >= dropped_before || is_legacy_part(item))
+                .filter(|item| outlasts(item, dropped_before))
                 .collect()
         });
         Ok(Known {

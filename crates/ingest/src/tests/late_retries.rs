@@ -20,13 +20,20 @@ struct Forgetful {
 
 impl Forgetful {
     async fn new() -> Self {
+        Self::with(Settings {
+            id_window: Some(Duration::ZERO),
+            ..Settings::default()
+        })
+        .await
+    }
+
+    async fn with(settings: Settings) -> Self {
         let brief = Duration::from_secs(1);
         let cluster = Cluster::with(Settings {
             snapshot_lifetime: brief,
             query_timeout_max: brief,
             stale_limit: brief,
-            id_window: Some(Duration::ZERO),
-            ..Settings::default()
+            ..settings
         });
         let cluster = cluster.await;
         let ingester = cluster.ingester(Duration::ZERO);
@@ -369,4 +376,29 @@ async fn an_adoption_that_was_paused_past_the_window_doubles_no_retry() {
     let adopted = crate::adoption::adopt(&store.cluster.catalog, &uploads, &upload).await;
     assert!(!adopted.unwrap());
     assert_eq!(store.cluster.stored().await, (2, 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adoption_does_not_commit_again_what_a_shorter_retention_has_dropped() {
+    let settings = || Settings {
+        grace: Duration::from_secs(1),
+        ..Settings::default()
+    };
+    let store = Forgetful::with(settings()).await;
+    let mut dead = Forgetful::with(settings()).await;
+    dead.cluster.now = store.cluster.now;
+    // The first block is an hour old, and the second is new.
+    let (old, new) = ((CART, 0..10), (SHOP, HOUR / 1000..HOUR / 1000 + 3));
+    dead.send(&[old.clone(), new]).await.unwrap();
+    store.send(&[old]).await.unwrap();
+    let catalog = &store.cluster.catalog;
+    catalog.set_retention(Duration::from_mins(5)).await.unwrap();
+    while store.cluster.stored().await != (0, 0) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let uploads = dead.cluster.flusher().store;
+    let upload = uploads.list(Kind::Data).next().await.unwrap().unwrap();
+    let adopted = crate::adoption::adopt(catalog, &uploads, &upload).await;
+    assert!(adopted.unwrap());
+    assert_eq!(store.cluster.stored().await, (1, 3));
 }
