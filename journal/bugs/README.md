@@ -46,7 +46,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [AX2](AX2-usage-shows-a-limited-reader-other-messages.md) | Usage shows a limited reader the messages of other services | fixed |
 | [AX3](AX3-revoking-a-person-does-nothing.md) | Revoking a person does nothing if only userinfo has their address | fixed |
 | [AX4](AX4-a-rule-erases-the-audit-trail.md) | A retention rule can erase the audit trail and nothing else | fixed |
-| [AX5](AX5-a-clean-stop-loses-audit-events.md) | A clean stop loses audit events | partly fixed |
+| [AX5](AX5-a-clean-stop-loses-audit-events.md) | A clean stop loses audit events | fixed |
 | [AX6](AX6-long-requests-push-out-audit-events.md) | Long requests push other people's events out of a healthy trail | fixed |
 | [AX7](AX7-a-cut-off-node-locks-people-out.md) | A node that is cut off from the bucket locks signed-in people out | fixed |
 | [AX8](AX8-asked-for-misses-people.md) | `--asked-for` misses people who asked for the value | fixed |
@@ -104,7 +104,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TQ1](TQ1-the-judge-leaves-out-the-trail.md) | The outside judge leaves the audit trail out of a backup's count | no bug |
 | [TR4](TR4-the-sidebar-counts-a-lines-own-service.md) | After `parse json`, the sidebar counts a line's own `service`, and a click finds nothing | fixed |
 | [N](N-larger-receipts-pass-a-small-nodes-memory.md) | A retry of 800,000 logs takes a node of 512 MiB just past its memory | open; caused by a fix |
-| [TT7](TT7-a-killed-node-leaves-a-paused-worker.md) | A killed node can leave an SQL worker paused for ever | partly fixed; caused by a fix |
+| [TT7](TT7-a-killed-node-leaves-a-paused-worker.md) | A killed node can leave an SQL worker paused for ever | fixed; caused by a fix |
 | [TT9](TT9-a-header-sorts-exponents-as-text.md) | A table's header sorts `1e-05` as text | fixed |
 | [TT4](TT4-the-page-joins-two-ratios.md) | With two ratios, a rule's page still draws another measure | fixed |
 | [TR13](TR13-a-pasted-name-revokes-nobody.md) | A name that is pasted from the audit trail revokes nobody | fixed |
@@ -465,6 +465,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | fixed; caused by a fix |
 | [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | fixed |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | open |
+| [N](N-a-tail-repeats-an-adopted-retry.md) | A live tail repeats dropped logs when a leader adopts the upload of their retry | fixed |
+| [N](N-an-id-token-with-several-audiences.md) | Nobody can sign in if the provider names several audiences | fixed |
 | [TS2](TS2-a-recovery-keeps-a-stale-ingesters-upload.md) | A recovery brings purged logs back from the upload of an ingester that had not heard of the purge | partly fixed |
 | [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
 | [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | partly fixed |

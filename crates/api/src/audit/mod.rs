@@ -82,6 +82,8 @@ pub enum Recorded {
 pub struct Trail {
     /// Until the last events of a node that is stopping have been stored.
     needs_ingester: AtomicBool,
+    /// Cancelled once the node has given its last answers.
+    closing: CancellationToken,
     /// With what the events call this node. It is set if there is a trail.
     recorded: OnceLock<(Recorded, String)>,
     written_ahead: TaskTracker,
@@ -262,7 +264,7 @@ impl Trail {
         }
     }
 
-    /// Waits until all events so far are stored. False if the writer has given them up.
+    /// Waits until all events so far are stored, or left in the bucket. False if the writer has given them up.
     async fn flush(&self) -> bool {
         let (waiting, stored) = oneshot::channel();
         {

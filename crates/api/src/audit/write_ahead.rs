@@ -4,7 +4,8 @@
 //! 2. It rewrites that object until the event has been stored with its true status, and then deletes it.
 //! 3. A node that ingests stores any such object that is no longer being rewritten.
 //!
-//! So a change has one event, or two if its node fails between storing and deleting.
+//! So a change has one event, or two if its node fails between storing and deleting. Step 3 also stores the
+//! last events of a node that found no ingester when it stopped.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use stratum_store::StoreFolder;
 use tokio::{
     sync::oneshot,
@@ -79,22 +80,15 @@ async fn keep(
     written: oneshot::Sender<()>,
     ended: CancellationToken,
 ) {
-    if let Ok(catalog) = node.catalog()
-        && catalog.check_is_no_backup().await.is_err()
-    {
-        return;
-    }
     // Documents can be changed before a node has heard the cluster's time.
-    let own_time = || Some((chrono::Utc::now().timestamp_nanos_opt()?, Instant::now()));
-    let (Ok(library), Some(now)) = (node.library(), writer::now(&node).or_else(own_time)) else {
+    let (Ok(library), Some(now)) = (node.library(), writer::now_by_any_clock(&node)) else {
         return;
     };
     let Some(export) = writer::encode(&node, vec![event], now).await else {
         return;
     };
-    let objects = library.objects();
-    let path = Path::from(format!("{FOLDER}/{}", writer::new_key()));
-    put(objects, &path, &export).await;
+    let key = writer::new_key();
+    leave(&node, &key, &export).await;
     drop(written);
     let stored = until_stored(node.audit(), ended);
     let mut stored = std::pin::pin!(stored);
@@ -102,18 +96,33 @@ async fn keep(
     let is_stored = loop {
         match timeout(RENEWAL_PERIOD, &mut stored).await {
             Ok(is_stored) => break is_stored,
-            Err(_) => put(objects, &path, &export).await,
+            Err(_) => _ = leave(&node, &key, &export).await,
         }
     };
     if is_stored {
-        timeout(BUCKET_TIMEOUT, objects.delete(&path)).await.ok();
+        let path = path_of(&key);
+        let deleting = library.objects().delete(&path);
+        timeout(BUCKET_TIMEOUT, deleting).await.ok();
     }
 }
 
-async fn put(objects: &dyn ObjectStore, path: &Path, export: &Bytes) {
-    timeout(BUCKET_TIMEOUT, objects.put(path, export.clone().into()))
-        .await
-        .ok();
+fn path_of(key: &str) -> Path {
+    Path::from(format!("{FOLDER}/{key}"))
+}
+
+/// Writes events where an ingester will find them. Returns whether the bucket has them.
+pub(super) async fn leave(node: &AppState, key: &str, export: &Bytes) -> bool {
+    let (Ok(library), path) = (node.library(), path_of(key)) else {
+        return false;
+    };
+    let putting = async {
+        if let Ok(catalog) = node.catalog() {
+            catalog.check_is_no_backup().await.ok()?;
+        }
+        let objects = library.objects();
+        objects.put(&path, export.clone().into()).await.ok()
+    };
+    matches!(timeout(BUCKET_TIMEOUT, putting).await, Ok(Some(_)))
 }
 
 async fn until_stored(trail: &Trail, ended: CancellationToken) -> bool {

@@ -1,5 +1,6 @@
 //! Stores a node's events, as one export of OTLP every few seconds. A node that does not ingest sends
-//! it to one that does. It is sent until it is acknowledged, under one idempotency key.
+//! it to one that does. It is sent until it is acknowledged, under one idempotency key. A node that is
+//! stopping leaves it in the bucket instead, if no ingester takes it soon.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -38,6 +39,8 @@ const CLOSING_PATH: &str = "/peer/audit/closing/v1";
 /// A node that is killed loses the events of the queries of this long. Each batch costs a file.
 const PERIOD: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a node that is stopping waits for an ingester, before it also tries the bucket.
+const CLOSING_WAIT: Duration = Duration::from_secs(1);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// While it lives, the node keeps an audit trail.
@@ -65,6 +68,7 @@ impl AuditWriter {
     pub async fn close(&self) {
         let trail = self.node.audit();
         trail.end_all();
+        trail.closing.cancel();
         trail.flush().await;
         trail.written_ahead.close();
         trail.written_ahead.wait().await;
@@ -121,6 +125,11 @@ pub(super) fn now(node: &AppState) -> Option<(Nanos, Instant)> {
     Some((node.catalog().ok()?.clock().ok()?.now, Instant::now()))
 }
 
+/// For events that cannot wait until the node has heard the cluster's time.
+pub(super) fn now_by_any_clock(node: &AppState) -> Option<(Nanos, Instant)> {
+    now(node).or_else(|| Some((chrono::Utc::now().timestamp_nanos_opt()?, Instant::now())))
+}
+
 pub(super) fn new_key() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
@@ -129,10 +138,12 @@ async fn write(node: &AppState) {
     let trail = node.audit();
     loop {
         timeout(PERIOD, trail.is_urgent.notified()).await.ok();
-        let now = now(node);
+        let now = match trail.closing.is_cancelled() {
+            true => now_by_any_clock(node),
+            false => now(node),
+        };
         let (events, waiting) = {
             let mut state = trail.state.lock();
-            // Only events need the time, so an idle node stops at once without a leader.
             if now.is_none() && !state.queue.is_empty() {
                 continue;
             }
@@ -156,14 +167,27 @@ async fn store_batch(node: &AppState, events: Vec<Event>, now: (Nanos, Instant))
         return false;
     };
     let key = new_key();
-    for attempt in 0_u64.. {
-        let stored = timeout(ATTEMPT_TIMEOUT, store(node, export.clone(), &key, attempt));
-        if stored.await == Ok(Some(true)) {
-            break;
+    let storing = async {
+        for attempt in 0_u64.. {
+            let stored = timeout(ATTEMPT_TIMEOUT, store(node, export.clone(), &key, attempt));
+            if stored.await == Ok(Some(true)) {
+                break;
+            }
+            sleep(RETRY_PAUSE * u32::from(attempt > 0)).await;
         }
-        sleep(RETRY_PAUSE * u32::from(attempt > 0)).await;
+    };
+    // Under the same key, so they are stored once even if both succeed.
+    let leaving = async {
+        node.audit().closing.cancelled().await;
+        sleep(CLOSING_WAIT).await;
+        while !write_ahead::leave(node, &key, &export).await {
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        () = storing => count("stored", length),
+        () = leaving => tracing::info!(events = length, "left the last audit events in the bucket"),
     }
-    count("stored", length);
     true
 }
 

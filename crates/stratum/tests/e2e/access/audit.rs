@@ -159,6 +159,21 @@ async fn every_answer_of_nodes_that_are_stopping_leaves_its_event() {
     }
 }
 
+#[tokio::test]
+async fn a_node_that_is_stopped_after_the_last_ingester_and_leader_loses_no_event() {
+    let (mut bed, [ann, _, root], _keys) = audited(&["query", "all"]).await;
+    let ann = client(&bed, 0, &ann);
+    assert_eq!(search(&ann).await, Some(true));
+    bed.cluster.nodes[1].terminate().await.unwrap();
+    // These are stale, and are answered all the same.
+    for _ in 0..3 {
+        assert_eq!(search(&ann).await, Some(true));
+    }
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    await_events(&client(&bed, 0, &root), OF_ANNS_ANSWERS, 4).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flood_of_long_requests_costs_nobody_an_event() {
     let (bed, secrets, _keys) = audited(&["all"]).await;
