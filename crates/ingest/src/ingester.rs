@@ -258,7 +258,7 @@ impl Ingester {
         envelope: &Envelope,
         decode: impl FnOnce(&mut Intake) -> Result<(), WriteError> + Send + 'static,
     ) -> Result<Request, WriteError> {
-        let clock = self.batcher.flusher.catalog.current_clock().await;
+        let clock = self.batcher.flusher.catalog.clock_for_writes().await;
         let mut clock = clock.map_err(WriteError::unavailable)?;
         // The leader may not have noticed yet that time has moved on, as after a suspension.
         let own = std::time::UNIX_EPOCH.elapsed().map_or(0, nanos);

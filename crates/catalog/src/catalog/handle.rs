@@ -300,16 +300,31 @@ impl Catalog {
     /// named, as it may have been while this node was paused. No catalog could tell such an upload from a
     /// lost file that was put back, so it would stay until it expired.
     pub async fn check_name(&self, object: &ObjectName) -> Result<()> {
-        let mut heard = self.latest()?;
-        while self.link.context.host.age(heard.asked) > SILENCE_BEFORE_UPLOAD_MAX {
-            heard = self.heard_afresh(TAKEOVER).await?;
-        }
+        let heard = self.heard_lately().await?;
         if heard.heartbeat.version.may_be_recovered_since(object.began) {
             return Err(CatalogError::unavailable(
                 "the catalog was recovered while a file was being made",
             ));
         }
         Ok(())
+    }
+
+    /// The clock by which to decode a write. A node that has been paused first hears what the retention and
+    /// its rules have dropped meanwhile, since it would acknowledge records as old, and no query would see them.
+    pub async fn clock_for_writes(&self) -> Result<Clock> {
+        let rules_since = self.heard_lately().await?.heartbeat.rules_since;
+        if self.link.rules.read(|it| it.since()) < rules_since {
+            self.link.fetch_rules(ATTEMPT_TIMEOUT).await?;
+        }
+        self.current_clock().await
+    }
+
+    async fn heard_lately(&self) -> Result<Heard> {
+        let mut heard = self.latest()?;
+        while self.link.context.host.age(heard.asked) > SILENCE_BEFORE_UPLOAD_MAX {
+            heard = self.heard_afresh(TAKEOVER).await?;
+        }
+        Ok(heard)
     }
 
     pub(super) async fn heard_afresh(&self, time_limit: Duration) -> Result<Heard> {

@@ -206,6 +206,42 @@ async fn an_ingester_that_was_paused_rejects_nothing_by_the_old_retention() {
     assert_eq!(setting.status(), 503, "{:?}", setting.text().await);
 }
 
+#[tokio::test]
+async fn an_ingester_that_was_paused_acknowledges_nothing_as_old_as_what_was_dropped_meanwhile() {
+    let bed = Bed::start(["catalog,query", "ingest"].map(forgetful_node)).await;
+    let (leader, ingester) = (&bed.cluster.nodes[0], &bed.cluster.nodes[1]);
+    let set_retention = |retention| {
+        let output = leader.command("retention").arg(retention).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    bed.store(&logs_of("shop", [log(now() - 10 * DAY, "old")]))
+        .await;
+    let old_files = bed.objects(&[Family::Data]).await;
+    ingester.pause();
+    // Until the leader has answered the calls that are under way.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    set_retention("3d");
+    let is_gone = async || {
+        let files = bed.objects(&[Family::Data]).await;
+        let is_old = |path| old_files.iter().any(|it| it.path == path);
+        !(files.into_iter()).any(|it| it.path.ends_with(".parquet") && is_old(it.path))
+    };
+    eventually("the old log is dropped", is_gone, |it| *it).await;
+    set_retention("30d");
+    // So that the request comes before the next heartbeat.
+    leader.pause();
+    ingester.resume();
+    let (client, backfill) = (bed.client(1), [log(now() - 20 * DAY, "backfill")]);
+    let wake_the_leader = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        leader.resume();
+    };
+    let backfill = logs_of("shop", backfill);
+    let (reply, ()) = tokio::join!(client.send(&backfill), wake_the_leader);
+    let is_accepted = reply.is_ok_and(|ack| ack.rejected == 0);
+    assert!(!is_accepted, "no query can see that log");
+}
+
 /// Its range is that of its snapshot, whichever retention its node last heard of.
 #[tokio::test]
 async fn a_search_for_a_trace_goes_as_far_back_as_its_snapshot() {
