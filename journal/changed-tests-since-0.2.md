@@ -1,7 +1,7 @@
 # The tests and promises that changed since 0.2
 
-This review is by second readers, models that wrote none of the changes. It covers 040acfe7 to 6763a858.
-Nothing was built, and no Rust test was run. Every verdict comes from reading, but for that on AX9's script. "Mended" means that the mend was found in the code. "Mend" is a proposal that nobody has tried.
+This review is by second readers, models that wrote none of the changes. It covers 040acfe7 to acf0b757.
+Nothing was built, and no Rust test was run. Every verdict comes from reading, unless it names a run. "Mended" means that the mend was found in the code. "Mend" is a proposal that nobody has tried.
 
 The list was made from every changed or removed line of test code, and from a comparison of moved tests by name. Changes that only follow a signature or a name are left out.
 
@@ -10,8 +10,11 @@ The list was made from every changed or removed line of test code, and from a co
 | test | verdict | reason |
 |---|---|---|
 | `a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown` | Was weaker; mended | It now runs only at feature level 1. At level 2 the two new tests have every receiver down, or forget what the sound one heard. So nothing showed there that a sound receiver hears all beside a dead one, or that a rule fails when the bucket refuses a backlog. [Two further tests](bugs/N-a-dead-receiver-blocks-the-others.md) now show both |
-| `known_issue_the_secret_of_a_backup_reaches_the_live_catalog` | **Removed, though [KN51](bugs/KN51-a-backups-secret-follows-the-catalog.md) is partly open** | Its successor is stricter for a bucket at level 2. No test shows what is left. Mend: the same calls at level 1, expected to fail |
-| `known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value` | Stricter, but **[CV22](bugs/CV22-a-purged-value-stays-in-old-revisions.md) now has no such test** | It passes, at 36 timings. Mend: purge the value of a group that still fires, and seek it in `alerts/` |
+| `known_issue_the_secret_of_a_backup_reaches_the_live_catalog` | Was removed; mended | Its successor is stricter at level 2, and `known_issue_before_an_upgrade_the_secret…` makes the same calls at level 1. No test shows [KN51](bugs/KN51-a-backups-secret-follows-the-catalog.md) in a folder |
+| `known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value` | Stricter, but **half of [CV22](bugs/CV22-a-purged-value-stays-in-old-revisions.md) has no such test** | It passes, at 36 timings. CV22's known issue shows only a word beside other terms. Mend: purge the value of a group that still fires, and seek it in `alerts/` |
+| `a_term_that_only_narrows_it_is_not_erased`, and `nor_is_it_beside_a_term_without_a_value…`, which is gone | **Weaker, with the product** | They demanded that `alice prod`, `service:web alice`, `bob prod -dev` and `carol visa` empty a revision that has only the rare word. Now [a text must quote every term](bugs/TS6-a-purge-reads-other-services-files.md), even a negated one, or an id. Only the first case has a known issue. What must be spared is tested as strictly, and more exactly. Release 0.2 erased no revision at all |
+| `a_file_that_was_moved_out_of_the_patterns_while_it_was_down…` | **Weaker, by an easier input** | It demanded that another program's `app.2.log` stays unread beside the rotated `app.1.log`. That file now has other names, since the follower takes it for a generation. In one run on each, the current command shipped it, and those of 9b607ce3 and 0.2 did not. It trades that for a loss ([CV8](bugs/CV8-what-the-follower-loses.md)). Mend: keep the old input as a known issue |
+| `a_foreign_record_costs_a_limited_shipper_no_other`, and the Collector's `a_service_that_the_key_may_not_write_costs_no_other` | Rightly removed with their change, but **their refusals went too** | The first also demanded a 403 and no row, on the bulk API and Loki's, and a 429 or a 503 beside a broken file of keys. Its known issue fails as expected even if the foreign document is stored. In a run, both routes gave a mixed request a 403 and stored nothing. Mend: demand that in a test of its own |
 | `dropped_rows::tests`, the model | New, and **narrower than its invariant** | See [below](#the-model-of-dropped-rows) |
 | `pacing::tests` | New, and **misses its wiring** | It calls `pace` itself, so it would pass if `dedicated.rs` did not. That call is all that makes a large statement yield, now that its niceness is gone. Mend: demand that a real dedicated worker is paused |
 | The alerts' simulation | Stricter, but **a known seed fails** | It has twelve more seeds, and its checks are the same. Of six seeds that failed, five now run in CI, and [2967 as a known issue](bugs/N-merges-of-alert-states-go-wrong.md#what-is-left) |
@@ -103,7 +106,7 @@ The list was made from every changed or removed line of test code, and from a co
 | `known_issue_keys_alone_keep_no_trail` | Rightly replaced | It wanted a query recorded. Its successor demands that changes are and queries are not, which is more than V40 promised |
 | The heat map's test in `demo.test.ts` | Rightly changed | It takes `2 s`, and no longer `0.5 s` |
 
-## Tests, oracles and checkers, since 746b3c5d
+## Tests, oracles and checkers, from 746b3c5d to 6763a858
 
 No Python test changed. The tests of `accidents/salvage.rs` moved into five files, and each is the same to the byte. What this range weakened is in the first table.
 
@@ -142,12 +145,32 @@ It was committed once, so its earlier forms could not be read. It never excuses 
 
 It also has its own copy of the ingester's steps, and loses no ids.
 
+## Tests, oracles and checkers, since 6763a858
+
+No Python test changed, and the web's tests only gained cases. The first table has the larger weakenings of this range.
+
+| test | verdict | reason |
+|---|---|---|
+| The test of unset variables in `removal::tests` | **Weaker by one case, with the product** | `user.id:/^$V\d+$/` with its variable unset is now taken, and purges every numeric id. It is the very text that V61 must take, and 0.2 took it. All other cases are still refused, and two refusals are added |
+| `known_issue_a_backup_lacks_the_events_that_were_written_ahead`, in `layout.rs` | Rightly removed; its successor is stricter | It only compared a constant. [TL7](bugs/TL7-a-backup-lacks-a-killed-nodes-event.md)'s test kills the nodes, restores a backup and demands the exact event |
+| `known_issue_an_edit_that_keeps_a_purged_value_is_not_marked` | Rightly replaced | Its edit saved *another* purged value, which no mark could know, and that case is gone. `a_mark_follows_the_value…` has edits that keep the value, and checks that no mark holds it |
+| `known_issue_a_node_whose_key_was_never_good…` | Rightly replaced | It wanted a message stored that was sent under a wrong key. The port must now refuse it |
+| Known issues that now pass: an edit before a long outage, a state that is readable again, a cut-off node's old end, the preview of an average, the shown SQL's ties, syslog at a stop without the bucket, a span's small numbers | Stricter | Each demands what it was expected to miss, and most have more cases |
+| Known issues with a narrower input: an edit within an outage, a preview behind a step, a generation whose followed file has gone, a sum behind a thousand columns, syslog without the disk | As strict | Each shows what is left, and fails with its own message. The old inputs, or ones of their kind, must now pass |
+| The known issues of a pipe's dates and of an indented array | As strict | Only a name or a message changed |
+| `widths.slt` | Stricter | A shift after `map_values` must now be answered, and `map_keys` keeps the refusal |
+| The alerts' simulation and its `World` | Stricter | It has five more seeds, and the same checks. Seed 1924 passes [only by its new timing](bugs/N-merges-of-alert-states-go-wrong.md#what-is-left). Snapshots now expire, and a purge has a signal |
+| `with_the_readmes_settings_a_burst_outruns_no_acks` | As strict | It has the same 30,000 logs, now in batches of the default size |
+| The tests of `set_aside.rs`, `vagueness.rs` and `readers.rs`, the alerts' and the library's purges, and the duties of limited callers | As strict | They follow a signature or a new route, with the same expectations |
+
 ## Outside scripts that were said to be wrong
 
 | script | verdict | reason |
 |---|---|---|
 | AX9's, of the audit trail | The claim holds, and the replacement is as strict | Its timeout is for each read, and lines of progress renew it: the streamed request with a timeout of 2 s ran for 4.0 s on both servers. The replacement also hangs up with `curl --max-time`, and has the same verdicts. Run once on each, it broke all three checks on 040acfe7, and held on b0345681 |
-| KN64's, of Jaeger's dependencies | The claim holds in part | It demands only a 200, which a fast exact answer would give too. But the cure that it names, an estimate that nobody chose, was rightly ruled out. It should start its node with `--sample-dependencies`. Without that flag the 504 remains, as J111 allows |
+| [KN64](bugs/KN64-dependencies-of-a-busy-store.md)'s, of Jaeger's dependencies | The claim holds in part: **the copy is weaker** | With `--sample-dependencies` it held in 2.7 s, and as it is it got a 504 after 30 s, in one run each. The cure that it names, an estimate that nobody chose, was rightly ruled out. But a fast exact answer would pass too, so the script is not wrong. The 504 at the defaults remains, as J111 allows, and has a row among the known issues |
+| [TX1](bugs/TX1-a-run-fails-queries-on-its-backup.md)'s, of a query on a backup | The claim holds | Its second check fails on any answer that is marked as partial, though the request allows one, as K4 does. With the fix, the plain query got a retryable 503 and no loss was counted. The other counted 176,000 of 500,000, and said that 324,000 were left. Without the fix both checks broke, and the control held. A retryable 503 would have passed, and fits K57 better, since those files are not lost |
+| [FW7](bugs/FW7-a-power-cut-stores-a-log-again.md)'s, of a power cut | The claim holds | Its harness can give a thread another's process, so a follower is not killed. With 50 ms put into that gap, five of six runs doubled a log. With the same pause, and each thread's own process, all six held, and no check was changed. So did six runs without the pause, in which no thread met the race. The rare failure itself was not seen again |
 | The sweep of SQL statements | The claim holds | One log in 53 has no severity, so a node parses its body, as 040acfe7 did (J24). A payment's JSON then gives it a `user.id`, which the statements read and the reference lacks. It should send `Stratum-Parse: off`. That the wrong answers are the very same on both releases was not checked by a run |
 | [KN90](bugs/KN90-the-sweep-of-counts-disagrees.md)'s sweep of counts | The claim holds, and the copy is as strict | Its buckets now go on as the manual's do. A null `step_ms` counts as an absent one did, and only histograms use it. `Stratum-Parse: off` stores the rows that the reference has (J24), so it says nothing of parsed logs. Its questions, seeds and comparison are the same. The three mends were run together, so nothing shows which explains each of the 11 differences |
 | The sweep of SQL forms | The claim holds, and the copy is as strict | One log in eight has no severity, so a node parses its body (J24). One body has `"ms": 3`, which is just the extra `00:00:00.003` of both wrong answers. The copy only adds `Stratum-Parse: off`. Its author ran the 209 statements again, and all agreed. The other seven groups had agreed before, and were not run again |
@@ -166,7 +189,7 @@ Each has a line in the changelog, and what is left of it has a row in the README
 |---|---|---|
 | K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one among too many rows. One beside a damaged file now gets a 503. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not too many rows, where a lasting 503 would lose the request's new logs |
 | K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
-| V61: a purge removes what its search finds | Narrowed | A pattern such as `user.id:/^\d+$/` is refused. `FIELD:*` is wider, and no pattern says just "digits" |
+| V61: a purge removes what its search finds | **Restored for named fields** | `user.id:/^\d+$/` and `status:/^5/` [are taken again](bugs/N-a-fields-pattern-passes-for-vague.md). A pattern that nearly any text matches is still refused, as is `/^\d+$/` for the body or for `*:`. That is meant, so it has no row |
 | J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent` or `Accept` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
 | J151: like rules share one search | **Restored since** | It was one on each query node. [One node now searches for all](bugs/N-a-shared-search-runs-on-each-node.md) |
 | V77: masking | **Still narrowed a little** | The decimals of a fraction of up to 17 digits are not masked. Longer ones are again |
@@ -176,7 +199,15 @@ Each has a line in the changelog, and what is left of it has a row in the README
 | J124: a link has the same rows, in Live too | **Newly weakened** | A link that reaches back to a late row also has rows that Live never listed. In 0.2 it lacked the late ones. `web-ui.md` says so. Mend: let the link hold the start of the range and the snapshot at which Live began |
 | J150: a notification is sent until it is confirmed | **Restored in part** | Finished alerts were given up once a receiver's backlog was full. [They now wait in the bucket](bugs/N-a-dead-receiver-blocks-the-others.md), unless that refuses them too. 0.2 dropped those beyond 20,000 in silence. They are also kept only for an hour or a day by a node that lacks their receiver |
 | K45, K60, J110: a node without a leader answers stale, and a 503 has one of three causes | **Restored in part** | A stale node that found no trace gave a 503 at once, where 0.2 gave a 404 with a header. [It now waits for the leader](bugs/N-a-stale-look-up-is-a-503-at-once.md), which restores K60 but for disagreeing clocks. It still gives no stale answer, and a short deadline makes it a 504 |
-| V70, V73, V45, J14, J23 | **New exceptions** | A purged record can return if it has a key and no time and its id is lost, or among new neighbours. Audit events of queries are lost if the last ingester or leader stops first, and so is syslog that a node has read when it stops while the bucket is away. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
+| V70, V73, J14 | **New exceptions** | A purged record can return if it has a key and no time and its id is lost, or among new neighbours. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
+| V45: audit events are stored when a node stops | **Restored but for an outage** | A node that outlasts the last ingester or leader [leaves them in the bucket](bugs/AX5-a-clean-stop-loses-audit-events.md). One that stops while the bucket is away loses them |
+| J23: syslog that has arrived is stored after SIGTERM | **Restored but for a lost disk** | Without a leader it waits in the bucket, and without that [in `--cache-dir`](bugs/TK8-a-stop-is-not-shown-while-a-write-waits.md). It is lost only if that folder goes too, as a pod's does |
+| V69, V70: what a purge reaches | **New exception** | Syslog in `--cache-dir` holds up no erasure. If its last try had been committed, it is a copy of rows that a purge can have removed |
+| J94, J95: what the follower reads | **Newly weakened** | It can ship another program's file that no pattern names, as the first table says |
+| J144, J150: a receiver hears each end | **New exceptions** | An end that waited in the bucket is left out if its group fires again, and Alertmanager gets no end from a node that is behind with the rule. Both keep an old end from resolving a new alert |
+| J149: missed windows are judged | **New exception**, to a promise that has grown | After a long outage, late records are not judged for windows from before a rule's last 20,000 alerts. The rule says so. 0.2 judged no late record |
+| K51, K55, K57: a snapshot stays readable, and only lost files make an answer partial | **New exception**, on a backup | A run deletes its old files at once. 0.2 could not look into a backup |
+| The changelog's alert for syslog that cannot be stored | **Weakened by [TT8](bugs/TT8-a-revoked-syslog-key-loses-what-was-read.md)'s fix** | A node whose key is wrong at its start is ready, with the port closed and no metric that shows it. So a restart ends the alert of a revoked key. In one run on each, 9b607ce3 counted 503s for the route `syslog`, and the current server none. 0.2 had no such alert. Mend: count each failed try of the key as such a 503 |
 
 ### Restored, or not weakened
 
@@ -194,6 +225,9 @@ Each has a line in the changelog, and what is left of it has a row in the README
 | J22: idle senders of syslog take a sixteenth of the open files | Changed | They may take a quarter, so that fewer wait. The changelog says so |
 | V133: `serve` creates a store where there is none | Changed | Beside a similar name it needs `--new-store`. The changelog says so |
 | J91: when a file's lines are left out | Not weakened | The exception is narrower. An `app.2.log` that is fetched later is still within it, though the example no longer shows that |
+| J30: a date of uncertain order needs `--date-order` | Changed | A file that shows its order needs none, so its old lines can now be refused as expired. The changelog says so. In a run, nothing was doubled by reloading a file that 0.2 had loaded, or one that showed its order only after it grew |
+| J20, J21: syslog under a wrong key | Changed, and not weakened | The port stays closed, so senders keep what they have |
+| J66, J152, V34 | Not weakened | The README's settings give an SDK the rate of 0.2 again, and a larger queue. A preview finds more. A token with several audiences must have been issued to this client |
 | K25, K66, K70, K71, K140, J16, J57, J61, V2, V4, V19, V25, V41, V44, V141 | Stronger | Each has fewer exceptions, or covers more |
 | V3, V22, V29, V38, J97, J140, J146, J152, J155, K37 | Stronger since 746b3c5d | A repair of hanging keys is seen, a backup's secret opens less, a flood spares other addresses, a pasted name revokes, a last line waits less, fewer rules fail for others' purges, a preview and "Find the cause" find more, and more retries are known |
 | J133: `apply` exits with 2 | Changed, and not weakened | A document that the key may not save gives 4, as it did, and the others are now saved |
