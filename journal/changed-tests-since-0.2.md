@@ -12,7 +12,7 @@ The list was made from every changed or removed line of test code, and from a co
 | `a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown` | Was weaker; mended | It now runs only at feature level 1. At level 2 the two new tests have every receiver down, or forget what the sound one heard. So nothing showed there that a sound receiver hears all beside a dead one, or that a rule fails when the bucket refuses a backlog. [Two further tests](bugs/N-a-dead-receiver-blocks-the-others.md) now show both |
 | `known_issue_the_secret_of_a_backup_reaches_the_live_catalog` | Was removed; mended | Its successor is stricter at level 2, and `known_issue_before_an_upgrade_the_secret…` makes the same calls at level 1. No test shows [KN51](bugs/KN51-a-backups-secret-follows-the-catalog.md) in a folder |
 | `known_issue_a_document_that_is_edited_after_a_purge_keeps_its_value` | Stricter, but **half of [CV22](bugs/CV22-a-purged-value-stays-in-old-revisions.md) has no such test** | It passes, at 36 timings. CV22's known issue shows only a word beside other terms. Mend: purge the value of a group that still fires, and seek it in `alerts/` |
-| `a_term_that_only_narrows_it_is_not_erased`, and `nor_is_it_beside_a_term_without_a_value…`, which is gone | **Weaker, with the product** | They demanded that `alice prod`, `service:web alice`, `bob prod -dev` and `carol visa` empty a revision that has only the rare word. Now [a text must quote every term](bugs/TS6-a-purge-reads-other-services-files.md), even a negated one, or an id. Only the first case has a known issue. What must be spared is tested as strictly, and more exactly. Release 0.2 erased no revision at all |
+| `a_term_that_only_narrows_it_is_not_erased`, and `nor_is_it_beside_a_term_without_a_value…` | **Weaker, with the product** | They demanded that `alice prod`, `service:web alice`, `bob prod -dev` and `carol visa` empty a revision that has only the rare word. Now [a text must quote every term](bugs/TS6-a-purge-reads-other-services-files.md), even a negated one, or an id. [All their cases are back](bugs/UB2-a-hosts-name-passes-for-an-id.md), and that demand is a known issue. What must be spared is tested as strictly, and more exactly. Release 0.2 erased no revision at all |
 | `a_file_that_was_moved_out_of_the_patterns_while_it_was_down…` | **Weaker, by an easier input** | It demanded that another program's `app.2.log` stays unread beside the rotated `app.1.log`. That file now has other names, since the follower takes it for a generation. In one run on each, the current command shipped it, and those of 9b607ce3 and 0.2 did not. It trades that for a loss ([CV8](bugs/CV8-what-the-follower-loses.md)). Mend: keep the old input as a known issue |
 | `a_foreign_record_costs_a_limited_shipper_no_other`, and the Collector's `a_service_that_the_key_may_not_write_costs_no_other` | Rightly removed with their change, but **their refusals went too** | The first also demanded a 403 and no row, on the bulk API and Loki's, and a 429 or a 503 beside a broken file of keys. Its known issue fails as expected even if the foreign document is stored. In a run, both routes gave a mixed request a 403 and stored nothing. Mend: demand that in a test of its own |
 | `dropped_rows::tests`, the model | New, and **narrower than its invariant** | See [below](#the-model-of-dropped-rows) |
@@ -151,9 +151,9 @@ No Python test changed, and the web's tests only gained cases. The first table h
 
 | test | verdict | reason |
 |---|---|---|
-| The test of unset variables in `removal::tests` | **Weaker by one case, with the product** | `user.id:/^$V\d+$/` with its variable unset is now taken, and purges every numeric id. It is the very text that V61 must take, and 0.2 took it. All other cases are still refused, and two refusals are added |
+| The test of unset variables in `removal::tests` | As strict | It was weaker by one case, until [that change was undone](bugs/UB6-an-anchor-lets-a-vague-pattern-pass.md) |
 | `known_issue_a_backup_lacks_the_events_that_were_written_ahead`, in `layout.rs` | Rightly removed; its successor is stricter | It only compared a constant. [TL7](bugs/TL7-a-backup-lacks-a-killed-nodes-event.md)'s test kills the nodes, restores a backup and demands the exact event |
-| `known_issue_an_edit_that_keeps_a_purged_value_is_not_marked` | Rightly replaced | Its edit saved *another* purged value, which no mark could know, and that case is gone. `a_mark_follows_the_value…` has edits that keep the value, and checks that no mark holds it |
+| `known_issue_an_edit_that_keeps_a_purged_value_is_not_marked` | Rightly changed | Its edit saved *another* purged value, which no mark could know. It now keeps the value, since [the fix for that was undone](bugs/UB5-a-mark-follows-a-key-for-ever.md) |
 | `known_issue_a_node_whose_key_was_never_good…` | Rightly replaced | It wanted a message stored that was sent under a wrong key. The port must now refuse it |
 | Known issues that now pass: an edit before a long outage, a state that is readable again, a cut-off node's old end, the preview of an average, the shown SQL's ties, syslog at a stop without the bucket, a span's small numbers | Stricter | Each demands what it was expected to miss, and most have more cases |
 | Known issues with a narrower input: an edit within an outage, a preview behind a step, a generation whose followed file has gone, a sum behind a thousand columns, syslog without the disk | As strict | Each shows what is left, and fails with its own message. The old inputs, or ones of their kind, must now pass |
@@ -189,7 +189,7 @@ Each has a line in the changelog, and what is left of it has a row in the README
 |---|---|---|
 | K15, K22, K35, K37: a retry with an identity is stored once for as long as its rows are kept | **Still weakened** by lasting pairs | Where 0.2 has deleted the ids, a piece that is not certain is stored again. So is one among too many rows. One beside a damaged file now gets a 503. 0.2 left those out, and told the sender. It trades a loss for a double. [The proof](bugs/N-uncertain-late-retries-of-older-logs.md) covers the uncertain piece, but not too many rows, where a lasting 503 would lose the request's new logs |
 | K36, V176: ids expire, and what a record takes | **Still dearer** | The ids of a log without a uid take 42 bytes for good, where they took 1 |
-| V61: a purge removes what its search finds | **Restored for named fields** | `user.id:/^\d+$/` and `status:/^5/` [are taken again](bugs/N-a-fields-pattern-passes-for-vague.md). A pattern that nearly any text matches is still refused, as is `/^\d+$/` for the body or for `*:`. That is meant, so it has no row |
+| V61: a purge removes what its search finds | **Still narrowed** | `user.id:/^\d+$/` and `status:/^5/` [are refused](bugs/N-a-fields-pattern-passes-for-vague.md), which is a known issue. To take them was tried and undone |
 | J17: Loki's rejected entries get a 400 | **Restored but for one client** | A sender with no `User-Agent` or `Accept` gets a 204 with a header. That is `winston-loki`, which doubled batches without end after a 400 |
 | J151: like rules share one search | **Restored since** | It was one on each query node. [One node now searches for all](bugs/N-a-shared-search-runs-on-each-node.md) |
 | V77: masking | **Still narrowed a little** | The decimals of a fraction of up to 17 digits are not masked. Longer ones are again |

@@ -12,7 +12,7 @@ To drop all revisions on a deletion was turned down: it would end the way back f
 
 The purge also marks, in each shard of alerts, the groups whose alerts quote such a value. Those leave the history, and the shard's owner takes the marks over as it merges. `a_purged_value_leaves_the_history_and_its_owner_does_not_write_it_back` fails without that.
 
-The search is never stored, so a later edit cannot look for the value. Instead the purge marks a current revision that quotes it, and whoever replaces that empties it. A save that [keeps the value](TS4-a-backup-lacks-the-marks-of-revisions.md) takes the mark over. So a mistaken deletion of such a document can be undone only from a backup.
+The search is never stored, so a later edit cannot look for the value. Instead the purge marks a current revision that quotes it, and whoever replaces that empties it. A save that changes nothing takes the mark over, and [an edit does not](TS4-a-backup-lacks-the-marks-of-revisions.md). So a mistaken deletion of such a document can be undone only from a backup.
 A revision is now often emptied just after it is replaced, so a reader that finds it empty lists again, and [so does a folder's listing](N-an-emptied-revision-passes-for-a-deletion.md).
 
 **What is left.** A regular expression is looked for as text. A value that is no id stays in a text that lacks the purge's other terms: in `alice prod` nothing tells which is the secret, and [to ask the records failed](TS6-a-purge-reads-other-services-files.md). A node of 0.2 leaves marks to the next save or purge.

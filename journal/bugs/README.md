@@ -397,7 +397,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TG1](TG1-a-returning-node-ends-an-alert-at-a-false-time.md) | A returning node ends an alert again, at a time when it still fired | fixed; caused by a fix |
 | [TG2](TG2-a-late-start-has-a-later-windows-value.md) | A start that is delivered late has a later window's value | fixed; caused by a fix |
 | [TO1](TO1-an-unrelated-purge-fails-every-rule.md) | After an unrelated purge, a restart fails every rule | fixed; caused by a fix |
-| [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | fixed; caused by a fix |
+| [TO2](TO2-a-narrower-purge-erases-more-history.md) | A purge that is narrowed by a term erases unrelated rules' histories | partly fixed; caused by a fix |
 | [TO3](TO3-a-state-that-is-readable-again-repeats-alerts.md) | A state that is readable again repeats a finished alert, and ends one that holds | fixed; caused by a fix |
 | [TP3](TP3-a-purge-erases-other-services-histories.md) | A purge for one service erases the histories of rules that do not read it | fixed; caused by a fix |
 | [TQ3](TQ3-another-services-retention-fails-a-rule.md) | Another service's retention keeps missed windows from firing, and fails the rule | fixed; caused by a fix |
@@ -464,6 +464,16 @@ A row without a file of its own links to where it was first described. Where suc
 | [TY8](TY8-a-p95-leads-to-no-spans.md) | In Services, a p95 leads to no spans if the slow ones are time-outs | fixed |
 | [TV3](TV3-left-syslog-holds-up-purges.md) | Left syslog holds up every purge if ingesters have no other role and no `--syslog` | fixed; caused by a fix |
 | [TV4](TV4-a-purge-that-matches-nothing-erases-a-narrowing-term.md) | A purge of spans that matches nothing can erase a term that only narrows it | fixed |
+| [UB1](UB1-a-card-number-with-spaces-stays.md) | A card number with spaces stays in revisions and alerts, if its purge has a second term | fixed; caused by a fix |
+| [UB2](UB2-a-hosts-name-passes-for-an-id.md) | A host's name that only narrows a purge is erased from alerts and revisions | partly fixed; caused by a fix |
+| [UB3](UB3-a-purge-erases-the-group-that-it-spares.md) | A purge erases the alerts of the group that its negated term spares | fixed; caused by a fix |
+| [UB4](UB4-a-mark-is-lost-with-an-alternative.md) | A purged value stays after an edit that drops one alternative of the purge's search | open; caused by a fix |
+| [UB5](UB5-a-mark-follows-a-key-for-ever.md) | After a purge of `log_type:query`, saved searches never keep an earlier revision again | fixed; caused by a fix |
+| [UB6](UB6-an-anchor-lets-a-vague-pattern-pass.md) | A purge takes patterns that match nearly any text, if they have an anchor | fixed; caused by a fix |
+| [UB7](UB7-a-rule-for-warnings-hides-a-flood.md) | Under a rule for warnings, "Find the cause" misses a flood of errors that no rule hides | partly fixed; caused by a fix |
+| [UB8](UB8-an-escaped-value-stays.md) | A purged name such as `José` stays in revisions that a client wrote with escapes | fixed |
+| [UB9](UB9-ties-lose-their-order-outside-a-subquery.md) | The order of logs of one time does not carry out of a subquery | open; caused by a fix |
+| [UB10](UB10-purges-overwrite-a-mark.md) | Purges that are sent together overwrite each other's offsets in a mark | open; caused by a fix |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | open |
 | [TX3](TX3-a-paused-ingester-misses-a-drop.md) | An ingester that slept through a shortened retention acknowledges logs that no query can see | fixed |
 | [N](N-a-tail-repeats-an-adopted-retry.md) | A live tail repeats dropped logs when a leader adopts the upload of their retry | fixed |
@@ -494,7 +504,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TX1](TX1-a-run-fails-queries-on-its-backup.md) | A run of a backup has a node that looks into it report sound files as lost | fixed; caused by a fix |
 | [TX2](TX2-a-node-exits-on-a-read-only-backup.md) | A query node exits on a backup that takes no writes | fixed |
 | [N](N-a-purge-writes-into-a-backup.md) | A purge that is sent to a node on a backup writes into the backup | fixed; caused by a fix |
-| [N](N-a-fields-pattern-passes-for-vague.md) | A purge by the shape of a field's value is refused as vague | fixed; caused by a fix |
+| [N](N-a-fields-pattern-passes-for-vague.md) | A purge by the shape of a field's value is refused as vague | open; caused by a fix |
 | [TJ4](TJ4-a-second-purge-misses-a-rewritten-upload.md) | After two purges, a recovery brings back the logs of one | fixed; caused by a fix |
 | [TJ5](TJ5-a-resumed-purge-leaves-revisions.md) | A purge that resumes after a crash leaves its value in old revisions | fixed; caused by a fix |
 | [N](N-the-charts-shards-depend-on-who-starts.md) | The chart's store gets 2 or 8 shards of ids, by which role starts first | fixed |

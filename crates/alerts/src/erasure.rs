@@ -74,15 +74,12 @@ fn reveals(
     purge: &Search,
     services: Option<&ServiceRange>,
 ) -> bool {
-    let has = |text: &String, word: &str| {
-        quotes(&serde_json::Value::from(text.as_str()).to_string(), word)
-    };
     let search = search_of(&alert.link);
     let texts = (alert.labels.iter().flat_map(|it| [it.0, it.1]))
         .chain(&alert.description)
         .chain(&search);
-    let secrets = purge.secrets_in(|word| texts.clone().any(|it| has(it, word)));
-    let is_in = |text: &String| secrets.iter().flatten().any(|it| has(text, it));
+    let secrets = purge.secrets_in(|word| texts.clone().any(|it| quotes(it, word)));
+    let is_in = |text: &String| secrets.iter().any(|it| quotes(text, it));
     let unedited = rule.filter(|rule| {
         [Some(&alert.labels), None]
             .into_iter()

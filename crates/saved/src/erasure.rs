@@ -2,13 +2,11 @@
 //!
 //! A revision is emptied and not deleted, since a writer that was paused would take its number for a free one. The
 //! value is never stored, so a current revision that quotes it is *marked*, and emptied by whoever replaces it.
-//! The mark tells where in that revision the value is. So it passes on to the next, if the edit has kept the value.
-
-use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use object_store::{Error::NotFound, ObjectStore, ObjectStoreExt, PutPayload, Result, path::Path};
+use object_store::{Error::NotFound, ObjectStore, ObjectStoreExt, PutPayload, Result};
+use serde_json::Value;
 use stratum_model::Tenant;
 use stratum_search::Search;
 
@@ -18,8 +16,8 @@ use crate::{
     revisions::{self, Revision, folder_of_kind, mark_path},
 };
 
-/// For each secret, where its words are in the lower case of a revision.
-type Mark = Vec<Vec<Range<usize>>>;
+/// For an operator. Only a mark's name is ever read.
+const MARK_TEXT: &str = "The revision of this number quotes a purged value.\n";
 
 /// Empties or marks each of a tenant's revisions that gives away the secret of a `purge`.
 pub async fn erase(objects: &dyn ObjectStore, tenant: &Tenant, purge: &Search) -> Result<()> {
@@ -31,17 +29,18 @@ pub async fn erase(objects: &dyn ObjectStore, tenant: &Tenant, purge: &Search) -
             .flat_map(|it| it.into_iter().rev().enumerate());
         let revisions = Vec::from_iter(revisions.filter(|it| !it.1.is_deletion()));
         let erase = |(age, revision): (usize, Revision)| async move {
-            let json = lower_case_of(objects, &revision).await?;
-            let secrets = purge.secrets_in(|it| find(&json, &escaped(it)).is_some());
-            let secrets = secrets.iter().map(|it| it.iter().map(|it| escaped(it)));
-            let places = locate(&json, secrets);
-            if places.is_empty() {
+            let json = content_of(objects, &revision).await?;
+            let text = match serde_json::from_slice(&json) {
+                Ok(json) => text_of(json),
+                Err(_) => String::from_utf8_lossy(&json).into(),
+            };
+            if purge.secrets_in(|it| quotes(&text, it)).is_empty() {
                 return Ok(());
             }
             if age > 0 {
                 return empty(objects, &revision).await;
             }
-            mark(objects, &revision, places).await?;
+            mark(objects, &revision).await?;
             empty_marked(objects, &revision.folder).await
         };
         stream::iter(revisions)
@@ -52,7 +51,7 @@ pub async fn erase(objects: &dyn ObjectStore, tenant: &Tenant, purge: &Search) -
     Ok(())
 }
 
-/// Empties a document's revisions that are marked and replaced. A later one with the same secret counts as marked.
+/// Empties a document's revisions that are marked and replaced. One that was saved again unchanged counts as marked.
 ///
 /// Whoever makes a mark calls this afterwards, since one who has just replaced that revision may not have seen it.
 pub async fn empty_marked(objects: &dyn ObjectStore, folder: &str) -> Result<()> {
@@ -61,23 +60,19 @@ pub async fn empty_marked(objects: &dyn ObjectStore, folder: &str) -> Result<()>
         let (all, marked) = revisions::list_with_marks(objects, folder).await?;
         let replaced = all.iter().rev().skip(1);
         for revision in replaced.filter(|it| marked.contains(&it.number)) {
-            let json = lower_case_of(objects, revision).await?;
-            let places = mark_of(objects, revision).await?;
-            let words =
-                |places: Vec<Range<usize>>| places.into_iter().map(|it| json.get(it)).collect();
-            let secrets: Vec<Vec<&str>> = places.into_iter().filter_map(words).collect();
+            let content = content_of(objects, revision).await?;
             let later = all
                 .iter()
                 .rev()
                 .take_while(|it| it.number > revision.number);
-            for (age, later) in later.enumerate().filter(|_| !secrets.is_empty()) {
-                match locate(&lower_case_of(objects, later).await?, &secrets) {
-                    places if places.is_empty() => {}
-                    _ if age > 0 => empty(objects, later).await?,
-                    places => {
-                        mark(objects, later, places).await?;
+            for (age, later) in later.enumerate().filter(|_| !content.is_empty()) {
+                match content_of(objects, later).await? == content {
+                    true if age > 0 => empty(objects, later).await?,
+                    true => {
+                        mark(objects, later).await?;
                         has_marked = true;
                     }
+                    false => {}
                 }
             }
             empty(objects, revision).await?;
@@ -91,16 +86,11 @@ pub async fn empty_marked(objects: &dyn ObjectStore, folder: &str) -> Result<()>
 }
 
 /// Nothing, if it is gone.
-async fn read(objects: &dyn ObjectStore, path: &Path) -> Result<Vec<u8>> {
-    match objects.get(path).await {
+async fn content_of(objects: &dyn ObjectStore, revision: &Revision) -> Result<Vec<u8>> {
+    match objects.get(&revision.object.location).await {
         Err(NotFound { .. }) => Ok(Vec::new()),
         found => Ok(found?.bytes().await?.into()),
     }
-}
-
-async fn lower_case_of(objects: &dyn ObjectStore, revision: &Revision) -> Result<String> {
-    let json = read(objects, &revision.object.location).await?;
-    Ok(String::from_utf8_lossy(&json).to_lowercase())
 }
 
 async fn empty(objects: &dyn ObjectStore, revision: &Revision) -> Result<()> {
@@ -110,49 +100,27 @@ async fn empty(objects: &dyn ObjectStore, revision: &Revision) -> Result<()> {
         .map(drop)
 }
 
-async fn mark_of(objects: &dyn ObjectStore, revision: &Revision) -> Result<Mark> {
-    let json = read(objects, &mark_path(&revision.folder, revision.number)).await?;
-    Ok(serde_json::from_slice(&json).unwrap_or_default())
-}
-
-/// It keeps the places of earlier purges.
-async fn mark(objects: &dyn ObjectStore, revision: &Revision, places: Mark) -> Result<()> {
-    let all = mark_of(objects, revision).await?.into_iter().chain(places);
-    let json = serde_json::to_vec(&all.unique().collect_vec()).expect("they are numbers");
+async fn mark(objects: &dyn ObjectStore, revision: &Revision) -> Result<()> {
     let path = mark_path(&revision.folder, revision.number);
-    objects.put(&path, json.into()).await.map(drop)
+    objects.put(&path, MARK_TEXT.into()).await.map(drop)
 }
 
-/// Those of the `secrets` of which the `json` has every word.
-fn locate(
-    json: &str,
-    secrets: impl IntoIterator<Item = impl IntoIterator<Item = impl AsRef<str>>>,
-) -> Mark {
-    (secrets.into_iter())
-        .filter_map(|words| {
-            words
-                .into_iter()
-                .map(|it| find(json, it.as_ref()))
-                .collect()
-        })
-        .collect()
+/// Its strings and numbers, however they were escaped. Keys such as `query` are in every document.
+fn text_of(json: Value) -> String {
+    match json {
+        Value::String(text) => text,
+        Value::Number(number) => number.to_string(),
+        Value::Array(items) => items.into_iter().map(text_of).join("\n"),
+        Value::Object(members) => members.into_values().map(text_of).join("\n"),
+        Value::Null | Value::Bool(_) => String::new(),
+    }
 }
 
-/// Whether some `json` has the `value`: in any case, and not as a part of a longer word.
-pub fn quotes(json: &str, value: &str) -> bool {
-    find(&json.to_lowercase(), &escaped(value)).is_some()
-}
-
-/// As it is in the lower case of JSON.
-fn escaped(value: &str) -> String {
-    let json = serde_json::Value::from(value.to_lowercase()).to_string();
-    json[1..json.len() - 1].to_owned()
-}
-
-fn find(json: &str, word: &str) -> Option<Range<usize>> {
-    let mut places = json.match_indices(word).map(|(at, _)| at..at + word.len());
-    places.find(|place| {
-        let (before, after) = (&json[..place.start], &json[place.end..]);
+/// Whether the `text` has the `value`: in any case, and not as a part of a longer word.
+pub fn quotes(text: &str, value: &str) -> bool {
+    let (text, value) = (text.to_lowercase(), value.to_lowercase());
+    text.match_indices(&value).any(|(at, _)| {
+        let (before, after) = (&text[..at], &text[at + value.len()..]);
         (before.ends_with("\\n") || !before.ends_with(char::is_alphanumeric))
             && !after.starts_with(char::is_alphanumeric)
     })

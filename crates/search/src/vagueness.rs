@@ -3,27 +3,16 @@
 //!
 //! It is judged by its *chance*: that of matching at a given place of a text whose characters are drawn at random,
 //! about as often as logs have them. One letter or two digits have a chance of over 1%, and so are found in most lines.
-//! A pattern for the start or the end of one field has only one place, so its chance is that of the whole value.
 
 use regex_syntax::hir::{Class, Hir, HirKind, Look, literal::Extractor};
 
 const CHANCE_MAX: f64 = 0.01;
-const CHANCE_AT_ONE_PLACE_MAX: f64 = 0.5;
 /// Of all the characters that are not ASCII.
 const SHARE_OF_OTHERS: f64 = 0.005;
 
 /// One that is invalid is not.
-pub(crate) fn is_vague(regex: &str, is_of_one_field: bool) -> bool {
-    regex_syntax::parse(regex).is_ok_and(|regex| {
-        let properties = regex.properties();
-        let is_anchored = properties.look_set_prefix().contains(Look::Start)
-            || properties.look_set_suffix().contains(Look::End);
-        let chance_max = match is_of_one_field && is_anchored {
-            true => CHANCE_AT_ONE_PLACE_MAX,
-            false => CHANCE_MAX,
-        };
-        !lists_whole_values(&regex) && chance(&regex) > chance_max
-    })
+pub(crate) fn is_vague(regex: &str) -> bool {
+    regex_syntax::parse(regex).is_ok_and(|it| !lists_whole_values(&it) && chance(&it) > CHANCE_MAX)
 }
 
 /// As `/^(1|2)$/` and `/^$/` do, or `/\b(1|2)\b/` of words.
@@ -80,28 +69,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_shape_of_a_fields_value_is_not() {
-        for regex in r"^\d+$ ^5 ^[a-f0-9]+$ ^\d\d$ ^\d+\.\d+$ /$".split(' ') {
-            assert!(!is_vague(regex, true), "{regex}");
-        }
-        for regex in r"^ $ ^\d*$ ^.+$ ^\w+$ ^\S ^(7)? \d .{2,} ^7|.".split(' ') {
-            assert!(is_vague(regex, true), "{regex}");
-        }
-    }
-
-    #[test]
     fn what_most_lines_match_is_vague() {
         let vague = r"
             .{2,} .{40} ^\d*$ ^\d+$ ^[0-9]$ \d\d \w{8} \S+\s\S+ \s [a-z]{3} [^x] (?i)e = ^.*:.*$ \b\b card| (?s)..
             ^\w+$ \D{9} [[:print:]]{5} (?-u)\w\w x{0} ^(4111)? \b\d\d\b \b(x|)\b";
         for regex in vague.split_whitespace() {
-            assert!(is_vague(regex, false), "{regex}");
+            assert!(is_vague(regex), "{regex}");
         }
         let telling = r"
             4111 \d{16} \b\d{3}\b \b(?:\d[\x20-]?){13,16}\b \S+@\S+ [a-f0-9]{32} \w{40} ^$ ^7$ ^(1|2)$ ^[45]\d\d$
             \d+\.\d+\.\d+\.\d+ (?i)password=\S+ é \p{Han} \x00 [A-Za-z0-9+/]{40} \b42\b \b(1|x)\b";
         for regex in telling.split_whitespace() {
-            assert!(!is_vague(regex, false), "{regex}");
+            assert!(!is_vague(regex), "{regex}");
         }
     }
 }

@@ -112,10 +112,17 @@ pub fn find<'a>(
     focus: Focus,
 ) -> Verdict<'a> {
     let seen = observe::observe(spans, lines, read, selection, focus);
-    let suspects = rank::rank(&seen, detect::detect(&seen));
-    Verdict {
-        suspects,
+    let mut verdict = Verdict {
+        suspects: rank::rank(&seen, detect::detect(&seen)),
         selected: seen.selected,
         baseline: seen.baseline,
+    };
+    drop(seen);
+    // Errors that a rule cuts off hide their service's others up to that time, so those are also judged without them.
+    let is_cut_off = |it: &Line| it.is_error != Some(false) && it.kept_from > selection.min;
+    if verdict.suspects.is_empty() && lines.iter().any(is_cut_off) {
+        let whole = Vec::from_iter(lines.iter().copied().filter(|it| !is_cut_off(it)));
+        verdict.suspects = find(spans, &whole, read, selection, focus).suspects;
     }
+    verdict
 }

@@ -785,3 +785,34 @@ fn a_traced_services_errors_outside_traces_are_a_flood_unless_its_traffic_explai
         assert_eq!(rows.sentences(), [""; 0], "seed {seed}");
     }
 }
+
+/// Those of a flood at the start of the selection, whose service has a warning after the cutoff of a later rule.
+fn suspects_of_a_flood_before_a_cutoff(has_another_incident: bool) -> Vec<&'static str> {
+    let cutoff = SELECTED.end - 10;
+    let rows = Rows::of(|rows, second, selected| {
+        rows.log("web", second, selected && has_another_incident);
+        let is_flooded = selected && second < cutoff;
+        for _ in 0..usize::from(second % 5 == 0) + 50 * usize::from(is_flooded) {
+            rows.log("worker", second, true);
+        }
+        if second == cutoff + 5 {
+            rows.log("worker", second, true);
+            let warning = rows.lines.last_mut().unwrap();
+            (warning.pattern, warning.kept_from) = ("slow disk", cutoff * SECOND);
+        }
+    });
+    Vec::from_iter(rows.verdict().suspects.iter().map(|it| it.service))
+}
+
+#[test]
+fn a_rule_for_warnings_hides_no_flood_of_errors() {
+    assert_eq!(suspects_of_a_flood_before_a_cutoff(false), ["worker"]);
+}
+
+#[test]
+#[should_panic(expected = "the flood is missing")]
+fn known_issue_a_rule_for_warnings_hides_a_flood_beside_another_incident() {
+    let suspects = suspects_of_a_flood_before_a_cutoff(true);
+    assert!(suspects.contains(&"web"));
+    assert!(suspects.contains(&"worker"), "the flood is missing");
+}

@@ -386,6 +386,26 @@ async fn a_purge_of_several_terms_takes_only_the_alerts_that_quote_them_all() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_takes_no_alert_for_a_term_that_is_no_value() {
+    for (query, left) in [
+        ("healthcheck -host:info", 1),
+        ("healthcheck level:info", 1),
+        ("healthcheck host:info", 0),
+    ] {
+        let world = World::new(&[("info", 20..30)]);
+        let rule = json!({ "above": 0, "query": "healthcheck | stats count() by host" });
+        world.save("busy", rule).await;
+        let _node = world.start("a");
+        world.until(300).await;
+        let (library, tenant) = (world.library(), Tenant::default());
+        (crate::erase(&library, &tenant, &purge_of(query), None, world.now()).await).unwrap();
+        world.until(500).await;
+        let status = world.status().await;
+        assert_eq!(status["history"].as_array().unwrap().len(), left, "{query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rules_that_share_a_search_run_it_once_among_all_nodes() {
     let world = World::new(&[("cart", -99..900)]);
     for number in 0..20 {

@@ -560,6 +560,19 @@ async fn known_issue_a_word_misses_a_dotted_capital_i() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the ties are reordered")]
+async fn known_issue_the_order_of_ties_does_not_carry_out_of_a_subquery() {
+    let (bed, time) = (Bed::single().await, now() - MINUTE);
+    let text = |number: u64| format!("line {number}");
+    let logs = (0..300).map(|it| log(time + it / 100, &text(it)));
+    bed.store(&logs_of("app", logs)).await;
+    let inner = "SELECT body FROM logs ORDER BY time DESC LIMIT 200";
+    let sql = format!("SELECT body FROM ({inner}) t WHERE body LIKE 'line%' LIMIT 5");
+    let newest = json!([299, 298, 297, 296, 295].map(|it| [text(it)]));
+    assert_eq!(bed.rows(&sql).await, newest, "the ties are reordered");
+}
+
+#[tokio::test]
 async fn the_sql_keeps_the_same_rows_of_one_time() {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
     let text = |number: u64| format!("line {}", number * 37 % 150);

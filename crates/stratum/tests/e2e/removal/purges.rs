@@ -1,7 +1,7 @@
 //! A purge removes what its search found, for good, and nothing else.
 
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{SECRETS, call, leaky, purge_the_secret, run, run_with_input, until_purge_is};
 use crate::access::KeyFile;
@@ -276,6 +276,7 @@ async fn a_term_that_only_narrows_it_is_not_erased() {
         "prod alice",
         "carol web prod",
         "cus_123",
+        "web-101",
     ];
     for (purge, emptied) in [
         ("alice prod", &["prod alice"][..]),
@@ -285,6 +286,7 @@ async fn a_term_that_only_narrows_it_is_not_erased() {
         ("service:web prod cus_123", &["cus_123"]),
         ("| parse logfmt | where user:* prod", &[]),
         ("prod -dev", &[]),
+        ("user:bob node:web-101", &[]),
     ] {
         let gone = revisions_emptied_by(purge, &queries).await;
         assert_eq!(gone, emptied, "{purge}");
@@ -296,6 +298,68 @@ async fn a_term_that_only_narrows_it_is_not_erased() {
 async fn known_issue_a_word_beside_other_terms_stays_where_it_is_quoted_alone() {
     let gone = revisions_emptied_by("alice prod", &["alice"]).await;
     assert_eq!(gone, ["alice"], "the name stays");
+}
+
+/// Which of the six words of the logs a purge takes out of revisions that each have one.
+async fn words_erased_by(request: &Value) -> Vec<&'static str> {
+    let bed = Bed::single().await;
+    let of_web = ["user=alice prod", "user=alice dev", "carol visa"];
+    bed.store(&logs_of("web", of_web.map(|it| log(now(), it))))
+        .await;
+    let of_shop = ["bob prod", "prod", "a prod"];
+    bed.store(&logs_of("shop", of_shop.map(|it| log(now(), it))))
+        .await;
+    let words = ["alice", "bob", "carol", "dev", "prod", "visa"];
+    for query in words.into_iter().chain(["mended"]) {
+        let request = bed.client(0).put("/api/v1/saved/searches/leak");
+        assert_eq!(call(request.json(&json!({ "query": query }))).await.0, 200);
+    }
+    let purge = bed.client(0).post("/api/v1/purges").json(request);
+    assert_eq!(call(purge).await.0, 200, "{request}");
+    let stored = saved_text(&bed).await;
+    Vec::from_iter(words.into_iter().filter(|it| !stored.contains(it)))
+}
+
+/// Each with the words that it is after.
+fn narrowed_purges() -> Vec<(Value, &'static [&'static str])> {
+    let of = |query| json!({ "query": query });
+    vec![
+        (of("alice prod"), &["alice"]),
+        (of("prod service:web (alice OR carol)"), &["alice", "carol"]),
+        (of("prod | parse logfmt | where user:alice"), &["alice"]),
+        (of("bob prod -dev"), &["bob"]),
+        (of("carol visa"), &["carol", "visa"]),
+        (
+            json!({ "query": "alice prod", "signal": "spans" }),
+            &["alice"],
+        ),
+        (
+            json!({ "query": "alice prod", "from": "now-2d", "to": "now-1d" }),
+            &["alice"],
+        ),
+        (of("service:web prod"), &[]),
+        (of("| parse logfmt | where user:* prod"), &[]),
+        (of("prod -bob"), &[]),
+        (of("service:web alice"), &["alice"]),
+    ]
+}
+
+#[tokio::test]
+async fn nor_is_it_beside_a_term_without_a_value_or_where_nothing_matches() {
+    for (request, sought) in narrowed_purges() {
+        let gone = words_erased_by(&request).await;
+        let is_right = gone.iter().all(|it| sought.contains(it));
+        assert!(is_right, "{request}: {gone:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "what it is after stays")]
+async fn known_issue_a_narrowed_purge_does_not_tell_which_word_it_is_after() {
+    for (request, sought) in narrowed_purges() {
+        let gone = words_erased_by(&request).await;
+        assert_eq!(gone, sought, "what it is after stays: {request}");
+    }
 }
 
 async fn saved_text(bed: &Bed) -> String {
