@@ -275,7 +275,7 @@ processors:
           - set(attributes["stratum.truncated"], true) where cache["may not fit"] == true and Len(body) > cache["room"]
           - set(body, Substring(body, 0, cache["room"] - 64, true)) where cache["may not fit"] == true and Len(body) > cache["room"]
     trace_statements:
-      # A span's events are measured first. If they are large, its attribute stratum.sizes tells the next two steps.
+      # A span's events are measured first. If they or its attributes are large, its attribute stratum.sizes tells the next two steps.
       - context: spanevent
         shared_cache: true
         statements:
@@ -286,7 +286,7 @@ processors:
            *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
            'set(cache["events"]["names"], cache["events"]["names"] + 18 + Len(name))',
            'set(cache["events"]["attributes"], cache["events"]["attributes"] + cache["size"]) where Len(attributes) > 0',
-           'set(span.attributes["stratum.sizes"], cache["events"]) where cache["left"] == 0 and cache["events"]["names"] + cache["events"]["attributes"] > 16384',
+           'set(span.attributes["stratum.sizes"], cache["events"]) where cache["left"] == 0 and (cache["events"]["names"] + cache["events"]["attributes"] > 16384 or Len(ToKeyValueString(span.attributes)) > 16384)',
            &end-count 'delete_key(cache, "left") where cache["left"] == 0']
       # Its names have room first, then its own attributes, and then those of its events.
       - context: span

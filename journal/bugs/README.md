@@ -80,7 +80,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [CV15](CV15-shippers-give-up-at-their-defaults.md) | Other shippers give up at their defaults | partly fixed |
 | [CV16](CV16-a-rounded-range-ends-early.md) | A rounded range that ends before now is not marked | fixed |
 | [CV17](CV17-times-without-a-zone-are-read-as-utc.md) | Times without a zone are read as UTC on a node's routes, with no notice | fixed as far as is possible; the rest is proved impossible |
-| [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | partly fixed |
+| [CV18](CV18-lines-whose-time-or-level-is-ambiguous.md) | A line whose date or level has two readings may get the wrong one | open; a fix was undone |
 | [CV19](CV19-keys-alone-keep-no-trail.md) | With keys alone, a purge has no author | partly fixed |
 | [CV20](CV20-removal-at-the-provider-waits-for-the-session.md) | Someone who is removed at the provider keeps their session | open |
 | CV21 | A backup holds the cluster's secret | same as KN51 |
@@ -562,6 +562,15 @@ A row without a file of its own links to where it was first described. Where suc
 | [TY7](TY7-a-short-trace-id-fills-no-column.md) | A line's trace id of 16 digits fills no column | fixed |
 | [TY9](TY9-escapes-count-towards-a-records-size.md) | Loki's JSON and the bulk API refuse records that fit, if their letters are escaped | fixed |
 | [TY10](TY10-abbreviated-zones.md) | `event.timezone: PST` is read as UTC, and Manila's `PST` as California's | partly fixed |
+| [TZ1](TZ1-a-relative-pattern-in-another-working-folder.md) | A follower with a relative pattern forgets its copies in another working folder | open; caused by a fix |
+| [TZ2](TZ2-a-sentence-passes-for-rsyslogs-header.md) | A sentence after Python's `isoformat()` passes for rsyslog's header | partly fixed; caused by a fix |
+| [TZ3](TZ3-a-named-places-repeated-hour.md) | Lines that name their place are an hour early in the second pass of the repeated hour | partly fixed; caused by a fix |
+| [TZ4](TZ4-one-quoted-date-turns-a-files-dates-round.md) | One quoted date turns a file's dates round, and all its lines are refused | fixed; caused by a fix |
+| [TZ5](TZ5-a-short-trace-id-displaces-the-whole-one.md) | A short trace id takes the column from the same line's whole one | fixed; caused by a fix |
+| [TZ6](TZ6-a-moved-generation-that-is-renumbered-and-packed.md) | A generation outside the patterns is lost or doubled once it is renumbered and packed | open; caused by a fix |
+| [TZ7](TZ7-the-collector-cuts-spans-near-the-limit.md) | The supplied Collector cuts, empties or drops three kinds of span near 1 MiB | partly fixed; caused by a fix |
+| [TZ8](TZ8-a-search-for-the-order-of-dates-freezes-a-follower.md) | A large file of dates such as `01/09/2027` freezes the follower | fixed; caused by a fix |
+| [N](N-a-purge-misses-syslog-on-a-stopped-nodes-disk.md) | A purge misses syslog that waits on a stopped node's disk | open; caused by a fix |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |
 | WP23 | Retries of format 3 are doubled | same as KN35 |

@@ -189,7 +189,10 @@ impl Content {
                 (inner.attributes).extend(name.map(|it| (key.into(), it.into())));
             }
         }
-        self.trace_id = self.trace_id.or(inner.trace_id);
+        let is_short = |own: &TraceId| {
+            own.0[..8] == [0; 8] && inner.trace_id.is_some_and(|it| it.0[8..] == own.0[8..])
+        };
+        self.trace_id = self.trace_id.filter(|it| !is_short(it)).or(inner.trace_id);
         self.span_id = self.span_id.or(inner.span_id);
         let own: HashSet<_> = self.attributes.iter().map(|it| &it.0).collect();
         let new = Vec::from_iter(
@@ -260,9 +263,9 @@ impl Objects {
         let message = find(&flat, names(Message, MESSAGES), text);
         let host = find(&flat, names(Host, HOSTS), name);
         let service = find(&flat, SERVICES.iter().copied(), name);
-        let trace = find(&flat, TRACES.iter().copied(), |_, id| {
-            trace_id_of(id.as_str()?)
-        });
+        let trace = [TraceId::from_hex, trace_id_of]
+            .iter()
+            .find_map(|read| find(&flat, TRACES.iter().copied(), |_, id| read(id.as_str()?)));
         let span = find(&flat, SPANS.iter().copied(), |_, id| {
             SpanId::from_hex(id.as_str()?)
         });

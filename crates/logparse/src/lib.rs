@@ -14,7 +14,6 @@
 
 mod arrays;
 mod containers;
-mod date_order;
 mod fields;
 mod flat;
 mod grammars;

@@ -123,7 +123,9 @@ impl Message {
     pub fn read_syslog(text: &str, calendar: Calendar) -> Self {
         let mut message = Self::read(text, calendar);
         let content = &mut message.content;
+        // One that begins with a time of ISO 8601 may be a sentence.
         for (key, stated) in syslog::Header::of(text)
+            .filter(|_| !text.starts_with(|it: char| it.is_ascii_digit()))
             .into_iter()
             .flat_map(syslog::Header::fields)
         {

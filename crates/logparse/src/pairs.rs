@@ -28,6 +28,7 @@ pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
     }
     let plain = line.contains('\x1b').then(|| uncoloured(line));
     let (mut own_time, mut seeks_level) = (offer.time.map(|it| it.time), !offer.has_bare_level);
+    let mut whole_trace_id = None;
     for (key, value) in stratum_extract::logfmt_fields(plain.as_deref().unwrap_or(line)) {
         // Base64 ends with what looks like a pair without a value.
         let is_a_field = key.len() <= KEY_BYTES_MAX
@@ -39,7 +40,8 @@ pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
         }
         let trace_id = TRACES.contains(&key).then(|| trace_id_of(&value)).flatten();
         let span_id = (SPANS.contains(&key).then(|| SpanId::from_hex(&value))).flatten();
-        content.trace_id = content.trace_id.or(trace_id);
+        whole_trace_id = whole_trace_id.or(trace_id.filter(|_| value.len() == 32));
+        content.trace_id = whole_trace_id.or(content.trace_id).or(trace_id);
         content.span_id = content.span_id.or(span_id);
         let has_a_column =
             (value.len() == 32 && trace_id.is_some() && trace_id == content.trace_id)

@@ -94,17 +94,10 @@ impl<T> Parser<T> {
         (self.joiner, self.after_hole) = (Joiner::default(), None);
     }
 
-    /// For a source that can be read again, before its first line is pushed. It was last `written` then.
-    pub fn look_ahead<I: Iterator<Item: AsRef<[u8]>>>(
-        &mut self,
-        lines: impl Fn() -> I,
-        written: Nanos,
-    ) {
-        let calendar = self.calendar;
-        let shown = || crate::date_order::shown_by(lines(), calendar);
-        self.calendar.date_order = calendar.date_order.or_else(shown);
+    /// For a source that can be read twice, before its first line is pushed. It was last `written` then.
+    pub fn look_ahead(&mut self, lines: impl Iterator<Item = impl AsRef<[u8]>>, written: Nanos) {
         self.layouts.begins_in_second_pass =
-            repeated_hour::begins_in_second_pass(lines(), self.calendar, written);
+            repeated_hour::begins_in_second_pass(lines, self.calendar, written);
     }
 
     /// The next lines were written later than those that were taken. So they do not borrow a time for

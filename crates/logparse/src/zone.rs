@@ -35,7 +35,7 @@ const NAMES: [(&[&str], &[i32]); 23] = [
 const AMBIGUOUS: [&str; 2] = ["CST", "IST"];
 
 pub struct Stated<'t> {
-    /// `None` for a name that several zones have.
+    /// `None` for a name that several zones have, or a place whose clocks agree with the default's.
     pub offset: Option<FixedOffset>,
     pub rest: &'t str,
     /// As in `11:00:00 +1000 points`.
@@ -84,7 +84,13 @@ pub fn read(
     let minutes_in =
         |zone: TimeZone| Some(zone.instants(reading?)?.first.offset().local_minus_utc() / 60);
     if let Some((place, rest)) = place(word).filter(|_| is_apart && reading.is_some()) {
-        return stated(minutes_in(place)?, rest);
+        // The default's own times stay local, so that the lines' order tells the passes of a repeated hour apart.
+        let instants_in = |zone: TimeZone| zone.instants(reading?).map(|it| (it.first, it.again));
+        let mut stated = stated(minutes_in(place)?, rest)?;
+        stated
+            .offset
+            .take_if(|_| instants_in(place) == instants_in(default));
+        return Some(stated);
     }
     let rest = after_any_name(text).filter(|_| may_be_named)?;
     let name = &word[..word.len() - rest.len()];

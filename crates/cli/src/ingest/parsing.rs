@@ -15,7 +15,7 @@ pub struct Options {
     /// Of times that state none, as -05:00 or America/New_York [default: this machine's]
     #[arg(long, allow_hyphen_values = true)]
     zone: Option<TimeZone>,
-    /// Of dates such as 03/04/27, if the file does not show it: ymd, dmy or mdy
+    /// Of dates such as 03/04/27, which are not read without it: ymd, dmy or mdy
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
 }
@@ -33,7 +33,7 @@ impl Options {
 
 /// To be called before the first line of a file. One that cannot be read fails when its lines are.
 pub fn look_ahead<T>(parser: &mut Parser<T>, source: &Source) {
-    let pieces = || source.pieces().into_iter().flatten().map_while(Result::ok);
+    let pieces = source.pieces().into_iter().flatten().map_while(Result::ok);
     parser.look_ahead(pieces, written_at(&source.metadata));
 }
 

@@ -35,35 +35,23 @@ fn a_level_that_pino_could_have_written_is_pinos_and_keeps_its_number() {
     assert!(attributes(&logs[0]).starts_with("level=40"));
 }
 
-#[test]
-fn a_day_over_twelve_shows_the_order_of_a_files_dates() {
-    let days_of = |dates: &[&str]| {
-        let lines = Vec::from_iter(dates.iter().map(|it| format!("{it} 11:00:00 INFO up\n")));
-        let mut parser = parser_in("+00:00");
-        parser.look_ahead(|| lines.iter(), 0);
-        lines.iter().for_each(|it| parser.push(it.as_bytes(), ()));
-        let day = |time| chrono::DateTime::from_timestamp_nanos(time).format("%m-%d");
-        let logs = parser.take(Sequel::End).into_iter();
-        let days = logs.map(|it| it.time.map_or("?".into(), |it| day(it).to_string()));
-        Vec::from_iter(days).join(" ")
-    };
-    for dates in [
-        ["11/12/2026", "31/12/2026", "02/01/2027"],
-        ["12/11/2026", "12/31/2026", "1/2/2027"],
-        ["11-12-2026", "31-12-2026", "02-01-2027"],
-    ] {
-        assert_eq!(days_of(&dates), "12-11 12-31 01-02", "{dates:?}");
-    }
-    assert_eq!(days_of(&["01/01/2027", "02/01/2027"]), "? ?");
-    assert_eq!(days_of(&["31/12/26", "02/01/27"]), "? ?");
-    assert_eq!(days_of(&["2027-01-01", "31/12/2026"]), "01-01 01-01");
-}
-
-/// The first line shows the order of the numbers, but a pipe or a request is read only once.
+/// The first line shows the order of the numbers.
 #[test]
 #[should_panic(expected = "the dates were not read")]
-fn known_issue_the_order_of_a_pipes_dates_is_not_learnt() {
+fn known_issue_the_order_of_dates_is_not_learnt_from_a_day_over_twelve() {
     let (logs, _) = super::load(&["31/12/2026 11:00:00 INFO a", "01/01/2027 11:00:00 INFO b"]);
     let are_read = logs.iter().all(|it| it.time.is_some());
     assert!(are_read, "the dates were not read");
+}
+
+#[test]
+fn a_quoted_date_does_not_set_the_order_of_a_files_dates() {
+    let lines = [
+        "01/10/2027 00:42:10 ERROR bad row\n",
+        "25/12/2026 10:00:00;4711;paid\n",
+    ];
+    let mut parser = parser_in("+00:00");
+    parser.look_ahead(lines.iter(), 0);
+    lines.iter().for_each(|it| parser.push(it.as_bytes(), ()));
+    assert_eq!(parser.take(Sequel::End)[0].time, None);
 }

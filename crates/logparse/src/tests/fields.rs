@@ -106,6 +106,44 @@ fn a_pair_may_name_the_trace() {
     );
 }
 
+const SENTENCE: &str = "2027-01-10T00:51:18.336502+00:00 Connection failed: timeout";
+
+#[test]
+fn a_sentence_after_rsyslogs_form_of_time_names_no_service() {
+    let calendar = crate::Calendar {
+        zone: crate::TimeZone::UTC,
+        date_order: None,
+        written: None,
+    };
+    let content = crate::Message::read_syslog(SENTENCE, calendar).content;
+    assert_eq!((content.service, content.host), (None, None));
+}
+
+#[test]
+#[should_panic(expected = "its words are fields")]
+fn known_issue_a_sentence_after_rsyslogs_form_of_time_gets_fields() {
+    assert_eq!(
+        attributes(&load(&[SENTENCE]).0[0]),
+        "",
+        "its words are fields"
+    );
+}
+
+#[test]
+fn a_whole_trace_id_outranks_a_short_one() {
+    let (short, whole) = ("a3ce929d0e0e4736", "4bf92f3577b34da6a3ce929d0e0e4736");
+    for line in [
+        format!("traceId={short} trace_id={whole}"),
+        format!("trace_id={whole} traceId={short}"),
+        format!(r#"{{"traceId":"{short}","log":"paid trace_id={whole}"}}"#),
+        format!(r#"{{"traceId":"{short}","trace.id":"{whole}"}}"#),
+    ] {
+        let log = load(&[line]).0.remove(0);
+        assert_eq!(log.content.trace_id.unwrap().to_string(), whole);
+        assert_eq!(attributes(&log), format!("traceId={short}"));
+    }
+}
+
 #[test]
 fn a_trace_id_may_have_sixteen_digits() {
     let id = "a3ce929d0e0e4736";

@@ -28,6 +28,40 @@ fn a_line_may_name_its_place() {
     check_in("+01:00", &[("03:00:00", "2027-01-01 04:00:00 Shop/Cart")]);
 }
 
+const REPEATED_HOUR: [(&str, &str); 5] = [
+    (
+        "2026-11-01 04:50:00",
+        "[01-Nov-2026 00:50:00 America/New_York]",
+    ),
+    (
+        "2026-11-01 05:10:00",
+        "[01-Nov-2026 01:10:00 America/New_York]",
+    ),
+    (
+        "2026-11-01 05:50:00",
+        "[01-Nov-2026 01:50:00 America/New_York]",
+    ),
+    (
+        "2026-11-01 06:10:00",
+        "[01-Nov-2026 01:10:00 America/New_York]",
+    ),
+    (
+        "2026-11-01 07:10:00",
+        "[01-Nov-2026 02:10:00 America/New_York]",
+    ),
+];
+
+#[test]
+fn lines_that_name_the_default_place_have_both_passes_of_its_repeated_hour() {
+    check_in("America/New_York", &REPEATED_HOUR);
+}
+
+#[test]
+#[should_panic(expected = "2026-11-01 05:50:00\", \"2026-11-01 05:10:00")]
+fn known_issue_another_places_repeated_hour_has_one_pass() {
+    check_in("+00:00", &REPEATED_HOUR);
+}
+
 #[test]
 fn a_name_with_two_meanings_has_that_of_the_place_which_bears_it() {
     let line = "2027-01-01 09:00:00 PST";
@@ -101,7 +135,7 @@ fn a_file_that_begins_in_the_repeated_hour_is_dated_by_what_follows() {
         };
         let written: DateTime<Utc> = format!("2026-11-01T{written}Z").parse().unwrap();
         let mut parser = parser_in("America/New_York");
-        parser.look_ahead(lines, written.timestamp_nanos_opt().unwrap());
+        parser.look_ahead(lines(), written.timestamp_nanos_opt().unwrap());
         lines().for_each(|it| parser.push(it.as_bytes(), ()));
         let found = time(&parser.take(Sequel::End)[0]);
         assert_eq!(found, format!("2026-11-01 {first}"), "{clocks}");

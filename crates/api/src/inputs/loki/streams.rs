@@ -115,8 +115,9 @@ impl<'i> Streams<'i> {
             Message::read(&line, IN_UTC).into_record(&line, Some(time).filter(|it| *it != 0));
         let content = &mut record.content;
         let id = |keys: &[&str]| first_of(&metadata, keys);
-        let trace_id =
-            id(&["trace_id", "traceID"]).and_then(|it| stratum_logparse::trace_id_of(&it));
+        let trace_id = id(&["trace_id", "traceID"])
+            .filter(|it| it.len() == 32 || content.trace_id.is_none())
+            .and_then(|it| stratum_logparse::trace_id_of(&it));
         let span_id = id(&["span_id", "spanID"]).and_then(|it| SpanId::from_hex(&it));
         for (key, own) in [
             (

@@ -287,6 +287,15 @@ async fn a_time_of_iso_8601_may_lack_its_seconds() {
 }
 
 #[tokio::test]
+async fn a_short_trace_id_in_metadata_does_not_displace_the_lines_whole_one() {
+    let (node, whole) = (ready_node().await, "4bf92f3577b34da6a3ce929d0e0e4736");
+    let (time, line) = (now(&node).to_string(), format!("paid trace_id={whole}"));
+    let push = json!({ "streams": [{ "values": [[time, line, { "traceID": whole[16..] }]] }] });
+    send(&node, LOKI, &[JSON], push.to_string()).await;
+    assert_eq!(logs(&node, "trace_id").await, json!([[whole]]));
+}
+
+#[tokio::test]
 async fn a_documents_zone_may_be_an_abbreviation() {
     let node = ready_node().await;
     let time = (now(&node) - DAY) / HOUR * HOUR;

@@ -1,15 +1,16 @@
 //! Syslog over TCP, from util-linux's `logger`.
 
 use serde_json::json;
-use stratum_lab::cluster::Port;
+use stratum_lab::cluster::{Port, Store};
 use stratum_lab::s3::{Faults, Outage};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use super::{command, spawn};
 use crate::access::KeyFile;
-use crate::bed::{Bed, eventually, node};
+use crate::bed::{Bed, eventually, forgetful_node, node};
 use crate::records::{HOUR, now, rfc3339};
+use crate::removal::{SECRETS, purge_the_secret, until_purge_is};
 
 async fn log(port: &Port, options: &[&str], text: &str) {
     let mut logger = command(stratum_lab::process::on_path("logger"));
@@ -280,6 +281,55 @@ async fn syslog_that_a_node_has_read_outlasts_its_stop_while_the_bucket_is_away(
 async fn known_issue_a_node_that_stops_without_the_bucket_and_loses_its_disk_loses_syslog() {
     let stored = stored_after_a_stop_without_the_bucket(Outage::Refuse, false).await;
     assert_eq!(stored, 5, "the messages are lost");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the purged value is stored")]
+async fn known_issue_a_purge_misses_syslog_on_a_stopped_nodes_disk() {
+    let port = Port::reserve().unwrap();
+    let mut bed = Bed::start([forgetful_node("all").flag("syslog", port.address())]).await;
+    let outage = Faults {
+        outage: Some(Outage::Refuse),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&outage).await.unwrap();
+    let (time, secret) = (rfc3339(now() - HOUR), SECRETS[0]);
+    send(&port, &format!("<14>1 {time} web-1 shop - - - {secret}\n"))
+        .await
+        .unwrap();
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+
+    // With another disk, it stands for the rest of the cluster.
+    let disk = bed.cluster.nodes[0].cache_dir().to_owned();
+    std::fs::rename(&disk, disk.with_extension("away")).unwrap();
+    std::fs::create_dir(&disk).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    until_purge_is(&bed, &purge_the_secret(&bed).await, "erased").await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    std::fs::remove_dir_all(&disk).unwrap();
+    std::fs::rename(disk.with_extension("away"), &disk).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+
+    let is_spool = |it: &std::fs::DirEntry| {
+        it.file_name()
+            .to_string_lossy()
+            .starts_with("stratum-syslog-")
+    };
+    let spool = disk
+        .read_dir()
+        .unwrap()
+        .flatten()
+        .find(is_spool)
+        .unwrap()
+        .path();
+    let waiting = async || spool.read_dir().unwrap().count();
+    eventually("it has left the disk", waiting, |it| *it == 0).await;
+    let folder = format!("{}cluster/syslog/", Store::S3_PREFIX);
+    let waiting = async || bed.bucket.objects(&folder).await.unwrap().len();
+    eventually("it has left the bucket", waiting, |it| *it == 0).await;
+    let stored = bed.count("logs WHERE service = 'shop'").await;
+    assert_eq!(stored, 0, "the purged value is stored");
 }
 
 #[tokio::test]

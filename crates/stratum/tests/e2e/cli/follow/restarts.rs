@@ -320,6 +320,52 @@ async fn a_follower_with_the_same_pattern_in_another_folder_takes_over_no_file()
     assert_eq!(stored().await, ["its own"]);
 }
 
+#[tokio::test]
+#[should_panic(expected = "the moved file is not finished")]
+async fn known_issue_a_relative_pattern_in_another_working_folder_finds_no_moved_file() {
+    let mut rig = Rig::of(&["log/app.log"]).await;
+    rig.append("log/app.log", "1\n");
+    rig.start();
+    rig.expect(&["1"]).await;
+    rig.terminate().await;
+    rig.append("log/app.log", "2\n");
+    rig.rename("log/app.log", "log/app.1.log");
+    for (shared, link) in [("log", "next/log"), ("marker", "next/marker")] {
+        std::os::unix::fs::symlink(rig.shell.path(shared), rig.shell.path(link)).unwrap();
+    }
+    let mut command = rig.shell.command(BINARY, &["ingest", "--follow"]);
+    command.current_dir(rig.shell.path("next"));
+    rig.follower = Some(command.args(&rig.patterns).spawn().unwrap());
+    rig.settle().await;
+    rig.terminate().await;
+    let stored = rig.shell.bodies("service <> 'marker'").await;
+    assert_eq!(stored, ["1", "2"], "the moved file is not finished");
+}
+
+#[tokio::test]
+#[should_panic(expected = "its last line is not read")]
+async fn known_issue_a_file_outside_the_patterns_is_lost_once_it_is_renumbered_and_packed() {
+    let (mut rig, lines) = (Rig::of(&["app.log"]).await, dated(4));
+    rig.append("app.log", &text_of(&lines[..3]));
+    rig.start();
+    rig.expect(&lines[..3]).await;
+    rig.terminate().await;
+    rig.shell.bed.cluster.nodes[0].kill();
+    rig.append("app.log", &text_of(&lines[3..]));
+    rig.rename("app.log", "app.1.log");
+    rig.start();
+    rig.wait_until_said("Trying again").await;
+    rig.terminate().await;
+    rig.pack("app.1.log", "app.2.log.gz");
+    rig.shell.bed.cluster.nodes[0].start().unwrap();
+    rig.shell.bed.cluster.nodes[0].wait_ready().await.unwrap();
+    rig.start();
+    rig.settle().await;
+    rig.terminate().await;
+    let stored = rig.shell.bodies("service <> 'marker'").await;
+    assert_eq!(stored, lines, "its last line is not read");
+}
+
 /// Gives the stored lines, after `app.log` has got a second one and another name while the follower was down.
 #[cfg(target_os = "linux")]
 async fn moved_without_births(lines: &[String]) -> Vec<String> {

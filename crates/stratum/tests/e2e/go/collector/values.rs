@@ -282,6 +282,28 @@ async fn events_with_many_small_integers_are_not_cut_if_they_fit() {
 }
 
 #[tokio::test]
+async fn a_span_that_just_fits_is_not_cut_for_a_small_event() {
+    let rig = Rig::start().await;
+    let mut odd = with(&json!({ "stringValue": "y".repeat(1_035_000) }));
+    odd["events"] = json!([{ "name": "retry" }]);
+    assert_eq!(rig.stored("spans", odd).await, 2);
+    let whole =
+        "spans WHERE length(attributes['odd']) = 1035000 AND attributes['stratum.sizes'] IS NULL";
+    assert_eq!(rig.bed.count(whole).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "its events are left out")]
+async fn known_issue_tens_of_thousands_of_events_that_just_fit_are_left_out() {
+    let rig = Rig::start().await;
+    let event = json!({ "name": "message", "timeUnixNano": now().to_string() });
+    let odd = json!({ "events": vec![event; 43_000] });
+    assert_eq!(rig.stored("spans", odd).await, 2);
+    let kept = "spans WHERE CAST(events AS VARCHAR) LIKE '%message%'";
+    assert_eq!(rig.bed.count(kept).await, 1, "its events are left out");
+}
+
+#[tokio::test]
 async fn a_span_is_cut_and_marked_whatever_its_events_and_its_names() {
     let rig = Rig::start().await;
     let event = |name: usize, value: usize| {
