@@ -1,7 +1,7 @@
 # N: A new log that equals a purged row is left out
 
 - **State:** proved impossible
-- **Test:** `selection::tests::by_rows::a_tombstone_stops_an_equal_log_unless_its_neighbours_show_that_it_is_new` in `stratum-dedup`
+- **Test:** `selection::tests::by_rows::a_tombstone_stops_an_equal_log_unless_its_neighbours_show_that_it_is_new` in `stratum-dedup`; open: `known_issue_a_new_log_that_equals_a_purged_one_is_rejected`
 
 Found by seed 12 of `simulation::seeds::no_recovery_undoes_a_purge`, while [lasting pairs](../lasting-pairs.md) were built: `acknowledged event 557, not stored`. Ids had been lost, and the reply counted the log as left out.
 

@@ -1,6 +1,6 @@
 # N: A retry of 800,000 logs takes a node of 512 MiB just past its memory
 
-- **State:** open
+- **State:** fixed
 - **Test:** none. The outside script of ID11 shows it, in its control
 - **Caused by a fix:** that of TI1
 
@@ -12,6 +12,6 @@ An export of 800,000 short logs was sent again without its first log, within the
 | 1556444f, just before receipts described their rows | 490 to 495 |
 | 9eff9212 | 514 to 519 |
 
-**The likely cause,** from reading. A receipt grew from 48 to 56 bytes, so an id with its optional receipt grew from 80 to 96. Two lists of those for 800,000 ids make 25 MiB. A pair has no receipt, and pays all the same.
+**Cause.** A receipt grew from 48 to 56 bytes. The table in which a batch follows its ids had room for two with each id, though a pair has none.
 
-**A cure, not tried.** Keep ids without a receipt in lists of their own, or fit a receipt into 48 bytes again. The fix was kept, since it ended a loss.
+**Fix.** Only an id that has a receipt takes room for those, which saves over 100 bytes for each of the others.

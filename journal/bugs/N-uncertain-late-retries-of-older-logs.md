@@ -1,7 +1,7 @@
 # N: An uncertain late retry of logs whose ids 0.2 has deleted is doubled
 
 - **State:** proved impossible
-- **Test:** `selection::tests::by_rows::where_an_earlier_release_dropped_the_pairs_only_a_certain_match_is_left_out` and `doubt_doubles_only_logs_whose_pairs_that_release_dropped`
+- **Test:** `selection::tests::by_rows::where_an_earlier_release_dropped_the_pairs_only_a_certain_match_is_left_out` and `doubt_doubles_only_logs_whose_pairs_that_release_dropped`; open: `known_issue_an_uncertain_piece_whose_pairs_release_0_2_deleted_is_doubled`
 - **Caused by a fix:** KN3
 
 ## How it showed

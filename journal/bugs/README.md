@@ -103,7 +103,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TR3](TR3-mcp-draws-zipkins-spans-wrongly.md) | MCP gives a wrong tree where a client and a server span share an id | fixed |
 | [TQ1](TQ1-the-judge-leaves-out-the-trail.md) | The outside judge leaves the audit trail out of a backup's count | no bug |
 | [TR4](TR4-the-sidebar-counts-a-lines-own-service.md) | After `parse json`, the sidebar counts a line's own `service`, and a click finds nothing | fixed |
-| [N](N-larger-receipts-pass-a-small-nodes-memory.md) | A retry of 800,000 logs takes a node of 512 MiB just past its memory | open; caused by a fix |
+| [N](N-larger-receipts-pass-a-small-nodes-memory.md) | A retry of 800,000 logs takes a node of 512 MiB just past its memory | fixed; caused by a fix |
 | [TT7](TT7-a-killed-node-leaves-a-paused-worker.md) | A killed node can leave an SQL worker paused for ever | fixed; caused by a fix |
 | [TT9](TT9-a-header-sorts-exponents-as-text.md) | A table's header sorts `1e-05` as text | fixed |
 | [TT4](TT4-the-page-joins-two-ratios.md) | With two ratios, a rule's page still draws another measure | fixed |
@@ -418,13 +418,13 @@ A row without a file of its own links to where it was first described. Where suc
 | [TN4](TN4-registrars-of-one-node-refuse-a-large-request.md) | A node with several registrars refuses one large request for ever | fixed |
 | [TP2](TP2-a-recovery-moves-the-time-of-a-dropped-log.md) | After a recovery, a resend of logs that a rule has dropped is acknowledged and not stored | fixed |
 | [TU1](TU1-purged-lines-return-in-another-reading.md) | Under a rule, purged lines return if they come again in another reading | partly fixed; caused by a fix |
-| [TU2](TU2-a-piece-takes-an-older-blocks-stamps.md) | Under a rule, a cut retry doubles logs without a time if an older block had the same lines | open; caused by a fix |
+| [TU2](TU2-a-piece-takes-an-older-blocks-stamps.md) | Under a rule, a cut retry doubles logs without a time if an older block had the same lines | fixed; caused by a fix |
 | [TU3](TU3-purged-logs-without-a-time-return.md) | Under a rule, purged logs with neither a uid nor a time return if 0.2 stored them, or in another order | partly fixed; caused by a fix |
-| [TU4](TU4-an-older-leader-strips-the-stamps.md) | Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored | partly fixed |
+| [TU4](TU4-an-older-leader-strips-the-stamps.md) | Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored | fixed |
 | [TU5](TU5-a-service-name-of-bytes.md) | Under a rule, logs that 0.1 stored with a service name of bytes are doubled, or return from a purge | fixed; caused by a fix |
-| [TU6](TU6-a-lost-race-describes-the-row.md) | After a recovery, a resend that had lost a race decides whether a log counts as dropped | partly fixed; caused by a fix |
-| [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) | Under a rule, fresh writes that share old lines without a time take turns | open; caused by a fix |
-| [TU8](TU8-a-large-resend-gets-a-413.md) | A large request gets a 413 when it is resent after a rule has dropped its logs | open; caused by a fix |
+| [TU6](TU6-a-lost-race-describes-the-row.md) | After a recovery, a resend that had lost a race decides whether a log counts as dropped | fixed; caused by a fix |
+| [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) | Under a rule, fresh writes that share old lines without a time take turns | fixed; caused by a fix |
+| [TU8](TU8-a-large-resend-gets-a-413.md) | A large request gets a 413 when it is resent after a rule has dropped its logs | fixed; caused by a fix |
 | [TU9](TU9-a-piece-without-times-between-rejected-logs.md) | A cut retry doubles logs without a time, and undoes their purge, if a rule rejects their neighbours | open |
 | [TQ2](TQ2-purged-logs-return-between-refused-ones.md) | Purged logs come back in a cut retry if a rule rejects their neighbours | fixed |
 | [TQ7](TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | open |
@@ -474,7 +474,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [UB8](UB8-an-escaped-value-stays.md) | A purged name such as `José` stays in revisions that a client wrote with escapes | fixed |
 | [UB9](UB9-ties-lose-their-order-outside-a-subquery.md) | The order of logs of one time does not carry out of a subquery | open; caused by a fix |
 | [UB10](UB10-purges-overwrite-a-mark.md) | Purges that are sent together overwrite each other's offsets in a mark | open; caused by a fix |
-| [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | open |
+| [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | fixed |
 | [TX3](TX3-a-paused-ingester-misses-a-drop.md) | An ingester that slept through a shortened retention acknowledges logs that no query can see | fixed |
 | [N](N-a-tail-repeats-an-adopted-retry.md) | A live tail repeats dropped logs when a leader adopts the upload of their retry | fixed |
 | [N](N-an-id-token-with-several-audiences.md) | Nobody can sign in if the provider names several audiences | fixed |

@@ -1,7 +1,7 @@
 # TH1: A cut retry of logs that 0.2 stored brings purged ones back
 
 - **State:** partly fixed. What is left is the limits below
-- **Test:** `selection::tests::by_rows::no_piece_of_a_retry_undoes_a_purge_whichever_ids_are_gone` in `stratum-dedup`, and `removal::purges::nor_does_a_retry_in_very_small_pieces`
+- **Test:** `selection::tests::by_rows::no_piece_of_a_retry_undoes_a_purge_whichever_ids_are_gone` in `stratum-dedup`, and `removal::purges::nor_does_a_retry_in_very_small_pieces`; open: `known_issue_a_purged_log_returns_among_new_neighbours`
 - **Caused by a fix:** the fix for late retries
 
 ## How it showed

@@ -1,6 +1,6 @@
 # TI1: Under a rule, a retry with another level is judged by the wrong rule
 
-- **State:** partly fixed: not for logs without a time that release 0.2 stored
+- **State:** partly fixed: not for lines that release 0.2 stored, nor for its other logs without a time once the catalog has been recovered
 - **Test:** `removal::rules::a_retry_with_another_level_is_judged_by_its_stored_row`, and the model `dropped_rows::tests::an_acknowledged_log_is_live_exactly_once_or_purged` in `stratum-dedup`; open: `known_issue_a_receipt_of_release_0_2_does_not_tell_its_level`
 - **Caused by a fix:** ID2, for the double
 
@@ -33,8 +33,12 @@ It passes 100,000 seeds, and fails at once if receipts describe nothing. It mode
 
 **Cost.** A receipt takes 56 bytes of memory in place of 48, and about 3 more in the bucket if it describes a row. A retry of logs with a uid and a time reads their rows if a rule has dropped any level at that time, and asks about ids twice.
 
-**What is left.** A receipt of release 0.2, or one that passed through its leader, describes nothing. The retry's own level then decides as before, and a search can only spare the log. So a log with a name and no time that 0.2 stored as DEBUG is still left out if it comes again as INFO after the drop.
-Its receipt may have been widened by a recovery, so only a read of all the service's rows could tell. That was not built. It ends when those ids expire.
+**Receipts of release 0.2** describe nothing, nor do those that passed through its leader. But that of a log with a uid has the time of its row, unless a recovery made it. So in a catalog that was never recovered, such a log from OTLP is sought at that time, whatever its level (`a_log_with_a_uid_under_a_receipt_of_release_0_2_is_sought_at_any_level`, which failed as a known issue before).
+
+**What is left.** After a recovery, and for a line or a document, the retry's own level decides, and a search can only spare the log. So one that 0.2 stored as DEBUG is still left out if it comes again as INFO after the drop.
+A recovered receipt may have the time of a try that stored nothing, so only a read of all the service's rows could tell. And a line's row may have another body than its retry, so a miss proves nothing. It ends when those ids expire.
+An outside fuzzer also lost logs without a time at an unchanged level, in 8 of 320 requests of one run. In those that were read, 0.2 had stored them, a retry had been left out, a rule had dropped them and the catalog had been recovered.
+The likely cause is that same receipt, whose time lies above the floor. It was not traced, nor shown to be older than the fixes of [TU4](TU4-an-older-leader-strips-the-stamps.md). It has no test.
 A log without a name is taken to have the level that it had, though another release's parser may find another in its text.
 
 **On real nodes.** The outside scripts of TI1, TI3, TN1, TN2, TN3, TN5 and TP2 hold. So did four racing resends through two nodes, of logs that 0.2 and this release had stored, after each of two drops.

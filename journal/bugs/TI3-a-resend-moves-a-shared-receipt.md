@@ -24,4 +24,4 @@ If a log's own ids have expired while that of its request lasts, and no id is lo
 
 The outside script failed before and holds now. The new end-to-end test was not run against the old code; the known issue that it replaces showed the same.
 
-Later testing found [TU4](TU4-an-older-leader-strips-the-stamps.md), which is partly open, and that this fix caused [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) and [TU8](TU8-a-large-resend-gets-a-413.md).
+Later testing found [TU4](TU4-an-older-leader-strips-the-stamps.md), and that this fix caused [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) and [TU8](TU8-a-large-resend-gets-a-413.md).

@@ -1,7 +1,7 @@
 # TU1: Under a rule, purged lines return if they come again in another reading
 
 - **State:** fixed, but for lines whose ids a purge does not keep
-- **Test:** `tests::dropped_rows::a_purged_line_stays_purged_however_it_is_read` in `stratum-ingest`
+- **Test:** `tests::dropped_rows::a_purged_line_stays_purged_however_it_is_read` in `stratum-ingest`; open: `known_issue_a_purged_line_without_a_uid_returns_in_another_reading`
 - **Caused by a fix:** TI1
 
 Found by independent testing. Lines went to `/v1/lines`, half were purged, and a rule passed their service or level. The same names came again under another service, or with another level and body. All the purged ones were back.
@@ -13,6 +13,6 @@ To spare every line that has a tombstone at its time was turned down: lines with
 
 **Cost.** Such a resend reads all the ids of each purge that has a tombstone within a minute of its logs, at about 80 bytes a row. If that takes over 20 s it gets a 503. It was not tried with a large purge.
 
-**What is left.** A purge keeps no id of a row that has no uid or came under a key, and release 0.2 kept none. Such a line still returns in another reading. There was no time for a test of that.
+**What is left.** A purge keeps no id of a row that has no uid or came under a key, and release 0.2 kept none. Such a line still returns in another reading. For a line without a uid no fix exists, since its row does not have its name. Two lines have one time, service and level, and both come again with other bodies. Whichever was purged, the store has the same receipts, and a tombstone that matches neither.
 
 The outside script failed before and holds now. The new test was not run against the old code.

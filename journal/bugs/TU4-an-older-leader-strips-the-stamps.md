@@ -1,14 +1,22 @@
 # TU4: Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored
 
-- **State:** fixed where no log under the receipt states a time
-- **Test:** `a_second_resend_stores_what_was_dropped_though_release_0_2_has_led` in `stratum-dedup`; open: `known_issue_release_0_2_forgets_the_stamps_of_logs_beside_one_with_a_time`
+- **State:** fixed
+- **Test:** `a_second_resend_stores_what_was_dropped_though_release_0_2_has_led` and `so_it_does_beside_a_log_with_a_time` in `stratum-dedup`, and the model `dropped_rows::tests::an_acknowledged_log_is_live_exactly_once_or_purged`, in which release 0.2 now leads at random
 
 Found by independent testing. It is what was left of [TI3](TI3-a-resend-moves-a-shared-receipt.md). Before `stratum upgrade`, a resend stored the dropped DEBUG logs of a request again, and then 0.2 led for 25 s. After the INFO logs were dropped too, another resend got a plain 200 and stored none.
 
 **Cause.** A leader of 0.2 strips a receipt's stamp. Its newest time then stood in, which the first resend had moved.
 
-**Fix.** That of [TU3](TU3-purged-logs-without-a-time-return.md): the oldest time is the first stamp. Logs that were stored again have marks, which 0.2 keeps.
+**Fix.** A try that takes marks now writes them for every log that was stamped on arrival, even one that it leaves out. Release 0.2 keeps a mark's time. Marks outrank shared receipts, and are asked about whenever such a receipt describes nothing.
+A log without a mark, under a receipt that has been revised, counts as the oldest there. That errs towards a double.
 
-**What is left.** Beside a log that states a time, the oldest time may be that log's. To go by it would double live logs and undo purges, so the loss remains there. The stamp would have to lie in a field that 0.2 keeps.
+**Tried first.** The oldest time was taken for the first stamp, which is wrong beside a log that states a time. That case was a known issue, and failed until now.
 
-The outside script failed before and holds now. The new test was not run against the old code.
+**What the model found** once it had leaders of 0.2. Each was a loss or a double, and is fixed:
+
+- A receipt that a retry adds had that retry's own times, so it passed for young and outlasted its rows. It now goes back to the stored copies.
+- A log whose own id had expired with it passed for stored, under the id of its block or request.
+- A second try in one batch did not see that the first had revised a receipt.
+
+**Cost.** A cut retry of logs without a time, or a resend under a rule, stores up to three ids for each such log, and no longer only for those that it stores again. A retry of those that 0.2 stored asks twice.
+If 0.2 itself revised a receipt, as when it first rejected some records of a request, a third try can double that request's logs without a time. That was read from the code, and not seen.

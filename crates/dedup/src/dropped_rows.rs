@@ -20,7 +20,9 @@ use itertools::izip;
 use stratum_model::{Expiry, Nanos};
 
 pub(crate) use self::copies::StoredCopy;
-use crate::{Cutoff, Id, IdKind, Identity, Known, Receipt, RowClass, Shape};
+use crate::{
+    Cutoff, Id, IdKind, Identity, Known, Receipt, RowClass, Shape, StoredAs, record_ids::PARTS_MAX,
+};
 
 /// A row whose stored copy may have been dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +32,14 @@ pub struct Suspect {
     pub group: u32,
     /// That of the copy.
     pub time: Nanos,
+    /// It may be off by up to [`Self::STAMPS_MAX`], since the stored try may have had another order.
+    pub is_approximate: bool,
     pub doubt: Doubt,
+}
+
+impl Suspect {
+    /// The logs of a block are stamped a nanosecond apart.
+    pub const STAMPS_MAX: Nanos = PARTS_MAX as Nanos;
 }
 
 /// What would spare a [`Suspect`].
@@ -46,10 +55,12 @@ pub enum Doubt {
 
 impl Known {
     /// In order. `rows` has the service and the level of each, and `floors` is what rules have dropped.
+    /// If the catalog `was_recovered`, a receipt of release 0.2 may have the time of a try that stored nothing.
     pub fn suspects<'a>(
         &self,
         identity: &Identity,
         floors: &[Expiry],
+        was_recovered: bool,
         rows: impl Iterator<Item = (&'a str, Option<&'a str>)>,
     ) -> Vec<Suspect> {
         if self.stored.is_empty() || floors.is_empty() && !identity.is_described() {
@@ -60,16 +71,27 @@ impl Known {
         let copies = identity.copies(|kind, id| self.stored[kind].get(id), has_all_ids);
         let all = izip!(0.., &identity.rows, rows, copies);
         let suspects = all.filter_map(|(number, row, (service, own_level), copy)| {
+            let at_any_level = |time| {
+                let may_be_dropped = floors.iter().any(|it| it.covers_a_level(service, time));
+                may_be_dropped.then_some((time, Doubt::Stored))
+            };
             let (time, doubt) = match copy {
-                StoredCopy::Alike => return None,
+                StoredCopy::Alike | StoredCopy::Tied(_) => return None,
+                // A line may be stored under its program's uid alone.
+                StoredCopy::Expired if row.is_findable => (row.time, Doubt::Stored),
                 StoredCopy::Expired => (Nanos::MIN, Doubt::Purged),
-                StoredCopy::Findable => {
-                    let may_be_dropped =
-                        floors.iter().any(|it| it.covers_a_level(service, row.time));
-                    may_be_dropped.then_some((row.time, Doubt::Stored))?
+                StoredCopy::Findable => at_any_level(row.time)?,
+                // Its id covers all that is compared of its row, but for the time.
+                StoredCopy::Undescribed(time)
+                    if !(was_recovered
+                        || row.may_change_service
+                        || identity.requires_certainty)
+                        && time >= dropped_before =>
+                {
+                    at_any_level(time)?
                 }
-                StoredCopy::At(copy) => {
-                    let (time, class) = (copy.time, copy.class);
+                StoredCopy::At(_) | StoredCopy::Undescribed(_) => {
+                    let StoredAs { time, class } = copy.stored_as()?;
                     let level = if class.is_known() {
                         class.level()
                     } else {
@@ -97,6 +119,7 @@ impl Known {
                 row: number,
                 group: identity.group_of(number as usize),
                 time,
+                is_approximate: identity.is_arrival(number as usize),
                 doubt,
             })
         });

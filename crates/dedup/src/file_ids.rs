@@ -8,7 +8,7 @@
 //! own. *Legacy* ids are weak, and only ever make repeats of a legacy file's rows.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     ops::RangeInclusive,
 };
 
@@ -17,7 +17,7 @@ use stratum_model::{Nanos, Version};
 use stratum_wire::message;
 
 use crate::{
-    IdKind, IdSet, Identity, Ids, Part, Receipt, Selection, Shape, StoredAs,
+    IdKind, IdSet, Identity, Ids, Item, Part, Receipt, Selection, Shape, StoredAs,
     stored_as::StoredAsColumns,
 };
 
@@ -122,7 +122,8 @@ impl FileIds {
             receipt.notes.equal_rows = *equal_rows;
             let has_both_times = !request.rows.iter().map(|row| row.is_stamped).all_equal();
             let has_details = request.parts.iter().any(needs_details)
-                || (request.request.is_some() && has_both_times);
+                || (request.request.is_some() && has_both_times)
+                || !request.marks.is_empty();
             let details = has_details.then(|| request.rows.clone());
             let parts = Vec::from_iter(request.request.into_iter().map(whole).chain(parts));
             let stored_as = parts
@@ -229,16 +230,34 @@ impl FileIds {
         ids
     }
 
-    /// The same, for a file of which no row is kept. It has no say in how a `stored` record is stored.
-    pub fn into_ids_of_repeats(mut self, stored: &Ids) -> Ids {
-        let is_new = |kind, id| !stored[kind].contains(id);
-        self.revised = Ids::from_fn(|kind| self.revised[kind].filtered(|it| is_new(kind, it.0)));
-        let parts = self.requests.iter().flat_map(RequestIds::strong_ids);
-        let records = parts.filter(|it| it.is_of_one_record() && it.kind == IdKind::Block);
-        let records = BTreeSet::from_iter(records.map(|it| it.id));
+    /// The same, for a file that loses its `repeats`, which has an entry for each of its rows. It has a say in how
+    /// a `stored` record is stored only if it keeps that row.
+    pub fn into_ids_without(mut self, repeats: &[bool], stored: &Ids) -> Ids {
+        let (mut repeats, mut kept_times) = (repeats.iter(), HashSet::new());
+        let (mut with_rows, mut records) = (HashSet::new(), HashSet::new());
+        for request in &self.requests {
+            let is_kept = |row| request.is_kept(row) && repeats.next() != Some(&true);
+            let kept = (0..request.rows as usize).map(is_kept).collect_vec();
+            let rows = std::iter::zip(&request.details.0, &kept);
+            kept_times.extend(rows.filter(|it| *it.1).map(|it| it.0.time));
+            for part in request.strong_ids().filter(|it| it.kind.has_receipts()) {
+                let has_row = kept[part.range()].contains(&true);
+                with_rows.extend(has_row.then_some(part.id));
+                records.extend(part.is_of_one_record().then_some(part.id));
+            }
+        }
+        let may_change = |kind, id| !stored[kind].contains(id) || with_rows.contains(&id);
+        // A mark is no part, but has the time of its row.
+        let is_kept_mark = |(id, receipt): &Item| {
+            !records.contains(id)
+                && receipt.is_some_and(|it| kept_times.contains(&{ it.notes.stored_as.time }))
+        };
+        self.revised = Ids::from_fn(|kind| {
+            self.revised[kind].filtered(|it| may_change(kind, it.0) || is_kept_mark(it))
+        });
         let mut ids = self.to_ids_beside(stored);
         ids[IdKind::Block] = ids[IdKind::Block]
-            .filtered(|it| is_new(IdKind::Block, it.0) || !records.contains(&it.0));
+            .filtered(|it| may_change(IdKind::Block, it.0) || !records.contains(&it.0));
         ids
     }
 

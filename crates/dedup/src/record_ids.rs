@@ -203,6 +203,11 @@ impl Identity {
         self.block_ends.partition_point(|&end| end as usize <= row)
     }
 
+    pub(crate) fn rows_of_block(&self, block: usize) -> Range<usize> {
+        let start = block.checked_sub(1).map_or(0, |it| self.block_ends[it]);
+        start as usize..self.block_ends[block] as usize
+    }
+
     /// Equal records cancel each other only if this differs, as with [`Part::group`].
     pub(crate) fn group_of(&self, row: usize) -> u32 {
         match self.has_idempotency_key {

@@ -253,10 +253,29 @@ type Place = (usize, u32);
 struct Seen {
     /// Where it came last.
     place: Place,
-    /// What was known of it before that place.
-    before: Option<Item>,
-    /// Its receipt once that place is stored too.
-    receipt: Option<Receipt>,
+    /// Whether it was known before that place.
+    was_known: bool,
+    /// Its receipt before that place, and once that is stored too. Most ids have none, and take no room for it.
+    receipts: Option<Box<(Option<Receipt>, Receipt)>>,
+}
+
+impl Seen {
+    fn receipt(&self) -> Option<Receipt> {
+        self.receipts.as_ref().map(|it| it.1)
+    }
+
+    /// With the next revision, if it differs from what is `stored`.
+    fn next_receipt(&self, stored: Option<Item>) -> Option<Receipt> {
+        let mut receipt = self.receipt()?;
+        if let Some(stored) = stored.and_then(|it| it.1).filter(|it| *it != receipt) {
+            receipt.notes.revision = stored.notes.revision + 1;
+        }
+        Some(receipt)
+    }
+
+    fn receipt_mut(&mut self) -> Option<&mut Receipt> {
+        self.receipts.as_mut().map(|it| &mut it.1)
+    }
 }
 
 impl Batch<'_> {
@@ -320,14 +339,14 @@ impl Batch<'_> {
         self.claim_marked_places(request, &mut ledger);
         self.revoke_dropped_rows((number, request), &before, &mut ledger);
         let fates = self.added.settle(request, ledger, earlier, &counts);
-        self.describe(request, before, &fates);
-        self.add_marks(number, request, &fates);
+        self.describe(request, &before, &fates);
+        self.add_marks((number, request), &before, &fates);
 
         let count = |fate| fates.iter().filter(|it| **it == fate).count() as u32;
         let left_out = rows.len() as u32 - count(Fate::Kept);
         let equal_rows = count(Fate::Equal).max(told_before.min(left_out));
         let own = request.request.map(|id| (IdKind::Request, id));
-        if let Some(receipt) = own.and_then(|own| self.seen.get_mut(&own)?.receipt.as_mut())
+        if let Some(receipt) = own.and_then(|own| self.seen.get_mut(&own)?.receipt_mut())
             && earlier.is_none()
         {
             receipt.notes.equal_rows = equal_rows;
@@ -346,15 +365,18 @@ impl Batch<'_> {
         widen: impl FnOnce(Receipt) -> Receipt,
     ) -> Option<Item> {
         let before = match self.seen.get(&(kind, id)) {
-            Some(seen) if seen.place == place => return seen.before,
-            Some(seen) => Some((id, seen.receipt)),
+            Some(seen) if seen.place == place => {
+                let before = seen.receipts.as_ref().and_then(|it| it.0);
+                return seen.was_known.then_some((id, before));
+            }
+            Some(seen) => Some((id, seen.receipt())),
             None => self.stored[kind].get(id),
         };
         let receipt = before.map_or(own, |(_, receipt)| receipt.map(widen));
         let seen = Seen {
             place,
-            before,
-            receipt,
+            was_known: before.is_some(),
+            receipts: receipt.map(|it| Box::new((before.and_then(|it| it.1), it))),
         };
         self.seen.insert((kind, id), seen);
         before
@@ -365,12 +387,9 @@ impl Batch<'_> {
         Ids::from_fn(|wanted| {
             let of_kind = self.seen.iter().filter(|((kind, _), _)| *kind == wanted);
             let changed = of_kind.filter_map(|(&(_, id), seen)| {
-                let Some((_, stored)) = self.stored[wanted].get(id) else {
-                    return Some((id, seen.receipt));
-                };
-                let (stored, mut receipt) = stored.zip(seen.receipt).filter(|it| it.0 != it.1)?;
-                receipt.notes.revision = stored.notes.revision + 1;
-                Some((id, Some(receipt)))
+                let stored = self.stored[wanted].get(id);
+                let next = (id, seen.next_receipt(stored));
+                (stored != Some(next)).then_some(next)
             });
             changed.collect()
         })

@@ -85,6 +85,18 @@ impl StoredAs {
         Self { time, class }
     }
 
+    /// For a pair with one log that was stamped on arrival. It has no class, whose room takes the [`Self::reach`].
+    pub(crate) fn of_run(time: Nanos, logs: usize) -> Self {
+        let (service, level) = (logs as u32 - 1, 0);
+        let class = RowClass { service, level };
+        Self { time, class }
+    }
+
+    /// Under a shared id: for how many logs in a row its time holds, from its own on.
+    pub(crate) fn reach(self) -> usize {
+        self.class.service as usize + 1
+    }
+
     pub(crate) fn is_known(self) -> bool {
         self.time != 0
     }

@@ -29,10 +29,11 @@ pub(crate) async fn suspect(
     if known.stored.is_empty() {
         return Ok(false);
     }
+    let was_recovered = (catalog.history()).is_none_or(|it| it.version.follows_a_recovery());
     let suspects = |request: &Request, floors: &[Expiry]| {
         let rows = request.parts.iter().flat_map(Rows::iter);
         let rows = rows.map(|row| (row.service(), row.severity().name()));
-        known.suspects(&request.identity, floors, rows)
+        known.suspects(&request.identity, floors, was_recovered, rows)
     };
     let signal = members[0].request.signal;
     let hidden = catalog.hidden_by_rules(tenant, signal)?;
@@ -67,8 +68,7 @@ pub(crate) async fn settle(
     };
     let mut spared = Vec::new();
     for doubt in [Doubt::Purged, Doubt::Stored] {
-        let may_match = |it: &Suspect| doubt == Doubt::Stored || it.time < horizon.purged_before;
-        let sought = sought(&rows, &|it| it.doubt == doubt && may_match(it));
+        let sought = sought(&rows, &|it| it.doubt == doubt);
         let among = (doubt == Doubt::Stored).then_some(floors);
         spared.extend(
             finder
@@ -96,9 +96,12 @@ pub(crate) async fn settle(
         );
     }
     spared.sort_unstable();
-    rows.retain(|it| spared.binary_search(&it.row).is_err());
-    let left = sought(&rows, &|it| it.time < horizon.purged_before);
+    let spared = rows.extract_if(.., |it| spared.binary_search(&it.row).is_ok());
+    let taken = spared.map(|it| it.time).collect();
+    let left = sought(&rows, &|_| true);
     let mut purged = (finder.purged_by_name(tenant, history, request, &left)).await?;
+    let left = sought(&rows, &|it| it.is_approximate);
+    purged.extend((finder.purged_nearby(tenant, history, request, left, taken)).await?);
     purged.sort_unstable();
     rows.retain(|it| purged.binary_search(&it.row).is_err());
     (request.identity).set_dropped_rows(rows.iter().map(|it| it.row).collect());

@@ -590,7 +590,7 @@ fn encode_metered(
     is_degraded: bool,
     began: Option<Nanos>,
 ) -> Result<EncodedFile, WriteError> {
-    let row_bytes: usize = rows.iter().map(Rows::memory_bytes).sum();
+    let row_bytes = rows.iter().map(Rows::memory_bytes).sum::<usize>() + lineage.ids.len();
     let memory = Pool::new(ENCODER_BYTES + ENCODER_BYTES_PER_ROW_BYTE * row_bytes as u64);
     let encoded = memory
         .open(0)

@@ -30,7 +30,7 @@ mod reader;
 mod wanted;
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -231,24 +231,58 @@ impl RowFinder {
         if names.is_empty() {
             return Ok(purged);
         }
-        let around = |it: &Suspect| TimeRange {
-            min: it.time.saturating_sub(RACE_MAX),
-            max: it.time.saturating_add(RACE_MAX),
-        };
-        let times = Times::of(suspects.iter().map(around).collect());
+        let times = around(suspects, RACE_MAX);
+        let purges = (self.purges_at(tenant, request.signal, history, &times)).await?;
+        let reads =
+            (purges.iter()).map(|it| (it, self.reader.purged_names(it, &names, &times).boxed()));
+        (self.read_or_refuse(reads.collect(), |it| purged.extend(it))).await?;
+        Ok(purged)
+    }
+
+    /// The rows of those `suspects` of a request that have a tombstone at about their times, but for the tombstones
+    /// whose times are `taken`. A tombstone's hash covers its time, so each row is hashed for each.
+    pub async fn purged_nearby(
+        &self,
+        tenant: &Tenant,
+        history: Option<Revision>,
+        request: &Request,
+        suspects: Vec<Suspect>,
+        taken: HashSet<Nanos>,
+    ) -> Result<Vec<u32>, WriteError> {
+        if suspects.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (times, mut tombstones) = (around(&suspects, Suspect::STAMPS_MAX), Vec::new());
+        let purges = (self.purges_at(tenant, request.signal, history, &times)).await?;
+        let reads = (purges.iter()).map(|it| (it, self.reader.tombstones_at(it, &times).boxed()));
+        (self.read_or_refuse(reads.collect(), |it| tombstones.extend(it))).await?;
+        tombstones.retain(|it| !taken.contains(&it.0));
+        if tombstones.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (late, owner) = (LateRows::at_times(request, &suspects), tenant.clone());
+        let job = move || late.among_nearby(&owner, tombstones);
+        self.reader.cpu.run(tenant, job).await
+    }
+
+    async fn purges_at(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        history: Option<Revision>,
+        times: &Times,
+    ) -> Result<Vec<Arc<Entry>>, WriteError> {
         let rows = RowRange {
             tenant: tenant.clone(),
-            signal: request.signal,
+            signal,
             times: TimeRanges::covering(times.iter()),
             services: Vec::new(),
             stored_by: Some(Version(0)),
         };
         let files = self.catalog.files_overlapping(rows, history).await;
-        let files = files.map_err(WriteError::unavailable)?;
-        let purges = files.iter().filter(|it| it.object.kind == Kind::Tombstones);
-        let reads = purges.map(|it| (it, self.reader.purged_names(it, &names, &times).boxed()));
-        (self.read_or_refuse(reads.collect(), |it| purged.extend(it))).await?;
-        Ok(purged)
+        let mut files = files.map_err(WriteError::unavailable)?;
+        files.retain(|it| it.object.kind == Kind::Tombstones);
+        Ok(files)
     }
 
     /// Every service that has a row or a tombstone at the time of any of the `suspects`, and perhaps others.
@@ -508,6 +542,14 @@ impl Search<'_> {
             Err(_) => Err(WriteError::unavailable(SLOW)),
         }
     }
+}
+
+fn around(suspects: &[Suspect], margin: Nanos) -> Times {
+    let around = |it: &Suspect| TimeRange {
+        min: it.time.saturating_sub(margin),
+        max: it.time.saturating_add(margin),
+    };
+    Times::of(suspects.iter().map(around).collect())
 }
 
 /// Something that is read from a file.

@@ -82,6 +82,11 @@ impl Version {
     pub fn may_be_recovered_since(self, earlier: Self) -> bool {
         self.0.saturating_sub(earlier.0) >= Self::RECOVERY_GAP
     }
+
+    /// Whether the catalog has ever been recovered. That skips to the time in microseconds, which no count reaches.
+    pub fn follows_a_recovery(self) -> bool {
+        self.0 >= 1 << 40
+    }
 }
 
 impl fmt::Display for Version {

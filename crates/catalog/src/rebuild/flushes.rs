@@ -40,8 +40,8 @@ pub struct Flushed<'a> {
     /// theirs counts as stored only if all its rows are kept. Each has its final `repeats`, or `None`
     /// if no row of it is kept.
     pub set_aside: HashMap<ObjectName, Option<Vec<bool>>>,
-    /// Those in question whose rows are all repeats.
-    pub left_out: HashSet<ObjectName>,
+    /// Those in question that have repeats, as in [`Recovered::repeats`].
+    pub repeats: HashMap<ObjectName, Vec<bool>>,
     /// Whether a file's id counts only if that file has all its rows.
     pub may_lack_rows: bool,
 }
@@ -251,11 +251,13 @@ fn keep(
 ) {
     if !repeats.is_empty() && !repeats.contains(&false) {
         plan.repeats += entry.rows;
-        plan.flushed.left_out.insert(entry.object.clone());
+        plan.flushed.repeats.insert(entry.object.clone(), repeats);
         return;
     }
     if !repeats.contains(&true) || !inventory.is_sound(&entry.object) {
         repeats = Vec::new();
+    } else {
+        (plan.flushed.repeats).insert(entry.object.clone(), repeats.clone());
     }
     plan.repeats += repeats.iter().filter(|it| **it).count() as u64;
     plan.warnings

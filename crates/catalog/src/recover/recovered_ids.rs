@@ -18,7 +18,7 @@ use crate::{
     error::{CatalogError, Result},
     leader::Context,
     provenance::{ValidIds, first_segment_unique, has_segment, is_segment_of},
-    rebuild::{Flushed, Lineages, ids_of},
+    rebuild::{Flushed, Lineages, Upload, ids_of},
 };
 
 /// Of the index. Its archiver writes segments whenever an eighth of that waits.
@@ -234,9 +234,10 @@ impl RecoveredIds {
     }
 
     async fn add_flushed(&mut self, flushed: &Flushed<'_>, lineages: &dyn Lineages) -> Result<()> {
+        let repeats_of = |it: &Upload| flushed.repeats.get(&it.entry.object);
         // Those that keep no row come last, so that the others have said how each is stored.
         let mut in_question = flushed.in_question.clone();
-        in_question.sort_by_key(|it| flushed.left_out.contains(&it.entry.object));
+        in_question.sort_by_key(|it| repeats_of(it).is_some_and(|it| !it.contains(&false)));
         let ids_of = |files| {
             ids_of(lineages, files).map_ok(|mut file| {
                 flushed.may_lack_rows.then(|| file.forget_shared());
@@ -256,6 +257,8 @@ impl RecoveredIds {
                 Some(None) => continue,
                 None => {}
             }
+            // Its rows have other places once requests are forgotten, and no repeat is left among them.
+            let is_set_aside = matches!(flushed.set_aside.get(&upload.entry.object), Some(Some(_)));
             let mut wanted = file.to_ids();
             wanted[IdKind::Record] = IdSet::default();
             // A damaged segment must not stop a recovery.
@@ -269,9 +272,9 @@ impl RecoveredIds {
                         .unwrap_or_default(),
                 );
             }
-            let ids = match flushed.left_out.contains(&upload.entry.object) {
-                true => file.into_ids_of_repeats(&known.stored),
-                false => file.to_ids_beside(&known.stored),
+            let ids = match repeats_of(upload).filter(|_| !is_set_aside) {
+                Some(repeats) => file.into_ids_without(repeats, &known.stored),
+                None => file.to_ids_beside(&known.stored),
             };
             self.add(&ids).await?;
         }

@@ -14,20 +14,43 @@ pub(crate) enum StoredCopy {
     /// It has the row's own time and service, and any level.
     Findable,
     At(StoredAs),
+    /// By a receipt of its own that does not describe it. That has the time of its row, unless a recovery made it.
+    Undescribed(Nanos),
+    /// Only pairs with this stamp are stored, which may be of an unrelated block. They alone leave nothing out.
+    Tied(Nanos),
     /// Its own ids have expired with it, while that of its request or block lasts for a younger row.
     Expired,
+}
+
+impl StoredCopy {
+    pub fn stored_as(self) -> Option<StoredAs> {
+        match self {
+            Self::At(copy) => Some(copy),
+            Self::Undescribed(time) => Some(StoredAs::at(time)),
+            Self::Alike | Self::Findable | Self::Tied(_) | Self::Expired => None,
+        }
+    }
 }
 
 /// Of one row.
 #[derive(Clone, Copy, Default)]
 struct Evidence {
-    /// By the ids that it has alone.
+    /// By the ids that it has alone. They outrank those that it shares.
     own: Option<StoredAs>,
-    /// By the finest kind of id that it shares.
+    /// Whether any of those describes it.
+    is_described: bool,
+    /// By the ids that it shares.
     stamp: Option<Nanos>,
+    /// If its pair with a record that is no arrival is stored: the [`StoredAs::reach`] of that.
+    reach: usize,
+    /// Whether it and the next are arrivals, and their pair is stored.
+    is_tied_to_next: bool,
+    /// By such pairs. Unrelated blocks have them too, so it may be far too early.
+    stamp_of_ties: Option<Nanos>,
     /// Of the receipts that it shares.
     newest_row: Option<Nanos>,
-    /// Whether a request or a block was stored by a release that gives each of its rows the ids that this try does.
+    /// Whether its request or block is stored, and whether that receipt describes its rows.
+    is_in_whole: bool,
     is_in_described: bool,
     has_timeless_name: bool,
     has_stored_timed_name: bool,
@@ -52,10 +75,13 @@ impl Identity {
         !(self.arrivals.is_empty() && self.classes.is_empty())
     }
 
+    fn has_stamp(&self, at: usize) -> bool {
+        self.rows[at].is_stamped && self.arrivals.contains(&self.rows[at].time)
+    }
+
     /// Whether the row has no name, and was stamped on arrival.
     pub(crate) fn is_arrival(&self, at: usize) -> bool {
-        let row = &self.rows[at];
-        row.is_stamped && !row.names_itself && self.arrivals.contains(&row.time)
+        self.has_stamp(at) && !self.rows[at].names_itself
     }
 
     /// Those of some `rows`, each with how much later than the first it was stamped. That is the same in every try.
@@ -83,10 +109,18 @@ impl Identity {
         has_all_ids: bool,
     ) -> Vec<StoredCopy> {
         let mut all = vec![Evidence::default(); self.rows.len()];
+        let marks = self.marks.iter();
+        for mark in marks.filter(|it| self.is_arrival(it.row as usize)) {
+            if let Some((_, Some(receipt))) = stored(IdKind::Block, mark.id) {
+                all[mark.row as usize].own(receipt);
+            }
+        }
         if let Some(receipt) = self.request.and_then(|id| stored(IdKind::Request, id)?.1) {
             all.iter_mut().for_each(|it| it.share(receipt, true));
             let (rows, arrivals) = (0..self.rows.len(), self.arrivals_in_no_block());
-            self.note_stamps(&mut all, (receipt, rows), arrivals);
+            for (at, stamp) in self.stamps(receipt, rows, arrivals) {
+                all[at].stamp = Some(stamp);
+            }
         }
         for part in self.parts.iter().filter(|it| !it.is_count()) {
             let (item, first) = (stored(part.kind, part.id), &mut all[part.range().start]);
@@ -96,79 +130,121 @@ impl Identity {
             }
             match item.and_then(|it| it.1) {
                 Some(receipt) if part.is_of_one_record() => first.own(receipt),
+                Some(receipt) if self.is_tie(part) => {
+                    first.is_tied_to_next = true;
+                    for (at, stamp) in
+                        self.stamps(receipt, part.range(), self.arrivals_in(part.range()))
+                    {
+                        all[at].stamp_of_ties = all[at].stamp_of_ties.max(Some(stamp));
+                    }
+                }
                 Some(receipt) => {
                     (all[part.range()].iter_mut())
                         .for_each(|it| it.share(receipt, part.is_block()));
-                    let arrivals = self.arrivals_in(part.range());
-                    self.note_stamps(&mut all, (receipt, part.range()), arrivals);
+                    for (at, stamp) in
+                        self.stamps(receipt, part.range(), self.arrivals_in(part.range()))
+                    {
+                        all[at].stamp = all[at].stamp.max(Some(stamp));
+                        all[at].reach = all[at].reach.max(receipt.notes.stored_as.reach());
+                    }
                 }
                 None => {}
             }
         }
-        for mark in self
-            .marks
-            .iter()
-            .filter(|it| self.is_arrival(it.row as usize))
-        {
-            if let Some((_, Some(receipt))) = stored(IdKind::Block, mark.id) {
-                all[mark.row as usize].own(receipt);
-            }
-        }
+        self.stamp_tied_rows(&mut all);
         let copy = |(at, it): (usize, &Evidence)| {
             let (row, is_arrival) = (&self.rows[at], self.is_arrival(at));
-            match it.own.max(it.stamp.map(StoredAs::at)) {
+            // Release 0.2 gave one id to all the copies of a name under a key.
+            let had_own_id = (is_arrival || it.has_timeless_name)
+                && (it.is_in_described || it.is_in_whole && self.repeats.is_empty());
+            match it.own.or(it.stamp.map(StoredAs::at)) {
+                Some(own) if row.names_itself && !it.is_described => {
+                    StoredCopy::Undescribed(own.time)
+                }
+                // The line was left out for a row with its program's uid.
+                Some(own) if row.names_itself && row.is_findable && !own.class.is_known() => {
+                    StoredCopy::Findable
+                }
                 Some(own) => StoredCopy::At(own),
                 None if row.names_itself && row.is_findable && it.has_stored_timed_name => {
                     StoredCopy::Findable
                 }
-                None if (is_arrival || it.has_timeless_name)
-                    && it.is_in_described
-                    && has_all_ids =>
-                {
-                    StoredCopy::Expired
-                }
+                None if has_all_ids && had_own_id => StoredCopy::Expired,
                 None => match it.newest_row {
                     Some(time) if row.is_stamped => StoredCopy::At(StoredAs::at(time)),
                     Some(_) if row.names_itself && row.is_findable && !it.has_timeless_name => {
                         StoredCopy::Findable
                     }
-                    _ => StoredCopy::Alike,
+                    _ => it.stamp_of_ties.map_or(StoredCopy::Alike, StoredCopy::Tied),
                 },
             }
         };
         all.iter().enumerate().map(copy).collect()
     }
 
-    /// For the `arrivals` among the `rows` of a receipt. Under one with holes, each has an id of its own.
-    fn note_stamps(
-        &self,
-        all: &mut [Evidence],
-        (receipt, rows): (Receipt, Range<usize>),
-        arrivals: impl Iterator<Item = (usize, Nanos)>,
-    ) {
-        let first = receipt.notes.stored_as;
-        let shift = (!first.is_known()).then(|| self.shift_since(receipt, rows));
-        for (at, offset) in arrivals.take_while(|_| !receipt.notes.has_holes) {
-            let stamp = match shift {
-                None => first.time.saturating_add(offset),
-                Some(Some(shift)) => self.rows[at].time.saturating_sub(shift),
-                Some(None) => receipt.newest_row,
-            };
-            all[at].stamp = all[at].stamp.max(Some(stamp));
+    /// Whether it is a pair of two arrivals.
+    pub(crate) fn is_tie(&self, part: &Part) -> bool {
+        part.shape == Shape::Pair && part.range().all(|at| self.is_arrival(at))
+    }
+
+    /// For a pair with one arrival: that, and all the arrivals in a row from there.
+    fn run_beside(&self, part: &Part) -> Option<(usize, Range<usize>)> {
+        let pair = Some(part.range()).filter(|_| part.shape == Shape::Pair && !self.is_tie(part));
+        let own = pair?.find(|&at| self.is_arrival(at))?;
+        let block = self.rows_of_block(self.block_of(own));
+        let before = (block.start..own)
+            .rev()
+            .take_while(|&at| self.is_arrival(at));
+        let after = (own..block.end).take_while(|&at| self.is_arrival(at));
+        Some((own, own - before.count()..own + after.count()))
+    }
+
+    /// A run of tied rows is a retry only beside some other record. The pair with that has their stamps, as far as
+    /// it reaches.
+    fn stamp_tied_rows(&self, all: &mut [Evidence]) {
+        let mut rest = &self.rows[..];
+        for run in all.chunk_by_mut(|it, _| it.is_tied_to_next) {
+            let rows = rest.split_off(..run.len()).expect("each row has evidence");
+            let ends = [0, run.len() - 1].map(|at| Some((at, run[at].stamp?, run[at].reach)));
+            let is_in_piece = ends != [None; 2] && !run[0].is_in_whole;
+            for (at, it) in (run.iter_mut().enumerate()).filter(|_| is_in_piece) {
+                let near = ends
+                    .iter()
+                    .flatten()
+                    .filter(|end| at.abs_diff(end.0) < end.2);
+                let stamps = near.map(|end| end.1.saturating_add(rows[at].time - rows[end.0].time));
+                it.stamp = it.stamp.or(stamps.min()).or(it.stamp_of_ties);
+            }
         }
     }
 
-    /// How much later these `rows` are stamped than in the first try under a receipt that describes none. Its times
-    /// tell that only if every row is stamped on arrival. Unless it was revised, they must lie as far apart too.
-    fn shift_since(&self, receipt: Receipt, rows: Range<usize>) -> Option<Nanos> {
-        let rows = &self.rows[rows];
-        if !(rows.iter()).all(|it| it.is_stamped && self.arrivals.contains(&it.time)) {
-            return None;
-        }
-        let (own, stored) = (Receipt::of(rows).times(), receipt.times());
-        let (own_span, span) = (own.max - own.min, stored.max.saturating_sub(stored.min));
-        let fits = span == own_span || span > own_span && receipt.notes.revision > 0;
-        (fits && stored.min > 0).then(|| own.min.saturating_sub(stored.min))
+    /// Of the `arrivals` among the `rows` of a receipt. Under one with holes, each has an id of its own.
+    fn stamps(
+        &self,
+        receipt: Receipt,
+        rows: Range<usize>,
+        arrivals: impl Iterator<Item = (usize, Nanos)>,
+    ) -> impl Iterator<Item = (usize, Nanos)> {
+        let first = receipt.notes.stored_as;
+        let shift = (!first.is_known()).then(|| self.shift_since(receipt, rows));
+        let arrivals = arrivals.take_while(move |_| !receipt.notes.has_holes);
+        arrivals.map(move |(at, offset)| match shift {
+            None => (at, first.time.saturating_add(offset)),
+            Some(shift) => (at, self.rows[at].time.saturating_sub(shift)),
+        })
+    }
+
+    /// How much later these `rows` are stamped, at most, than in the first try under a receipt that describes none.
+    /// Its newest time is the last stamp, unless a log states that time or a resend has moved it.
+    fn shift_since(&self, receipt: Receipt, rows: Range<usize>) -> Nanos {
+        let (stamped, stated): (Vec<_>, Vec<_>) = rows.partition(|&at| self.has_stamp(at));
+        let is_stated = |time| stated.iter().any(|&at| self.rows[at].time == time);
+        let (times, is_moved) = (receipt.times(), receipt.notes.revision > 0);
+        let (row, time) = match is_moved || is_stated(times.max) && !is_stated(times.min) {
+            true => (stamped.first(), times.min),
+            false => (stamped.last(), times.max),
+        };
+        row.map_or(0, |&at| self.rows[at].time.saturating_sub(time))
     }
 
     /// Of a row that this try stores.
@@ -190,6 +266,11 @@ impl Identity {
             _ if !self.is_described() => return StoredAs::default(),
             Some(part) if part.is_count() => return StoredAs::default(),
             Some(part) if part.is_of_one_record() => return stored(part.range().start),
+            Some(part) if let Some((own, run)) = self.run_beside(part) => {
+                let offset = |at: usize| self.rows[at].time - self.rows[own].time;
+                let stamps = run.clone().map(|at| first_stamp((at, offset(at))));
+                return StoredAs::of_run(stamps.min().unwrap_or_default(), run.len());
+            }
             Some(part) => (
                 part.range(),
                 self.arrivals_in(part.range()).map(first_stamp).min(),
@@ -207,6 +288,7 @@ impl Identity {
 impl Evidence {
     fn own(&mut self, receipt: Receipt) {
         let said = Some(receipt.notes.stored_as).filter(|it| it.is_known());
+        self.is_described |= said.is_some();
         let own = self
             .own
             .into_iter()
@@ -216,6 +298,7 @@ impl Evidence {
 
     fn share(&mut self, receipt: Receipt, is_whole: bool) {
         self.newest_row = self.newest_row.max(Some(receipt.newest_row));
+        self.is_in_whole |= is_whole;
         self.is_in_described |= is_whole && receipt.notes.stored_as.is_known();
     }
 }

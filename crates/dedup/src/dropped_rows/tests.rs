@@ -24,6 +24,8 @@ enum Kind {
     Uid,
     UidAndObservedTime,
     Line,
+    /// It comes as a line, or under its program's uid alone.
+    LineOrUid,
     Bare,
     TimeOnly,
 }
@@ -34,6 +36,8 @@ enum Cut {
     /// Always of all. It has a key, so no block needs an identity.
     Never,
     BetweenBlocks,
+    /// The same, and the logs of a block come in any order.
+    Shuffled,
     /// Each block grows from a log with a uid, which is never refused.
     Prefixes,
     /// A log without a name may then come with new neighbours, and be doubled.
@@ -70,6 +74,9 @@ struct Model {
     choices: Choices,
     cut: Cut,
     has_key: bool,
+    /// Whether release 0.2 leads now and then. It makes no recovery, and sees no line.
+    has_older_leaders: bool,
+    was_recovered: bool,
     /// Of each log, with the level that it has if it has no name.
     kinds: Vec<(Kind, Option<&'static str>)>,
     now: Nanos,
@@ -85,12 +92,15 @@ struct Model {
 impl Model {
     fn new(cut: Cut, mut choices: Choices) -> Self {
         use Kind::*;
+        let has_older_leaders = choices.below(3) == 0;
         let kind = |log| {
             let kinds: &[_] = match cut {
                 Cut::Never => &[Bare, Bare, Bare, Bare, Bare, Uid, UidAndTime, TimeOnly],
                 _ if log % BLOCK_LOGS == 0 => &[Uid],
                 // Another observed time makes another block.
-                Cut::BetweenBlocks => &[Bare, Bare, Uid, UidAndTime, Line, TimeOnly],
+                Cut::BetweenBlocks | Cut::Shuffled => {
+                    &[Bare, Bare, Uid, UidAndTime, Line, TimeOnly]
+                }
                 Cut::Prefixes => &[Bare, Bare, Uid, UidAndObservedTime, Line],
                 _ => &[
                     Bare,
@@ -99,14 +109,21 @@ impl Model {
                     UidAndTime,
                     UidAndObservedTime,
                     Line,
+                    LineOrUid,
                     TimeOnly,
                 ],
             };
-            (choices.of(kinds), choices.of(&LEVELS))
+            let kind = match choices.of(kinds) {
+                Line | LineOrUid if has_older_leaders => Uid,
+                kind => kind,
+            };
+            (kind, choices.of(&LEVELS))
         };
         Self {
             kinds: (0..BLOCKS * BLOCK_LOGS).map(kind).collect(),
             has_key: cut == Cut::Never || choices.below(2) == 1,
+            has_older_leaders,
+            was_recovered: false,
             cut,
             choices,
             now: START,
@@ -132,6 +149,10 @@ impl Model {
         !matches!(self.kinds[log].0, Kind::Bare | Kind::TimeOnly)
     }
 
+    fn has_timed_uid(&self, log: usize) -> bool {
+        matches!(self.kinds[log].0, Kind::UidAndTime | Kind::LineOrUid)
+    }
+
     /// As it is sent now.
     fn log(&self, number: usize) -> (Origin<'static>, Log<'static>) {
         let (kind, name) = (self.kinds[number].0, format!("log {number}"));
@@ -144,7 +165,7 @@ impl Model {
             return (origin, crate::named_line(name, 0));
         }
         let uid = ("log.record.uid".into(), Value::Text(name.clone().into()));
-        let has_time = matches!(kind, Kind::UidAndTime | Kind::TimeOnly);
+        let has_time = matches!(kind, Kind::UidAndTime | Kind::LineOrUid | Kind::TimeOnly);
         let log = Log {
             time: Nanos::from(has_time) * (START - 777 + number as Nanos),
             observed_time: (kind == Kind::UidAndObservedTime).then_some(self.now - 333),
@@ -165,12 +186,20 @@ impl Model {
         };
         for block in (0..BLOCKS).filter(|it| blocks >> it & 1 == 1) {
             let places = match self.cut {
-                Cut::Never | Cut::BetweenBlocks => 0..BLOCK_LOGS,
+                Cut::Never | Cut::BetweenBlocks | Cut::Shuffled => 0..BLOCK_LOGS,
                 Cut::Prefixes => 0..BLOCK_LOGS - self.choices.below(BLOCK_LOGS),
                 Cut::Anywhere => self.choices.below(3)..BLOCK_LOGS - self.choices.below(3),
             };
-            for number in places.map(|it| block * BLOCK_LOGS + it) {
-                let ((origin, log), (kind, level)) = (self.log(number), self.kinds[number]);
+            let mut numbers = places.map(|it| block * BLOCK_LOGS + it).collect_vec();
+            if self.cut == Cut::Shuffled {
+                numbers.sort_by_cached_key(|_| self.choices.below(4));
+            }
+            for number in numbers {
+                let ((origin, mut log), (kind, level)) = (self.log(number), self.kinds[number]);
+                if kind == Kind::LineOrUid && self.choices.below(2) == 0 {
+                    log.attributes
+                        .extend(crate::named_line(format!("line {number}"), 0).attributes);
+                }
                 let stated = Some(log.time).filter(|it| *it != 0).or(log.observed_time);
                 let row = Row {
                     log: number,
@@ -220,7 +249,7 @@ impl Model {
                 has_gained |= identity.heed_holes(&known.stored).unwrap();
                 has_gained |= identity.heed_holes(&all).unwrap();
                 let classes = rows.iter().map(|it| (it.service, it.level));
-                let suspects = known.suspects(identity, &self.floors, classes);
+                let suspects = known.suspects(identity, &self.floors, self.was_recovered, classes);
                 has_gained |= identity.heed_marks(&suspects, &known.stored);
                 let dropped = suspects
                     .iter()
@@ -240,8 +269,11 @@ impl Model {
     }
 
     fn spares(&self, suspect: &Suspect, own: Row) -> bool {
-        let is_equal =
-            |it: &Row| (it.log, it.service, it.time) == (own.log, own.service, suspect.time);
+        let margin = Nanos::from(suspect.is_approximate) * Suspect::STAMPS_MAX;
+        let is_equal = |it: &Row| {
+            (it.log, it.service) == (own.log, own.service)
+                && (it.time - suspect.time).abs() <= margin
+        };
         let is_purged = self.tombstones.iter().any(is_equal);
         suspect.time >= self.known.horizon.dropped_before
             && match suspect.doubt {
@@ -267,7 +299,7 @@ impl Model {
 
     fn find_late_rows(&self, Try { identity, rows }: &mut Try, known: &Known) {
         let late = identity.rows_to_find(known).into_iter();
-        let late = late.filter(|&it| self.kinds[rows[it as usize].log].0 == Kind::UidAndTime);
+        let late = late.filter(|&it| self.has_timed_uid(rows[it as usize].log));
         let own = late
             .map(|it| (it, self.fingerprint(&rows[it as usize])))
             .collect_vec();
@@ -321,10 +353,8 @@ impl Model {
             "lost: {}",
             story()
         );
-        // One is sought under the retry's service, at the time that receipts give. If either can be wrong, it may
-        // last only as long as its row would have.
-        let is_found = kind != Kind::Line && (self.has_name(log) || self.cut != Cut::Prefixes);
-        let purged = tombstones.any(|it| is_found || !self.is_dropped(it));
+        // Nothing ties a tombstone to the name of a line without a uid, so it lasts only as long as its row would have.
+        let purged = tombstones.any(|it| kind != Kind::Line || !self.is_dropped(it));
         // What is left of a piece whose first pairs have expired may have no identity.
         let may_be_unknown =
             self.cut == Cut::Anywhere || self.cut == Cut::Prefixes && floor > START;
@@ -360,7 +390,7 @@ impl Model {
             Signal::Logs,
             self.has_key.then_some(&b"key"[..]),
         );
-        for log in (0..self.kinds.len()).filter(|&it| self.kinds[it].0 == Kind::UidAndTime) {
+        for log in (0..self.kinds.len()).filter(|&it| self.has_timed_uid(it)) {
             let (origin, log) = self.log(log);
             builder.add_log(&origin, &log, log.time, Ok(()));
             builder.end_block().unwrap();
@@ -409,8 +439,10 @@ impl Model {
                 self.tombstones.extend(live);
             }
             10 => self.expire_short_lived_ids(),
+            _ if self.has_older_leaders => self.forget_descriptions(),
             // A recovery reads every file's ids again.
             _ => {
+                self.was_recovered = true;
                 self.history.push("recovered".into());
                 for file in &self.files {
                     let ids = decode::<FileIds>(file).unwrap().to_ids();
@@ -424,9 +456,16 @@ impl Model {
 #[test]
 fn an_acknowledged_log_is_live_exactly_once_or_purged() {
     // `PROPTEST_CASES` asks for more.
-    for seed in 0..proptest::test_runner::Config::default().cases.max(4000) {
-        let cuts = [Cut::Never, Cut::BetweenBlocks, Cut::Prefixes, Cut::Anywhere];
-        let mut model = Model::new(cuts[seed as usize % 4], Choices(seed.into()));
+    let cases = proptest::test_runner::Config::default().cases.max(8000);
+    for seed in (0..cases).chain([8109, 10544, 10968, 15219, 21493, 137_092]) {
+        let cuts = [
+            Cut::Never,
+            Cut::BetweenBlocks,
+            Cut::Shuffled,
+            Cut::Prefixes,
+            Cut::Anywhere,
+        ];
+        let mut model = Model::new(cuts[seed as usize % 5], Choices(seed.into()));
         model.history.push(format!(
             "seed {seed}: {:?}, key: {}",
             model.cut, model.has_key
@@ -436,7 +475,11 @@ fn an_acknowledged_log_is_live_exactly_once_or_purged() {
 }
 
 /// Release 0.2 has stored logs of that `kind`, a rule has dropped the DEBUG ones, and they come again at that `level`.
-fn suspects_under_older_receipts(kind: Kind, level: Option<&'static str>) -> Vec<Suspect> {
+fn suspects_under_older_receipts(
+    kind: Kind,
+    level: Option<&'static str>,
+    was_recovered: bool,
+) -> Vec<Suspect> {
     let mut model = Model::new(Cut::Never, Choices(0));
     model.kinds.fill((kind, Some("DEBUG")));
     let Try { mut identity, .. } = model.any_try();
@@ -445,22 +488,29 @@ fn suspects_under_older_receipts(kind: Kind, level: Option<&'static str>) -> Vec
     model.known.stored = Ids::clone(&Selection::of(&[&identity], &Ids::default()).ids);
     let (selector, before) = (Selector::Level("DEBUG".into()), START + MINUTE);
     let rows = std::iter::repeat(("cart", level));
-    (model.known).suspects(&retry, &[Expiry { selector, before }], rows)
+    (model.known).suspects(&retry, &[Expiry { selector, before }], was_recovered, rows)
 }
 
 #[test]
 fn under_receipts_of_release_0_2_a_retry_is_judged_by_its_own_level() {
     for (kind, doubt) in [(Kind::Bare, Doubt::Purged), (Kind::Uid, Doubt::Stored)] {
-        let suspects = suspects_under_older_receipts(kind, Some("DEBUG"));
+        let suspects = suspects_under_older_receipts(kind, Some("DEBUG"), true);
         assert_eq!(suspects.len(), BLOCKS * BLOCK_LOGS);
         assert!(suspects.iter().all(|it| it.doubt == doubt));
     }
 }
 
 #[test]
+fn a_log_with_a_uid_under_a_receipt_of_release_0_2_is_sought_at_any_level() {
+    let suspects = suspects_under_older_receipts(Kind::Uid, Some("INFO"), false);
+    assert_eq!(suspects.len(), BLOCKS * BLOCK_LOGS);
+    assert!(suspects.iter().all(|it| it.doubt == Doubt::Stored));
+}
+
+#[test]
 #[should_panic(expected = "they pass for stored")]
 fn known_issue_a_receipt_of_release_0_2_does_not_tell_its_level() {
-    let suspects = suspects_under_older_receipts(Kind::Uid, Some("INFO"));
+    let suspects = suspects_under_older_receipts(Kind::Uid, Some("INFO"), true);
     assert!(!suspects.is_empty(), "they pass for stored");
 }
 
@@ -489,6 +539,7 @@ impl Model {
 
     /// As a leader of release 0.2 does.
     fn forget_descriptions(&mut self) {
+        self.history.push("release 0.2 led".into());
         let strip =
             |(id, receipt): crate::Item| (id, receipt.map(|it| it.stored_as(Default::default())));
         self.known.stored =
@@ -513,8 +564,7 @@ fn a_second_resend_stores_what_was_dropped_though_release_0_2_has_led() {
 }
 
 #[test]
-#[should_panic(expected = "lost: ")]
-fn known_issue_release_0_2_forgets_the_stamps_of_logs_beside_one_with_a_time() {
+fn so_it_does_beside_a_log_with_a_time() {
     resend_after_release_0_2_has_led(Kind::TimeOnly);
 }
 
@@ -533,9 +583,33 @@ fn purged_logs_that_release_0_2_stamped_stay_purged_under_a_rule() {
 }
 
 #[test]
-#[should_panic(expected = "doubled or back: ")]
-fn known_issue_purged_logs_that_release_0_2_stamped_beside_one_with_a_time_return() {
+fn so_they_do_beside_a_log_with_a_time() {
     resend_of_purged_logs_of_release_0_2(Kind::TimeOnly);
+}
+
+#[test]
+#[should_panic(expected = "its stamp is unknown")]
+fn known_issue_release_0_2_hides_a_stamp_between_stated_times() {
+    let block = |now: Nanos| {
+        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        for time in [START - MINUTE + 1, 0, START + MINUTE + 1] {
+            let log = Log {
+                time,
+                ..Log::default()
+            };
+            let time = if time == 0 { now } else { time };
+            builder.add_log(&Origin::default(), &log, time, Ok(()));
+        }
+        builder.finish().unwrap()
+    };
+    let stored = Selection::of(&[&block(START)], &Ids::default()).ids;
+    let mut retry = block(START + 5 * MINUTE);
+    retry.note_rows(START..START + 6 * MINUTE, std::iter::empty());
+    let copy = retry.copies(|kind, id| stored[kind].get(id), true)[1];
+    assert!(
+        copy == StoredCopy::At(StoredAs::at(START)),
+        "its stamp is unknown"
+    );
 }
 
 #[test]
@@ -555,7 +629,17 @@ fn a_try_that_lost_a_race_does_not_describe_the_row_after_a_recovery() {
         loser.copies(|kind, id| all[kind].get(id), true)
     };
     let expected = copies(Ids::default());
-    assert_eq!(copies(file().into_ids_of_repeats(stored)), expected);
+    assert_eq!(
+        copies(file().into_ids_without(&[true; 15], stored)),
+        expected
+    );
+    let repeats = Vec::from_iter((0..15).map(|it| it != 3));
+    let mut with_one_kept = expected.clone();
+    with_one_kept[3] = StoredCopy::At(loser.as_sent(3));
+    assert_eq!(
+        copies(file().into_ids_without(&repeats, stored)),
+        with_one_kept
+    );
     assert_ne!(copies(file().to_ids_beside(stored)), expected);
 }
 
@@ -588,19 +672,18 @@ fn suspects_beside_a_dropped_block(block: &str, places: Range<usize>) -> Vec<Sus
     let (selector, before) = (Selector::Level("DEBUG".into()), START + MINUTE);
     let request = piece(block, places, START + 3 * MINUTE);
     let rows = std::iter::repeat(("cart", Some("DEBUG")));
-    known.suspects(&request, &[Expiry { selector, before }], rows)
+    known.suspects(&request, &[Expiry { selector, before }], false, rows)
 }
 
 #[test]
-#[should_panic(expected = "they pass for dropped")]
-fn known_issue_a_piece_takes_the_stamps_of_an_older_block_with_the_same_lines() {
+fn a_piece_is_not_judged_by_an_older_block_with_the_same_lines() {
     let suspects = suspects_beside_a_dropped_block("second", 1..9);
     assert!(suspects.is_empty(), "they pass for dropped");
+    assert_eq!(suspects_beside_a_dropped_block("first", 1..7).len(), 6);
 }
 
 #[test]
-#[should_panic(expected = "they pass for resent")]
-fn known_issue_new_logs_with_the_lines_of_a_dropped_block_are_suspects() {
+fn new_logs_with_the_lines_of_a_dropped_block_are_no_suspects() {
     let suspects = suspects_beside_a_dropped_block("third", 0..10);
     assert!(suspects.is_empty(), "they pass for resent");
 }

@@ -1,4 +1,4 @@
-//! The ids that say that a record has been stored again, where it has no receipt to itself.
+//! The ids that say when a record was last stored, where it has no receipt to itself.
 //!
 //! | the record | its marks go by |
 //! |---|---|
@@ -7,6 +7,8 @@
 //!
 //! A mark's receipt says when the row was stored, and its revision lets only one of two tries do
 //! that. Marks are asked about only for a retry that may need them, so other requests pay nothing.
+
+use std::ops::Range;
 
 use ahash::AHashMap;
 use itertools::Either;
@@ -26,21 +28,35 @@ pub(crate) struct Mark {
 }
 
 impl Identity {
-    /// Takes its marks, if any of its `suspects` has some, or if it may add new logs to a `stored` piece. One stamp
-    /// in a shared receipt cannot tell of both. Returns whether it must be asked about again.
+    /// Takes its marks, if any of its `suspects` has some, or if the `stored` receipts that its arrivals share may
+    /// not tell of them all. Returns whether it must be asked about again.
     pub fn heed_marks(&mut self, suspects: &[Suspect], stored: &Ids) -> bool {
-        let has_marks = |at: usize| self.is_arrival(at) || self.rows[at].is_findable;
+        let has_arrivals = |mut rows: Range<usize>| rows.any(|at| self.is_arrival(at));
         let extends_a_piece = || {
             let mut pairs = self.parts.iter().filter(|it| it.shape == Shape::Pair);
-            (0..self.rows.len()).any(|at| self.is_arrival(at))
-                && self.blocks().any(|it| !stored[it.kind].contains(it.id))
-                && pairs.any(|it| {
-                    !it.range().all(|at| self.is_arrival(at)) && stored[it.kind].contains(it.id)
-                })
+            self.blocks().any(|it| !stored[it.kind].contains(it.id))
+                && pairs.any(|it| !self.is_tie(it) && stored[it.kind].contains(it.id))
+        };
+        // Release 0.2 forgets its stamp, and this try may be about to move its times.
+        let has_a_weak_receipt = || {
+            let blocks = self.parts.iter().filter(|it| it.is_block());
+            let blocks = blocks.map(|it| (it.kind, it.id, it.range()));
+            let own = (self.request).map(|id| (IdKind::Request, id, 0..self.rows.len()));
+            blocks.chain(own).any(|(kind, id, rows)| {
+                let receipt = stored[kind].get(id).and_then(|it| it.1);
+                receipt.is_some_and(|it| {
+                    let covers_all = self.rows[rows.clone()].iter().all(|row| it.covers(row));
+                    !(it.notes.has_holes || covers_all && it.notes.stored_as.is_known())
+                }) && has_arrivals(rows)
+            })
         };
         if !self.marks.is_empty()
-            || !(suspects.iter().any(|it| has_marks(it.row as usize))
-                || self.is_described() && extends_a_piece())
+            || !(suspects
+                .iter()
+                .any(|it| self.rows[it.row as usize].is_findable)
+                || self.is_described()
+                    && has_arrivals(0..self.rows.len())
+                    && (!suspects.is_empty() || extends_a_piece() || has_a_weak_receipt()))
         {
             return false;
         }

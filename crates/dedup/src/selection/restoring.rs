@@ -1,6 +1,8 @@
 //! Stores dropped rows again, and has the receipts of a batch say how their rows are stored (`dropped_rows`).
 
-use super::Batch;
+use stratum_model::TimeRange;
+
+use super::{Batch, Seen};
 use crate::{
     Id, IdKind, Identity, Ids, Item, Part, Receipt, Shape, StoredAs,
     dropped_rows::StoredCopy,
@@ -26,8 +28,9 @@ fn with_receipts(request: &Identity) -> impl Iterator<Item = (IdKind, Id, Option
 
 impl Batch<'_> {
     fn item(&self, kind: IdKind, id: Id) -> Option<Item> {
-        let seen = self.seen.get(&(kind, id)).map(|it| (id, it.receipt));
-        seen.or_else(|| self.stored[kind].get(id))
+        let stored = self.stored[kind].get(id);
+        let seen = self.seen.get(&(kind, id));
+        seen.map(|it| (id, it.next_receipt(stored))).or(stored)
     }
 
     pub(super) fn before(&self, request: &Identity) -> Before {
@@ -50,9 +53,10 @@ impl Batch<'_> {
         let then = request.copies(|kind, id| self.stored[kind].get(id), true);
         let now = request.copies(|kind, id| self.item(kind, id), true);
         let mut rows = Vec::from_iter(std::iter::zip(then, now).map(|copies| match copies {
-            (StoredCopy::Expired, StoredCopy::At(_)) => true,
-            (StoredCopy::At(then), StoredCopy::At(now)) => now.time > then.time,
-            _ => false,
+            (StoredCopy::Expired, now) => now.stored_as().is_some(),
+            (then, now) => {
+                (then.stored_as().zip(now.stored_as())).is_some_and(|it| it.1.time > it.0.time)
+            }
         }));
         for part in request.parts.iter().filter(|it| it.is_of_one_record()) {
             rows[part.range().start] |= self.seen.contains_key(&(part.kind, part.id));
@@ -84,6 +88,7 @@ impl Batch<'_> {
         before: &Before,
         ledger: &mut Ledger,
     ) {
+        self.revoke_unjudged_rows(request, before, ledger);
         if request.dropped_rows.is_empty() {
             return;
         }
@@ -100,19 +105,32 @@ impl Batch<'_> {
             .for_each(|at| ledger.revoke(at));
     }
 
+    /// An earlier request of the batch may have given an identity to stored pairs, whose stamps nobody has held against
+    /// the floors.
+    fn revoke_unjudged_rows(&self, request: &Identity, before: &Before, ledger: &mut Ledger) {
+        let is_stored_tie = |it: &Part| request.is_tie(it) && self.stored[it.kind].contains(it.id);
+        if before.copies.is_empty() || !request.parts.iter().any(is_stored_tie) {
+            return;
+        }
+        let then = request.copies(|kind, id| self.stored[kind].get(id), false);
+        for (at, copies) in std::iter::zip(then, &before.copies).enumerate() {
+            if matches!(copies, (StoredCopy::Tied(then), StoredCopy::At(now)) if now.time <= then) {
+                ledger.revoke(at);
+            }
+        }
+    }
+
     /// A receipt is described when it is new, and again when it is revised.
-    pub(super) fn describe(&mut self, request: &Identity, before: Before, fates: &[Fate]) {
-        let stored = |at: usize| match before.copies[at] {
-            _ if fates[at] == Fate::Kept => request.as_sent(at),
-            StoredCopy::At(copy) => copy,
-            _ => StoredAs::at(request.rows[at].time),
+    pub(super) fn describe(&mut self, request: &Identity, before: &Before, fates: &[Fate]) {
+        let stored = |at: usize| match fates[at] {
+            Fate::Kept => request.as_sent(at),
+            _ => (before.copies[at].stored_as()).unwrap_or(StoredAs::at(request.rows[at].time)),
         };
         // Backwards, so that of equal parts the first counts, which is the one that is stored.
         let ids = Vec::from_iter(std::iter::zip(with_receipts(request), &before.were_stored));
         for ((kind, id, part), &was_stored) in ids.into_iter().rev() {
             let original = self.stored[kind].get(id).and_then(|it| it.1);
-            let Some(receipt) = (self.seen.get_mut(&(kind, id))).and_then(|it| it.receipt.as_mut())
-            else {
+            let Some(receipt) = (self.seen.get_mut(&(kind, id))).and_then(Seen::receipt_mut) else {
                 continue;
             };
             let is_revised = original.is_some_and(|it| it != *receipt);
@@ -122,34 +140,64 @@ impl Batch<'_> {
                     request.is_dropped(part.rows.start) && fates[part.range().start] == Fate::Kept
                 }
                 // Other blocks may have the same pair, and have been stored earlier.
-                Some(part) if part.shape == Shape::Pair => {
-                    is_revised && !receipt.notes.stored_as.is_known()
-                }
+                Some(part) if part.shape == Shape::Pair => false,
                 _ => is_revised,
             };
             if is_due {
                 receipt.notes.stored_as = request.describe(part, stored);
             }
+            // Its times must not be those of this try alone, since release 0.2 keeps nothing else.
+            let time = receipt.notes.stored_as.time;
+            match part.filter(|_| time != 0) {
+                Some(part) if part.is_of_one_record() && (original.is_none() || is_revised) => {
+                    let times = original
+                        .map_or(TimeRange::EMPTY, Receipt::times)
+                        .hull(TimeRange::at(time));
+                    (receipt.oldest_row, receipt.newest_row) = (times.min, times.max)
+                }
+                Some(part)
+                    if !was_stored
+                        && part.range().any(|at| request.is_arrival(at))
+                        && time < request.arrivals.start =>
+                {
+                    // No refused record may come to lie within them.
+                    let oldest = time.max(*request.accepted.start());
+                    receipt.oldest_row = receipt.oldest_row.min(oldest);
+                    receipt.notes.revision = 1;
+                }
+                _ => {}
+            }
         }
     }
 
+    /// Every arrival gets its marks, even one that is left out: no shared receipt can tell of them all any longer.
     /// A mark begins at revision 1, so that a file keeps it among the receipts that its rows do not show.
-    pub(super) fn add_marks(&mut self, number: usize, request: &Identity, fates: &[Fate]) {
+    pub(super) fn add_marks(
+        &mut self,
+        (number, request): (usize, &Identity),
+        before: &Before,
+        fates: &[Fate],
+    ) {
         for mark in &request.marks {
-            let at = mark.row as usize;
-            if fates[at] == Fate::Kept && (request.is_arrival(at) || request.is_dropped(mark.row)) {
-                let mut own = Receipt::of(&request.rows[at..=at]).stored_as(request.as_sent(at));
-                own.notes.revision = 1;
-                let revise = |stored: Receipt| {
-                    let mut next = stored
-                        .united(own, &request.accepted)
-                        .stored_as(own.notes.stored_as);
-                    next.notes.revision += 1;
-                    next
-                };
-                let place = (number, request.group_of(at));
-                self.meet(IdKind::Block, (mark.id, Some(own)), place, revise);
-            }
+            let (at, is_kept) = (mark.row as usize, fates[mark.row as usize] == Fate::Kept);
+            let copy = match request.is_arrival(at) {
+                true if !is_kept => before.copies[at].stored_as(),
+                true => Some(request.as_sent(at)),
+                false => (is_kept && request.is_dropped(mark.row)).then(|| request.as_sent(at)),
+            };
+            let Some(copy) = copy else { continue };
+            let mut own = Receipt::default().stored_as(copy);
+            (own.oldest_row, own.newest_row, own.notes.revision) = (copy.time, copy.time, 1);
+            let revise = |stored: Receipt| {
+                if !is_kept && stored.newest_row >= copy.time {
+                    return stored;
+                }
+                let mut next = stored.united(own, &request.accepted).stored_as(copy);
+                next.notes.revision += 1;
+                next
+            };
+            let place = (number, request.group_of(at));
+            self.meet(IdKind::Block, (mark.id, Some(own)), place, revise);
         }
     }
 

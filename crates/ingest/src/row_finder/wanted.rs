@@ -13,6 +13,9 @@ use stratum_model::{
 
 use crate::{intake::Request, times::Times};
 
+/// For one request, which takes some seconds. Logs beyond that are stored, since no later try would get further.
+const HASHES_MAX: usize = 1 << 22;
+
 /// A hash of a service and a time. A late row has the key of some row in a full row group by chance
 /// once in 260,000 times, which costs a read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -230,6 +233,32 @@ impl LateRows {
             }
         });
         rows.flatten().collect()
+    }
+
+    /// The logs that equal one of the `tombstones`, if they had its time for theirs.
+    pub fn among_nearby(
+        &self,
+        tenant: &Tenant,
+        mut tombstones: Vec<(Nanos, Fingerprint)>,
+    ) -> Vec<u32> {
+        tombstones.sort_unstable_by_key(|it| it.0);
+        let (mut fingerprinter, mut hashes) =
+            (Fingerprinter::new(tenant, Signal::Logs), 0..HASHES_MAX);
+        let purged = self.iter().filter(|&(number, row)| {
+            let Some((origin, Restored::Log(mut log))) = row.restore() else {
+                return false;
+            };
+            let own = self.time(number, row);
+            let first = tombstones.partition_point(|it| it.0 < own - Suspect::STAMPS_MAX);
+            let near =
+                (tombstones[first..].iter()).take_while(|it| it.0 <= own + Suspect::STAMPS_MAX);
+            near.zip(&mut hashes).any(|(&(time, tombstone), _)| {
+                log.time = time;
+                let own = fingerprinter.log(&origin, &log, row.delivery());
+                own.to_bytes() == tombstone.to_bytes()
+            })
+        });
+        purged.map(|it| it.0).collect()
     }
 
     fn iter(&self) -> impl Iterator<Item = (u32, Row<'_>)> {

@@ -146,3 +146,60 @@ async fn a_purged_line_stays_purged_however_it_is_read() {
         assert_eq!(known, u32::from(number < 4), "{number}");
     }
 }
+
+/// DEBUG logs with neither a uid nor a time, which a log with a uid ends.
+fn block_without_times(order: [usize; 6]) -> impl Iterator<Item = Log<'static>> {
+    let line = |number| Log {
+        severity_number: 5,
+        body: stratum_model::Value::Text(format!("line {number}").into()),
+        ..Log::default()
+    };
+    let named = Log {
+        attributes: vec![("log.record.uid".into(), "u".into())],
+        ..Log::default()
+    };
+    order.into_iter().map(line).chain([named])
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_logs_without_a_time_stay_purged_in_any_order() {
+    let cluster = with_a_short_grace().await;
+    let send = |service, order, age: Nanos| {
+        let mut clock = cluster.catalog.clock().unwrap();
+        clock.now -= age;
+        let origin = Origin {
+            resource: vec![(
+                "service.name".into(),
+                stratum_model::Value::Text(std::borrow::Cow::Borrowed(service)),
+            )],
+            ..Origin::default()
+        };
+        cluster.decoded(clock, |intake| {
+            block_without_times(order).for_each(|mut it| intake.push_log(&origin, &mut it).unwrap())
+        })
+    };
+    for service in ["purged", "dropped"] {
+        let (mut member, answer) = send(service, [0, 1, 2, 3, 4, 5], 5 * DAY);
+        member.request.relies_on = None;
+        if service == "purged" {
+            cluster.purge_rows_of(&member).await;
+        }
+        assert_eq!(cluster.known_rows((member, answer)).await, 0);
+    }
+    (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
+    for (service, known) in [("purged", 7), ("dropped", 1)] {
+        let retry = send(service, [4, 5, 2, 0, 1, 3], 0);
+        assert_eq!(cluster.known_rows(retry).await, known, "{service}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is back")]
+async fn known_issue_a_purged_line_without_a_uid_returns_in_another_reading() {
+    let cluster = with_a_short_grace().await;
+    cluster.known_rows(cluster.lines("cart", &[("a", 5)])).await;
+    (cluster.purge_rows_of(&cluster.lines("cart", &[("a", 5)]).0)).await;
+    (cluster.drop_after_a_day(Selector::Level("DEBUG".into()))).await;
+    let known = cluster.known_rows(cluster.lines("shop", &[("a", 9)])).await;
+    assert_eq!(known, 1, "it is back");
+}

@@ -498,6 +498,28 @@ fn a_tombstone_stops_an_equal_log_unless_its_neighbours_show_that_it_is_new() {
         .check("key:b@2000 c@3000", "++");
 }
 
+/// It is a second event, but its bytes are those of a piece of a retry.
+#[test]
+#[should_panic(expected = "-1")]
+fn known_issue_a_new_log_that_equals_a_purged_one_is_rejected() {
+    let model = Model::with("a@1001 b@2000 c@3000 d@1004").purged(2000);
+    model.check("b@2000", "+");
+}
+
+#[test]
+#[should_panic(expected = "+++")]
+fn known_issue_a_purged_log_returns_among_new_neighbours() {
+    let model = Model::with("a@1001 b@2000 c@3000 d@1004").purged(2000);
+    model.check("x@1001 b@2000 y@1003", "+-+1");
+}
+
+#[test]
+#[should_panic(expected = "++")]
+fn known_issue_an_uncertain_piece_whose_pairs_release_0_2_deleted_is_doubled() {
+    let model = Model::with(LIVE).without_pairs();
+    model.check("a@1001 b@1002", "--2");
+}
+
 #[test]
 fn a_stored_name_says_nothing_of_a_line_that_travels_with_it() {
     let model = Model::with("uid@1000 | a@2000 b@2001").expired();

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_dedup::{Fingerprint, IdKind, Ids};
 use stratum_format::{TombstoneBlock, TombstoneFooter};
-use stratum_model::Entry;
+use stratum_model::{Entry, Nanos, TimeRange};
 use stratum_store::StoreError;
 
 use super::{Hit, Part, Reader, Result};
@@ -47,6 +47,21 @@ impl Reader {
             .iter()
             .filter(|it| hit.keys.binary_search(&it.0).is_ok());
         Ok(found.map(|it| it.1).collect())
+    }
+
+    /// Those of any service, each with its time.
+    pub async fn tombstones_at(
+        &self,
+        file: &Arc<Entry>,
+        times: &Times,
+    ) -> Result<Vec<(Nanos, Fingerprint)>> {
+        let (footer, mut found) = (self.footer_of_tombstones(file).await?, Vec::new());
+        for number in (0..footer.blocks.len()).filter(|&it| times.meet(&footer.blocks[it].times)) {
+            let all = self.tombstones(file, number).await?;
+            let near = all.iter().filter(|it| times.overlaps(TimeRange::at(it.2)));
+            found.extend(near.map(|it| (it.2, it.1)));
+        }
+        Ok(found)
     }
 
     /// The rows of those `names` whose ids a purge keeps, if it has any tombstone at these `times`.
@@ -96,14 +111,15 @@ impl Reader {
         &self,
         file: &Arc<Entry>,
         number: usize,
-    ) -> Result<Arc<Vec<(Key, Fingerprint)>>> {
+    ) -> Result<Arc<Vec<(Key, Fingerprint, Nanos)>>> {
         let footer = self.footer_of_tombstones(file).await?;
         let block = &footer.blocks[number];
         let key = Key::of(&block.service);
         let load = move |fetched: Vec<Bytes>| {
             let all = TombstoneBlock::decode(&fetched[0]);
-            let mut all =
-                Vec::from_iter(all.map(|it| (key(it.time), Fingerprint::from_bytes(it.identity))));
+            let mut all = Vec::from_iter(
+                all.map(|it| (key(it.time), Fingerprint::from_bytes(it.identity), it.time)),
+            );
             all.sort_unstable_by_key(|it| it.0);
             Ok((size_of_val(&all[..]), all))
         };
