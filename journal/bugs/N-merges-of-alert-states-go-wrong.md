@@ -17,7 +17,7 @@ Seed 67 of the simulation failed, outside those that CI runs. About one in a hun
 | 1649, 1907 | **A firing was missed** | A node that had never listed the bucket took a provisional state for whole, and that then overruled the stored one | Without a listing, a state stays provisional |
 | 2224, 2872 | **An alert that held was ended** | A provisional state that had just been begun counted as further on than an older one | The one that was begun first goes on |
 | 3156 | **An alert that held was ended** | A copy that had put off all its windows since counted as having found the group healthy | It takes the rival's alert over |
-| 1364, 1825, 2474 | **Alertmanager lost a brief alert** | A node that was cut off, or had just read its disk, sent an old end after another's new start. Alertmanager knows an alert by its labels alone | A node that is behind with a rule tells Alertmanager of no end until it has caught up, and so knows what fires. After ten minutes the alert has lapsed by itself. `tests::delivery::a_cut_off_nodes_old_end_hides_no_brief_alert_from_alertmanager` was an expected failure |
+| 1364, 1825, 2474 | **Alertmanager lost a brief alert** | A node that was cut off, or had just read its disk, sent an old end after another's new start. Alertmanager knows an alert by its labels alone | A node that is behind with a rule tells Alertmanager of no end until it has caught up, and so knows what fires. `tests::delivery::a_cut_off_nodes_old_end_hides_no_brief_alert_from_alertmanager` was an expected failure |
 | 1919 | A late alert's end was dated too early | An overload began during its replay, and the first window that timed out passed for its end | If the window before it times out too, the replay is left to a later pass (`tests::windows::an_overload_does_not_end_a_late_alert_that_is_being_replayed`) |
 
 ## What is left

@@ -497,6 +497,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TW12](TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | open; caused by a fix |
 | [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | fixed; caused by a fix |
 | [UA2](UA2-a-late-log-lets-an-edit-reach-back.md) | After a long outage, another service's late log has an edited rule page for an old burst | open; caused by a fix |
+| [UA3](UA3-a-changed-group-pages-in-other-windows.md) | A late log lets an edit page for its group in other windows too | open |
+| [UA4](UA4-late-rows-after-an-outage-hide-earlier-ones.md) | After a long outage, further late logs hide those of the outage from an edited rule | fixed; caused by a fix |
+| [UA5](UA5-a-purge-of-spans-hides-a-relations-alerts.md) | A purge of any span hides the `below` alerts of a rule with a relation | fixed; caused by a fix |
+| [UA6](UA6-alertmanager-gets-no-end-after-an-outage.md) | After an outage of over ten minutes, Alertmanager is not sent an alert's end | fixed; caused by a fix |
 | [UA1](UA1-steady-groups-crowd-out-late-ones.md) | After an edit, groups that fire steadily leave no memory for late alerts | fixed; caused by a fix |
 | [N](N-a-kill-after-a-purge-fails-rules.md) | A kill within minutes of a purge fails rules that had judged their windows | fixed; caused by a fix |
 | [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |

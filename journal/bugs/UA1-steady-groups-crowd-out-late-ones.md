@@ -17,4 +17,4 @@ Those groups are left out before the window is judged, and a replay's memory is 
 None.
 
 ## Checks
-The test was not run without the fix, and the outside script was not run again.
+The test fails without the fix. The outside script passes with it.

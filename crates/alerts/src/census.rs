@@ -161,6 +161,9 @@ async fn count_for(searcher: &Searcher, members: &[Member]) -> Result<(), Search
                     (census.doubted_up_to).take_if(|it| snapshot.is_none_or(|read| *it <= read))?;
                     for times in census.gains(counts, node, rule) {
                         state.note_rows(rule, times, now);
+                        // These rows are older than any snapshot that has been noted for their windows since.
+                        let last = rule.last_end(times.max + rule.definition.window.0);
+                        state.forget_gains(times.min..last + rule.every());
                     }
                 }
                 None if state.snapshot < *snapshot => return None,

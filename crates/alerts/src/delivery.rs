@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     alert::{Alert, Cause, Durability},
-    notifier::{ALERT_LIFETIME, Receiver, ReceiverKind},
+    notifier::{Receiver, ReceiverKind},
     shard::{Context, Shard},
     spill,
     state::RuleState,
@@ -205,13 +205,10 @@ fn owed_to_alertmanager(
         }))
         .collect();
 
-    // The end of a later alert of the same identity will do for these, or they have lapsed by themselves.
+    // The end of a later alert of the same identity will do for these.
     let is_superseded = |alert: &Alert| {
         let held_until = alert.receipt(receiver).and_then(|it| it.held_until);
         held_until.is_some_and(|it| it <= now) && identities.contains(&alert.identity())
-            || must_wait(alert)
-                && held_until.is_some()
-                && held_until.max(alert.ended) < Some(now - ALERT_LIFETIME)
     };
     for place in rule.ended.iter().positions(is_superseded).collect_vec() {
         rule.ended[place].confirm(receiver, now).has_end = true;

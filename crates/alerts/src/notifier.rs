@@ -15,7 +15,7 @@ const ALERTS_PER_REQUEST_MAX: usize = 500;
 /// Half of what nginx takes by default.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
 /// Alertmanager resolves an alert that has not been renewed for so long.
-pub const ALERT_LIFETIME: Nanos = 10 * MINUTE;
+const ALERT_LIFETIME: Nanos = 10 * MINUTE;
 const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
 
 #[derive(Clone, Copy, Debug, PartialEq)]

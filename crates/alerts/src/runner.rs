@@ -8,8 +8,7 @@ use std::{
 
 use futures::TryFutureExt;
 use itertools::Itertools;
-use stratum_model::{Expiry, HOUR, MINUTE, Nanos, SECOND, Signal};
-use stratum_search::reach;
+use stratum_model::{Expiry, HOUR, MINUTE, Nanos, SECOND};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, timeout},
@@ -312,14 +311,7 @@ impl Searcher {
         let (node, first) = (&self.context.node, members[0]);
         let readings = Readings::new(table, &first.rule);
         let (tenant, signal) = (&first.rule.tenant, first.rule.definition.signal.into());
-        let mut purged = node.purged(tenant, signal);
-        // A relation reads the spans of any service around the window too.
-        let related = (first.rule.has_relations).then(|| node.purged(tenant, Signal::Spans));
-        purged.extend(related.into_iter().flatten().map(|it| Purged {
-            times: reach(it.times),
-            services: None,
-            ..it
-        }));
+        let purged = node.purged(tenant, signal);
         let expired = node.expired(tenant, signal);
         for member in members {
             let was_judged = member.with(|state, _| state.has_judged(end));

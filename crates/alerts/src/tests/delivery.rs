@@ -513,3 +513,18 @@ async fn a_slow_alertmanager_holds_each_of_many_finished_alerts_for_a_minute() {
     world.until(300).await;
     assert!(world.managed().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn alertmanager_hears_an_end_that_a_long_outage_has_delayed() {
+    let world = World::new(&[("cart", 0..1000)]);
+    world.save("busy", json!({ "above": 5 })).await;
+    let _node = world.start("a");
+    world.at(1000, |it| it.is_stale = true).await;
+    world.until(2000).await;
+    assert!(world.managed().contains(&"cart".into()));
+    world
+        .at(2000, |it| (it.is_stale, it.search_seconds) = (false, 1))
+        .await;
+    world.until(2300).await;
+    assert!(!world.managed().contains(&"cart".into()));
+}

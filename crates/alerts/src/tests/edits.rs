@@ -360,3 +360,52 @@ async fn known_issue_another_services_late_log_lets_an_edit_reach_back_after_an_
     world.until(7100).await;
     assert!(world.heard().is_empty(), "the old burst pages");
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_rows_that_follow_a_long_outage_do_not_hide_those_of_the_outage() {
+    for stale_until in 2001..2010 {
+        let world = World::new(&[]);
+        let late = |service, stored| Lines {
+            service,
+            seconds: 100..110,
+            stored,
+        };
+        world.lines.lock().push(late("pay", 500));
+        (world.lines.lock()).extend((1990..2020).map(|it| late("web", it)));
+        let rule =
+            |above| json!({ "query": "-service:web | stats count() by service", "above": above });
+        world.save("busy", rule(5)).await;
+        let node = world.start("a");
+        world.until(300).await;
+        world.save("busy", rule(6)).await;
+        world.until(350).await;
+        node.stop().await;
+        // The rows cannot be counted again before more have come.
+        world.at(2000, |it| it.is_stale = true).await;
+        let _node = world.start("a");
+        world.at(stale_until, |it| it.is_stale = false).await;
+        world.until(2100).await;
+        let expected = ["firing busy pay", "resolved busy pay"];
+        assert_eq!(world.heard(), expected, "{stale_until}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unchanged burst pages")]
+async fn known_issue_a_group_that_changes_in_one_window_pages_in_another() {
+    let world = World::new(&[("cart", 100..110), ("cart", 200..210)]);
+    let late = [("cart", 100..101), ("pay", 200..210)].map(|(service, seconds)| Lines {
+        service,
+        seconds,
+        stored: 400,
+    });
+    world.lines.lock().extend(late);
+    world.save("busy", json!({ "above": 100 })).await;
+    let _node = world.start("a");
+    world.until(300).await;
+    world.save("busy", STRICT.parse().unwrap()).await;
+    world.until(500).await;
+    let pages = world.heard().into_iter().counts();
+    assert_eq!(pages["firing busy pay"], 1);
+    assert_eq!(pages["firing busy cart"], 1, "the unchanged burst pages");
+}
