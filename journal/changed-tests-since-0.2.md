@@ -225,7 +225,7 @@ Each has a line in the changelog, and what is left of it has a row in the README
 | J22: idle senders of syslog take a sixteenth of the open files | Changed | They may take a quarter, so that fewer wait. The changelog says so |
 | V133: `serve` creates a store where there is none | Changed | Beside a similar name it needs `--new-store`. The changelog says so |
 | J91: when a file's lines are left out | Not weakened | The exception is narrower. An `app.2.log` that is fetched later is still within it, though the example no longer shows that |
-| J30: a date of uncertain order needs `--date-order` | Changed | A file that shows its order needs none, so its old lines can now be refused as expired. The changelog says so. In a run, nothing was doubled by reloading a file that 0.2 had loaded, or one that showed its order only after it grew |
+| J30: a date of uncertain order needs `--date-order` | Restored | The learning of a file's order was [undone](bugs/TZ4-one-quoted-date-turns-a-files-dates-round.md) |
 | J20, J21: syslog under a wrong key | Changed, and not weakened | The port stays closed, so senders keep what they have |
 | J66, J152, V34 | Not weakened | The README's settings give an SDK the rate of 0.2 again, and a larger queue. A preview finds more. A token with several audiences must have been issued to this client |
 | K25, K66, K70, K71, K140, J16, J57, J61, V2, V4, V19, V25, V41, V44, V141 | Stronger | Each has fewer exceptions, or covers more |

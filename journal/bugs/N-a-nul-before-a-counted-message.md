@@ -1,13 +1,10 @@
 # N: Syslog joins a message that ends in a NUL with a counted one after it
 
-- **State:** fixed
-- **Test:** `inputs::syslog::frames::tests::a_nul_ends_a_message_before_a_counted_one`
+- **State:** open; a fix was undone
+- **Test:** `inputs::syslog::frames::tests::known_issue_a_nul_ends_no_message_before_a_counted_one`
 
 Independent testing left it as a lead. It takes both framings on one connection, as behind a relay that copies bytes.
 
-**Cause.** A NUL ended a message only before a priority, or a pause.
+**Cause.** A NUL ends a message only before a priority, or a pause.
 
-**Fix.** It also does before a count and a priority. A NUL before a mere number is still part of the text.
-`fuzz_frames` then showed that a length without a priority could reach across such a NUL or not, depending on where the reads ended. It now may not, as with a line break.
-
-The test was written with the fix, and was not run without it.
+**Tried and undone.** To end it before a count and a priority too. `fuzz_frames` then showed that a length without a priority could reach across such a NUL or not, depending on where the reads ended. Forbidding that [joined all later messages of a sender that only counts](TZ9-a-nul-in-a-counted-message.md), which is worse.

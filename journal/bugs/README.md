@@ -556,7 +556,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TT5](TT5-a-purge-is-erased-beside-left-syslog.md) | A purge becomes `erased` while `cluster/syslog/` holds the purged logs | fixed; caused by a fix |
 | [TT6](TT6-a-retry-under-a-wider-key-is-doubled.md) | A retry across the widening of a key is doubled, though it has an `Idempotency-Key` or certain times | fixed; caused by a fix |
 | [TT8](TT8-a-revoked-syslog-key-loses-what-was-read.md) | Replacing a revoked or expired `--syslog-key` loses the syslog that the node had read | fixed |
-| [N](N-a-nul-before-a-counted-message.md) | Syslog joins a message that ends in a NUL with a counted one after it | fixed |
+| [N](N-a-nul-before-a-counted-message.md) | Syslog joins a message that ends in a NUL with a counted one after it | open; a fix was undone |
 | [TT10](TT10-the-collector-cuts-beside-small-numbers.md) | The supplied Collector cuts records of a third of the limit, if they have many small numbers | fixed; caused by a fix |
 | [TY1](TY1-a-pair-that-could-be-a-level-is-no-field.md) | A line's `severity=` or `date=` is no field, though it is not its level or time | fixed |
 | [TY2](TY2-rsyslogs-files-get-no-fields.md) | Files in rsyslog's default format get none of syslog's fields | fixed |
@@ -574,6 +574,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [TZ6](TZ6-a-moved-generation-that-is-renumbered-and-packed.md) | A generation outside the patterns is lost or doubled once it is renumbered and packed | open; caused by a fix |
 | [TZ7](TZ7-the-collector-cuts-spans-near-the-limit.md) | The supplied Collector cuts, empties or drops three kinds of span near 1 MiB | partly fixed; caused by a fix |
 | [TZ8](TZ8-a-search-for-the-order-of-dates-freezes-a-follower.md) | A large file of dates such as `01/09/2027` freezes the follower | fixed; caused by a fix |
+| [TZ9](TZ9-a-nul-in-a-counted-message.md) | A NUL in a counted message without a priority joins it with all later ones | fixed; caused by a fix |
+| [TZ10](TZ10-a-bad-syslog-key-holds-up-purges.md) | While `--syslog-key` is bad, syslog that was left is not stored, and no purge is erased | fixed; caused by a fix |
 | [N](N-a-purge-misses-syslog-on-a-stopped-nodes-disk.md) | A purge misses syslog that waits on a stopped node's disk | open; caused by a fix |
 | [WP21](N-an-old-recover-misreads-parsed-rows.md) | Going back to release 0.1 is not wholly safe | same as KN34 |
 | [WP22](U11-floods-and-unfinished-bodies.md) | Two issues on memory were understated | same as KN66 |

@@ -231,14 +231,15 @@ impl Server {
         let Some(address) = self.flags.syslog else {
             return Ok(None);
         };
+        // Other stores may have the same relative path, and a copy of this one has the same id.
+        let store = stratum_saved::id_of(&format!("{} {}", self.flags.store, catalog.store_id()));
+        let spool = (self.flags.cache_dir()).join(format!("stratum-syslog-{store}"));
+        let syslog = syslog.with_spool(&spool);
         let waiting = leaving.run_until_cancelled(syslog.until_key_is_good());
         if waiting.await.is_none() {
             return Ok(None);
         }
-        // Other stores may have the same relative path, and a copy of this one has the same id.
-        let store = stratum_saved::id_of(&format!("{} {}", self.flags.store, catalog.store_id()));
-        let spool = (self.flags.cache_dir()).join(format!("stratum-syslog-{store}"));
-        Ok(Some(tokio::spawn(syslog.with_spool(&spool).serve(
+        Ok(Some(tokio::spawn(syslog.serve(
             listen("--syslog", address)?,
             self.memory_bytes,
             self.scratch_dir.clone(),

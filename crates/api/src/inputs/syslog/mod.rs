@@ -109,8 +109,17 @@ impl Syslog {
         Self { spool, ..self }
     }
 
-    /// The port must stay closed until then: without a tenant, what was read could be left for nobody.
+    /// The port must stay closed until then: without a tenant, what was read could be left for nobody. What was
+    /// left earlier has its tenant, and is stored meanwhile.
     pub async fn until_key_is_good(&self) {
+        select! {
+            biased;
+            () = self.until_identified() => {}
+            () = self.store_what_others_left() => {}
+        }
+    }
+
+    async fn until_identified(&self) {
         let mut has_warned = false;
         while let Err(failure) = self.identify().await {
             if !std::mem::replace(&mut has_warned, true) {

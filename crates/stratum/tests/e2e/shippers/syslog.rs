@@ -356,3 +356,29 @@ async fn a_node_takes_no_syslog_until_its_key_has_been_good() {
     let rows = eventually("it is stored", rows, |it| !it.is_empty()).await;
     assert_eq!(json!(rows), json!([["<14>up"]]));
 }
+
+#[tokio::test]
+async fn a_node_whose_key_is_bad_stores_what_was_left_under_a_good_one() {
+    let (keys, port) = (KeyFile::new(), Port::reserve().unwrap());
+    let reader = keys.add("acme", "read");
+    let without_it = std::fs::read(keys.path()).unwrap();
+    let key = keys.add("acme", "write");
+    let spec = keys.node("all").flag("syslog", port.address());
+    let mut bed = Bed::start([spec.flag("syslog-key", &key)]).await;
+    let outage = Faults {
+        outage: Some(Outage::Refuse),
+        ..Faults::default()
+    };
+    bed.bucket.set_faults(&outage).await.unwrap();
+    let sent = async || send(&port, "<14>up\n").await.is_ok();
+    eventually("the port opens", sent, |it| *it).await;
+    bed.cluster.nodes[0].terminate().await.unwrap();
+    bed.bucket.set_faults(&Faults::default()).await.unwrap();
+
+    std::fs::write(keys.path(), without_it).unwrap();
+    bed.cluster.start_stopped().await.unwrap();
+    let reader = bed.client(0).clone().with_key(&reader);
+    let rows = async || reader.sql("SELECT body FROM logs").await.unwrap().rows;
+    let rows = eventually("it is stored", rows, |it| !it.is_empty()).await;
+    assert_eq!(json!(rows), json!([["<14>up"]]));
+}
