@@ -474,6 +474,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [UB8](UB8-an-escaped-value-stays.md) | A purged name such as `José` stays in revisions that a client wrote with escapes | fixed |
 | [UB9](UB9-ties-lose-their-order-outside-a-subquery.md) | The order of logs of one time does not carry out of a subquery | open; caused by a fix |
 | [UB10](UB10-purges-overwrite-a-mark.md) | Purges that are sent together overwrite each other's offsets in a mark | open; caused by a fix |
+| [UB11](UB11-values-opens-a-list-in-logfmt.md) | After `parse logfmt`, `/values` lists members of `ids=[1,2]` that no filter finds | open |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | fixed |
 | [TX3](TX3-a-paused-ingester-misses-a-drop.md) | An ingester that slept through a shortened retention acknowledges logs that no query can see | fixed |
 | [N](N-a-tail-repeats-an-adopted-retry.md) | A live tail repeats dropped logs when a leader adopts the upload of their retry | fixed |

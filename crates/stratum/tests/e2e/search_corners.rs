@@ -573,6 +573,17 @@ async fn known_issue_the_order_of_ties_does_not_carry_out_of_a_subquery() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "no filter finds it")]
+async fn known_issue_values_lists_the_members_of_a_list_in_logfmt() {
+    let bed = bed_with(&[("batch ids=[1,2]", "", "")]).await;
+    let request = json!({ "query": "| parse logfmt", "field": "ids" });
+    let value = ask(&bed, "/values", request).await["values"][0]["value"].take();
+    let query = format!("| parse logfmt | where ids:{value} | stats count()");
+    let count = table(&bed, "logs", &query).await;
+    assert_eq!(count, json!([[1]]), "no filter finds it");
+}
+
+#[tokio::test]
 async fn the_sql_keeps_the_same_rows_of_one_time() {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
     let text = |number: u64| format!("line {}", number * 37 % 150);
