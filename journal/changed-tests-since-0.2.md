@@ -1,6 +1,6 @@
 # The tests and promises that changed since 0.2
 
-This review is by second readers, models that wrote none of the changes. It covers 040acfe7 to acf0b757.
+This review is by second readers, models that wrote none of the changes. It covers 040acfe7 to beb77fb7.
 Nothing was built, and no Rust test was run. Every verdict comes from reading, unless it names a run. "Mended" means that the mend was found in the code. "Mend" is a proposal that nobody has tried.
 
 The list was made from every changed or removed line of test code, and from a comparison of moved tests by name. Changes that only follow a signature or a name are left out.
@@ -134,12 +134,13 @@ No Python test changed. The tests of `accidents/salvage.rs` moved into five file
 
 ### The model of dropped rows
 
-It was committed once, so its earlier forms could not be read. It never excuses a loss: an acknowledged log needs a live row or a tombstone. A double of a log with a name is never excused either. It is narrower in these ways:
+It never excuses a loss: an acknowledged log needs a live row or a tombstone. A double of a log with a name is never excused either. It is narrower in these ways:
 
 | narrowing | verdict | reason |
 |---|---|---|
-| A log without a name is not checked for doubles, or for returning from a purge, in cuts `Anywhere`, nor in `Prefixes` once anything has expired | **Wider than its reason** | Only a piece without an identity, or with new neighbours, may double. But that is a quarter of the seeds and much of another, whatever was sent. Independent testing has since doubled such logs in a piece with an identity (TU2). Mend: excuse only a log whose piece lacks a stored neighbour |
-| A purged line, or a purged log without a name in `Prefixes`, may return once a rule has passed its row | **Excuses a break of V73** | Release 0.2 kept such records out. Independent testing has since brought them back on a real node (TU1, TU3). A line is excused even under its own service. Mend: delete `is_found`, and let the stored id keep a purged record out |
+| A log without a name is not checked for doubles, or for returning from a purge, in cuts `Anywhere`, nor in `Prefixes` once anything has expired | **Wider than its reason** | Only a piece without an identity, or with new neighbours, may double. But that is a quarter of the seeds and much of another, whatever was sent. That hid [TU2](bugs/TU2-a-piece-takes-an-older-blocks-stamps.md), which is fixed and has a test of its own. Mend: excuse only a log whose piece lacks a stored neighbour |
+| A purged line may return once a rule has passed its row | **Excuses a break of V73** | Release 0.2 kept such records out ([TU1](bugs/TU1-purged-lines-return-in-another-reading.md)). A line is excused even under its own service. Logs without a name are no longer excused so |
+| A seed with leaders of 0.2 has no lines, and no recovery | **Hides a known bug** | That is a third of the seeds, and just where [TI1](bugs/TI1-a-retry-with-another-level.md) still loses logs. An outside fuzzer's loss there, at an unchanged level, has no test and no known cause |
 | `Prefixes` begins each block with a uid, and has no log with a stated time | Hides a known bug | So none of its logs is refused, and it cannot meet [TQ7](bugs/TQ7-a-log-beside-a-refused-one-is-doubled.md), which has a test of its own |
 | `BetweenBlocks` has no changing observed time | Right | That makes another block |
 
@@ -157,8 +158,12 @@ No Python test changed, and the web's tests only gained cases. The first table h
 | `known_issue_a_node_whose_key_was_never_good…` | Rightly replaced | It wanted a message stored that was sent under a wrong key. The port must now refuse it |
 | Known issues that now pass: an edit before a long outage, a state that is readable again, a cut-off node's old end, the preview of an average, the shown SQL's ties, syslog at a stop without the bucket, a span's small numbers | Stricter | Each demands what it was expected to miss, and most have more cases |
 | Known issues with a narrower input: an edit within an outage, a preview behind a step, a generation whose followed file has gone, a sum behind a thousand columns, syslog without the disk | As strict | Each shows what is left, and fails with its own message. The old inputs, or ones of their kind, must now pass |
-| The known issues of a pipe's dates and of an indented array | As strict | Only a name or a message changed |
+| The known issue of an indented array | As strict | Only its message changed |
 | `widths.slt` | Stricter | A shift after `map_values` must now be answered, and `map_keys` keeps the refusal |
+| The model of dropped rows | Stricter | It has twice the seeds, shuffled retries, logs by two routes and leaders of 0.2, and one excuse fewer. Its search for a tombstone takes the product's margin of time. [What it leaves out](#the-model-of-dropped-rows) is above |
+| Known issues of dropped rows that now pass: two of 0.2's stamps, two of an older block's lines, and a receipt's level before a recovery | Stricter | They have the same inputs. The last stays a known issue after a recovery |
+| `a_purge_of_spans_trips_no_lower_limit_of_a_relation`, `a_nul_ends_a_message_before_a_counted_one` | **Now expected to fail** | Their fixes were undone, since they [hid alerts](bugs/TW8-a-relation-has-a-purge-or-an-edit-page-for-the-past.md) and [joined other messages](bugs/N-a-nul-before-a-counted-message.md). They have the same inputs and assertions, and rows among the known issues |
+| `a_mark_follows_the_value…`, `a_day_over_twelve_shows…`, `the_shape_of_a_fields_value_is_not` | Rightly removed with their fixes | Each came and went within this range, and a known issue shows its bug again |
 | The alerts' simulation and its `World` | Stricter | It has five more seeds, and the same checks. Seed 1924 passes [only by its new timing](bugs/N-merges-of-alert-states-go-wrong.md#what-is-left). Snapshots now expire, and a purge has a signal |
 | `with_the_readmes_settings_a_burst_outruns_no_acks` | As strict | It has the same 30,000 logs, now in batches of the default size |
 | The tests of `set_aside.rs`, `vagueness.rs` and `readers.rs`, the alerts' and the library's purges, and the duties of limited callers | As strict | They follow a signature or a new route, with the same expectations |
@@ -202,7 +207,7 @@ Each has a line in the changelog, and what is left of it has a row in the README
 | V70, V73, J14 | **New exceptions** | A purged record can return if it has a key and no time and its id is lost, or among new neighbours. rsyslog drops what a proxy refuses. They seem to be faults that 0.2 had too, but a sentence in the manual does not fix them |
 | V45: audit events are stored when a node stops | **Restored but for an outage** | A node that outlasts the last ingester or leader [leaves them in the bucket](bugs/AX5-a-clean-stop-loses-audit-events.md). One that stops while the bucket is away loses them |
 | J23: syslog that has arrived is stored after SIGTERM | **Restored but for a lost disk** | Without a leader it waits in the bucket, and without that [in `--cache-dir`](bugs/TK8-a-stop-is-not-shown-while-a-write-waits.md). It is lost only if that folder goes too, as a pod's does |
-| V69, V70: what a purge reaches | **New exception** | Syslog in `--cache-dir` holds up no erasure. If its last try had been committed, it is a copy of rows that a purge can have removed |
+| V69, V70: what a purge reaches | **New exception** | [Syslog in `--cache-dir`](bugs/N-a-purge-misses-syslog-on-a-stopped-nodes-disk.md) holds up no erasure. If its last try had been committed, it is a copy of rows that a purge can have removed |
 | J94, J95: what the follower reads | **Newly weakened** | It can ship another program's file that no pattern names, as the first table says |
 | J144, J150: a receiver hears each end | **New exceptions** | An end that waited in the bucket is left out if its group fires again, and Alertmanager gets no end from a node that is behind with the rule. Both keep an old end from resolving a new alert |
 | J149: missed windows are judged | **New exception**, to a promise that has grown | After a long outage, late records are not judged for windows from before a rule's last 20,000 alerts. The rule says so. 0.2 judged no late record |
