@@ -153,7 +153,7 @@ No Python test changed, and the web's tests only gained cases. The first table h
 | test | verdict | reason |
 |---|---|---|
 | The test of unset variables in `removal::tests` | As strict | It was weaker by one case, until [that change was undone](bugs/UB6-an-anchor-lets-a-vague-pattern-pass.md) |
-| `known_issue_a_backup_lacks_the_events_that_were_written_ahead`, in `layout.rs` | Rightly removed; its successor is stricter | It only compared a constant. [TL7](bugs/TL7-a-backup-lacks-a-killed-nodes-event.md)'s test kills the nodes, restores a backup and demands the exact event |
+| `known_issue_a_backup_lacks_the_events_that_were_written_ahead`, in `layout.rs` | Rightly removed; its successor is stricter | It only compared a constant. [TL7](bugs/TL7-a-backup-lacks-events-written-ahead.md)'s test kills the nodes, restores a backup and demands the exact event |
 | `known_issue_an_edit_that_keeps_a_purged_value_is_not_marked` | Rightly changed | Its edit saved *another* purged value, which no mark could know. It now keeps the value, since [the fix for that was undone](bugs/UB5-a-mark-follows-a-key-for-ever.md) |
 | `known_issue_a_node_whose_key_was_never_good…` | Rightly replaced | It wanted a message stored that was sent under a wrong key. The port must now refuse it |
 | Known issues that now pass: an edit before a long outage, a state that is readable again, a cut-off node's old end, the preview of an average, the shown SQL's ties, syslog at a stop without the bucket, a span's small numbers | Stricter | Each demands what it was expected to miss, and most have more cases |
