@@ -212,7 +212,7 @@ Each has a line in the changelog, and what is left of it has a row in the README
 | J144, J150: a receiver hears each end | **New exceptions** | An end that waited in the bucket is left out if its group fires again, and Alertmanager gets no end from a node that is behind with the rule. Both keep an old end from resolving a new alert |
 | J149: missed windows are judged | **New exception**, to a promise that has grown | After a long outage, late records are not judged for windows from before a rule's last 20,000 alerts. The rule says so. 0.2 judged no late record |
 | K51, K55, K57: a snapshot stays readable, and only lost files make an answer partial | **New exception**, on a backup | A run deletes its old files at once. 0.2 could not look into a backup |
-| The changelog's alert for syslog that cannot be stored | **Weakened by [TT8](bugs/TT8-a-revoked-syslog-key-loses-what-was-read.md)'s fix** | A node whose key is wrong at its start is ready, with the port closed and no metric that shows it. So a restart ends the alert of a revoked key. In one run on each, 9b607ce3 counted 503s for the route `syslog`, and the current server none. 0.2 had no such alert. Mend: count each failed try of the key as such a 503 |
+| The changelog's alert for syslog that cannot be stored | Restored | TT8's fix had silenced it for a key that is bad at a node's start. [That is mended](bugs/N-a-bad-syslog-key-raises-no-alert.md) |
 
 ### Restored, or not weakened
 

@@ -476,6 +476,8 @@ A row without a file of its own links to where it was first described. Where suc
 | [UB10](UB10-purges-overwrite-a-mark.md) | Purges that are sent together overwrite each other's offsets in a mark | open; caused by a fix |
 | [UB11](UB11-values-opens-a-list-in-logfmt.md) | After `parse logfmt`, `/values` lists members of `ids=[1,2]` that no filter finds | open |
 | [TV5](TV5-a-log-by-two-routes-is-not-stored-again.md) | A dropped log that came by two routes at two levels is acknowledged and not stored | fixed |
+| [N](N-a-bad-syslog-key-raises-no-alert.md) | A node whose `--syslog-key` is bad at its start raises no alert | fixed; caused by a fix |
+| [N](N-a-node-is-ready-before-its-syslog-port.md) | A node says that it is ready just before its port for syslog opens | fixed; caused by a fix |
 | [TX3](TX3-a-paused-ingester-misses-a-drop.md) | An ingester that slept through a shortened retention acknowledges logs that no query can see | fixed |
 | [N](N-a-tail-repeats-an-adopted-retry.md) | A live tail repeats dropped logs when a leader adopts the upload of their retry | fixed |
 | [N](N-an-id-token-with-several-audiences.md) | Nobody can sign in if the provider names several audiences | fixed |

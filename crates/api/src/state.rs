@@ -4,7 +4,10 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::Duration,
 };
@@ -53,6 +56,7 @@ struct Shared {
     audit: Arc<Trail>,
     alerts: Alerting,
     parts: OnceLock<Parts>,
+    is_opening_ports: AtomicBool,
     leaving: AtomicBool,
     /// The last two times that `/ready` succeeded, the earlier first.
     said_ready: Mutex<[Option<Instant>; 2]>,
@@ -119,6 +123,7 @@ impl AppState {
             audit: Arc::default(),
             alerts: Alerting::default(),
             parts: OnceLock::new(),
+            is_opening_ports: AtomicBool::new(false),
             leaving: AtomicBool::new(false),
             said_ready: Mutex::default(),
             unanswerable: FairPool::new(BODY_BYTES_MIN),
@@ -136,6 +141,11 @@ impl AppState {
     pub fn open(&self, parts: Parts) {
         let parts = self.0.parts.get_or_init(|| parts);
         self.0.gate.sign_on.iter().for_each(|it| it.open(parts));
+    }
+
+    /// Meanwhile `/ready` fails.
+    pub fn set_opening_ports(&self, is_opening: bool) {
+        self.0.is_opening_ports.store(is_opening, SeqCst);
     }
 
     /// From now on `/ready` tells load balancers to go elsewhere.
@@ -160,6 +170,9 @@ impl AppState {
         self.0.gate.check_usable()?;
         self.check_ready()?;
         self.check_healthy()?;
+        if self.0.is_opening_ports.load(SeqCst) {
+            return Err(Failure::unavailable("this node is starting"));
+        }
         let mut said_ready = self.0.said_ready.lock();
         *said_ready = [said_ready[1], Some(Instant::now())];
         Ok(())

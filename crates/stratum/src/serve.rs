@@ -150,6 +150,7 @@ impl Server {
         listeners.close();
         let syslog =
             Syslog::new(node.clone(), flags.syslog_key.as_deref()).context("--syslog-key")?;
+        node.set_opening_ports(true);
 
         let Some(running) = leaving
             .run_until_cancelled(self.take_up_roles(&node, peer))
@@ -165,6 +166,8 @@ impl Server {
         // Not sooner: a sender takes an open port for a promise, and only from here is that kept.
         let syslog = self.open_syslog(syslog, &running.catalog, &leaving);
         let (syslog, ()) = futures::try_join!(syslog, async {
+            // `syslog` has been polled, so its port is open by now, unless its key is bad.
+            node.set_opening_ports(false);
             let ready = leaving
                 .run_until_cancelled(running.catalog.ready_or_unusable())
                 .await;

@@ -128,6 +128,8 @@ impl Syslog {
                     "the port for syslog stays closed until --syslog-key is good"
                 );
             }
+            // Its senders wait, as for a write that is refused, and the same alert is to say so.
+            crate::outcome::count("syslog", 503, std::time::Instant::now());
             sleep(RETRY_PAUSE).await;
         }
     }

@@ -335,7 +335,7 @@ async fn known_issue_a_purge_misses_syslog_on_a_stopped_nodes_disk() {
 #[tokio::test]
 async fn a_node_takes_no_syslog_until_its_key_has_been_good() {
     let (keys, port) = (KeyFile::new(), Port::reserve().unwrap());
-    let reader = keys.add("acme", "read");
+    let reader = keys.add("acme", "read,metrics");
     let without_it = std::fs::read(keys.path()).unwrap();
     let key = keys.add("acme", "write");
     let draft = keys.path().with_extension("new");
@@ -347,6 +347,9 @@ async fn a_node_takes_no_syslog_until_its_key_has_been_good() {
     bed.cluster.nodes[0].terminate().await.unwrap();
     bed.cluster.start_stopped().await.unwrap();
     assert!(bed.log(0).contains("until --syslog-key is good"));
+    let refusals = r#"stratum_request_seconds_count{route="syslog",status="503"}"#;
+    let metrics = bed.client(0).clone().with_key(&reader).metrics().await;
+    assert!(metrics.unwrap().contains(refusals), "no alert would fire");
 
     std::fs::rename(draft, keys.path()).unwrap();
     let sent = async || send(&port, "<14>up\n").await.is_ok();
