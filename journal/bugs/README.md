@@ -426,6 +426,10 @@ A row without a file of its own links to where it was first described. Where suc
 | [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) | Under a rule, fresh writes that share old lines without a time take turns | fixed; caused by a fix |
 | [TU8](TU8-a-large-resend-gets-a-413.md) | A large request gets a 413 when it is resent after a rule has dropped its logs | fixed; caused by a fix |
 | [TU9](TU9-a-piece-without-times-between-rejected-logs.md) | A cut retry doubles logs without a time, and undoes their purge, if a rule rejects their neighbours | open |
+| [UC1](UC1-a-racing-retry-beside-a-later-block.md) | A racing retry doubles logs without a time if another node has just stored the same lines | fixed; caused by a fix |
+| [UC2](UC2-a-piece-outlasts-its-rows.md) | A piece that was retried before its block was dropped and resent doubles logs without a time | tried and failed; caused by a fix |
+| [UC3](UC3-pieces-from-both-ends-of-a-dropped-block.md) | Two pieces from opposite ends of a dropped block both store the logs that they share | tried and failed; caused by a fix |
+| [UC4](UC4-a-repeated-log-returns-after-two-drops.md) | A purged log that a block repeats returns after two drops and three cut retries | open; caused by a fix |
 | [TQ2](TQ2-purged-logs-return-between-refused-ones.md) | Purged logs come back in a cut retry if a rule rejects their neighbours | fixed |
 | [TQ7](TQ7-a-log-beside-a-refused-one-is-doubled.md) | The log at the edge of a piece is doubled if a rule rejected its one neighbour there | open |
 | [N](N-counts-make-up-for-stored-ids.md) | A file can name other ids than its commit added | fixed; caused by a fix |

@@ -12,4 +12,6 @@ Found by independent testing, under `level:debug=60s`. Two blocks, 50 s apart, h
 
 **Tried first.** The inner pairs were ignored altogether. The model then lost logs: an inner pair can outlast its row, and lengthen a run that was stored later. It also lost one where an earlier request of the same batch gave the run its identity. Such logs are now stored.
 
-The pairs that release 0.2 stored do not tell their reach, so their runs are judged as before.
+The pairs that release 0.2 stored do not tell their reach, so their runs go by the pairs between the lines.
+
+This fix caused [UC1](UC1-a-racing-retry-beside-a-later-block.md), [UC2](UC2-a-piece-outlasts-its-rows.md) and part of [UC3](UC3-pieces-from-both-ends-of-a-dropped-block.md).

@@ -101,6 +101,7 @@ impl Selection {
 
     fn in_turn(requests: &[&Identity], stored: &Ids) -> Self {
         let mut batch = Batch {
+            requests,
             stored,
             seen: AHashMap::new(),
             restored: AHashMap::new(),
@@ -239,6 +240,7 @@ fn claim_counted_names(request: &Identity, ledger: &mut Ledger) {
 
 /// A batch in which some ids are stored, or come twice. Its requests are taken in turn.
 struct Batch<'a> {
+    requests: &'a [&'a Identity],
     stored: &'a Ids,
     seen: AHashMap<(IdKind, Id), Seen>,
     /// The own ids and the marks of the dropped rows that it stores again, and where.

@@ -689,6 +689,18 @@ fn new_logs_with_the_lines_of_a_dropped_block_are_no_suspects() {
 }
 
 #[test]
+fn a_retry_in_the_same_batch_is_left_out_though_a_later_block_has_stored_its_lines() {
+    let later = piece("later", 0..10, START + 2000);
+    let stored = Selection::of(&[&later], &Ids::default()).ids;
+    for places in [0..10, 1..7] {
+        let first = piece("first", 0..10, START);
+        let retry = piece("first", places.clone(), START + 1000);
+        let kept = Selection::of(&[&first, &retry], &stored).kept_rows;
+        assert_eq!(kept, [None, Some(vec![false; places.len()])]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "they pass for new")]
 fn known_issue_a_piece_without_times_is_unknown_if_a_rule_rejects_its_neighbours() {
     let piece = |places: Range<Nanos>, of_named: Result<(), Rejection>| {
@@ -714,4 +726,72 @@ fn known_issue_a_piece_without_times_is_unknown_if_a_rule_rejects_its_neighbours
     };
     assert!(is_known(Ok(())));
     assert!(is_known(Err(Rejection::TooOld)), "they pass for new");
+}
+
+impl Model {
+    /// Of one block without a key or times. Its letters have uids, and its digits are DEBUG.
+    fn of_block(logs: &str) -> Self {
+        let mut model = Self::new(Cut::BetweenBlocks, Choices(0));
+        let kind = |it: char| match it.is_alphabetic() {
+            true => (Kind::Uid, None),
+            false => (Kind::Bare, Some("DEBUG")),
+        };
+        (model.kinds, model.has_key) = (logs.chars().map(kind).collect(), false);
+        model
+    }
+
+    fn send_piece(&mut self, logs: Range<usize>) {
+        self.now += MINUTE;
+        let mut builder = IdentityBuilder::new(&Tenant::default(), Signal::Logs, None);
+        let rows = Vec::from_iter(std::iter::zip(self.now.., logs).map(|(time, log)| {
+            let (origin, sent) = self.log(log);
+            builder.add_log(&origin, &sent, time, Ok(()));
+            Row {
+                log,
+                service: SERVICES[0],
+                level: self.kinds[log].1,
+                time,
+            }
+        }));
+        let mut identity = builder.finish().unwrap();
+        let classes = rows.iter().map(|it| RowClass::of(it.service, it.level));
+        identity.note_rows(self.now..self.now + rows.len() as Nanos, classes);
+        let mut batch = [Try { identity, rows }];
+        let (selection, _) = self.select(&mut batch);
+        self.commit(&batch, &selection);
+    }
+}
+
+#[test]
+#[should_panic(expected = "doubled")]
+fn known_issue_a_piece_that_outlasts_its_rows_misses_their_resend() {
+    let mut model = Model::of_block("01A2B");
+    model.send_piece(0..5);
+    model.send_piece(0..3);
+    model.known.horizon.dropped_before = model.now - MINUTE / 2;
+    model.send_piece(0..5);
+    model.send_piece(0..3);
+}
+
+fn resend_from_both_ends(is_of_release_0_2: bool) {
+    let mut model = Model::of_block("A012B");
+    model.send_piece(0..5);
+    if is_of_release_0_2 {
+        model.forget_descriptions();
+    }
+    model.drop_level("DEBUG", model.now + MINUTE / 2);
+    model.send_piece(0..4);
+    model.send_piece(1..5);
+}
+
+#[test]
+#[should_panic(expected = "doubled")]
+fn known_issue_pieces_from_both_ends_of_a_dropped_block_double_its_logs() {
+    resend_from_both_ends(false);
+}
+
+#[test]
+#[should_panic(expected = "doubled")]
+fn known_issue_so_they_do_if_release_0_2_stored_it() {
+    resend_from_both_ends(true);
 }

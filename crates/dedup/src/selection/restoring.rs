@@ -88,7 +88,7 @@ impl Batch<'_> {
         before: &Before,
         ledger: &mut Ledger,
     ) {
-        self.revoke_unjudged_rows(request, before, ledger);
+        self.revoke_unjudged_rows((number, request), before, ledger);
         if request.dropped_rows.is_empty() {
             return;
         }
@@ -106,15 +106,25 @@ impl Batch<'_> {
     }
 
     /// An earlier request of the batch may have given an identity to stored pairs, whose stamps nobody has held against
-    /// the floors.
-    fn revoke_unjudged_rows(&self, request: &Identity, before: &Before, ledger: &mut Ledger) {
+    /// the floors. A stamp that such a request has given is none of theirs, however old it is.
+    fn revoke_unjudged_rows(
+        &self,
+        (number, request): (usize, &Identity),
+        before: &Before,
+        ledger: &mut Ledger,
+    ) {
         let is_stored_tie = |it: &Part| request.is_tie(it) && self.stored[it.kind].contains(it.id);
         if before.copies.is_empty() || !request.parts.iter().any(is_stored_tie) {
             return;
         }
         let then = request.copies(|kind, id| self.stored[kind].get(id), false);
+        let earlier = &self.requests[..number];
         for (at, copies) in std::iter::zip(then, &before.copies).enumerate() {
-            if matches!(copies, (StoredCopy::Tied(then), StoredCopy::At(now)) if now.time <= then) {
+            if let (StoredCopy::Tied(then), StoredCopy::At(now)) = copies
+                && let now = now.time
+                && now <= then
+                && !earlier.iter().any(|it| it.arrivals.contains(&now))
+            {
                 ledger.revoke(at);
             }
         }
