@@ -103,14 +103,56 @@ Not run: 1,000 faults, and 100,000 seeds of the catalog's simulation.
 New leads:
 
 - FW7's script stored a log twice in 2 of 19 runs, and in none of 18 with 46e06746. [Its harness had killed the wrong process](bugs/FW7-a-power-cut-stores-a-log-again.md#the-scripts-rare-failure).
-- On `dense`, the largest node [takes 17% more memory](cost-of-fixes.md) than with 46e06746.
-- Large scans now outrank merges, and nobody has run endless ones beside a backlog. A compactor that slows may have quiet services refused.
-- A purge that is sent to a query node on a backup gets a 503, yet writes tombstones and audit objects there.
+- On `dense`, the largest node [takes 17% more memory](cost-of-fixes.md) than with 46e06746. That is 1.1 GB of its 8 GiB.
+- Large scans now outrank merges, so quiet services might be refused. That has since been tried, and none was.
+- A purge that is sent to a query node on a backup gets a 503, yet writes tombstones and audit objects there. That is [fixed](bugs/N-a-purge-writes-into-a-backup.md).
 - A row with both a flat and a nested `u.plan` is found by either value, and counted under one. That is [fixed](bugs/N-a-key-and-a-path-of-one-name.md).
 - `a_share_of` limits trace ids in no order, so a full sample of "Find the cause" may differ between requests. That is [fixed](bugs/N-a-full-list-of-traces-differs.md).
 - [Four rules failed with purges during takeovers](bugs/N-a-kill-after-a-purge-fails-rules.md). `recover --keep-all` may keep a dropped DEBUG copy in place of its INFO resend.
 - A purge of `user:alice` also empties revisions that quote `alice@example.com`. A follower whose key is replaced, and whose patterns then change, [left its set-aside lines unsent](bugs/N-set-aside-lines-after-two-changes.md).
-- Syslog [joined a message that ends in a NUL with a counted one after it](bugs/N-a-nul-before-a-counted-message.md). ID tokens with two audiences are refused.
+- Syslog [joined a message that ends in a NUL with a counted one after it](bugs/N-a-nul-before-a-counted-message.md). ID tokens with two audiences were refused, which is [fixed](bugs/N-an-id-token-with-several-audiences.md).
+
+## From 9b607ce3 on
+
+Independent testing of 9b607ce3, for about 50 minutes in each part, found 28 bugs.
+
+| part | finds | what held |
+|---|---|---|
+| The fixes of alerts that had had no such test | TW1 to TW15, most of them in the backlogs that wait in the bucket | 120,000 alerts through three runs with faults; 380 firings of shared searches; an upgrade with 32,000 alerts waiting |
+| A record of clients under faults, with upgrades from 0.2, purges and backups | TX1 to TX3 | 485 faults, 42,000 acknowledged requests, 161,000 answers, 577 purges and 69 restores. Endless scans beside a backlog refused no small write |
+| The manual, the clients and the page | TY1 to TY10 | 377,684 records by five routes through 43 faults; 3,000 fuzzed lines; 122 variants of files |
+
+The fixes that followed were then tested for 15 to 30 minutes in each part, which found 31 more. **Most of those were caused by the fixes under test.**
+
+| part | finds | what held |
+|---|---|---|
+| Inputs | TZ1 to TZ10 | 32 reloads and retries across an upgrade; 12 rounds of stops under faults; 180 histories of the follower |
+| Alerts | UA1 to UA6 | 1,723 alerts through edits, late rows and faults, in six runs |
+| Purges, searches, the trail at a stop, and writes after a pause | UB1 to UB11 | Ten stops of a node with a trail; 238 statements on each of three stores of 0.2 |
+| Resends under a rule | UC1 to UC4 | No new loss in about 13,000 enumerated histories. The new server mostly failed less often, but hundreds of those histories still double or bring back a log on both |
+
+Six parts of fixes were undone: learning a file's order of dates (TZ4, TZ8), a NUL's framing (TZ9), marks that follow a value through edits (UB5), wider patterns in purges (UB6), and two shortcuts in alerts (UA5, UA6).
+**The undoings and the other mends of those 31 have had no independent test,** nor have the fixes 7e83e462 and 95482db0, or that of ID tokens. The load was mostly between 40 and 100.
+
+What went wrong is the same as in the three rounds of testing before it: a fix that guesses, from the shape of a value or from one line of a file, is beaten within minutes by an input that its author had not thought of.
+Those that only waited for a fact, or left something where an existing reader finds it, drew no finds: [TX3](bugs/TX3-a-paused-ingester-misses-a-drop.md), [AX5](bugs/AX5-a-clean-stop-loses-audit-events.md) and [TT7](bugs/TT7-a-killed-node-leaves-a-paused-worker.md). They were also the smallest.
+
+| run | build | result |
+|---|---|---|
+| The fault checker, `--faults 90 --removals --alerts --shippers --backups --seed 20101` | 9b607ce3 | Passed, with 12.7 million records |
+| The same with `--id-shards 3 --shippers --seed 20103` | 9b607ce3 | **Broke `ExactTail`.** That is [fixed](bugs/N-a-tail-repeats-an-adopted-retry.md) |
+| CI | acf0b757 | Two tests of syslog **failed**, by [a race](bugs/N-a-node-is-ready-before-its-syslog-port.md) that is fixed. It was stopped among the unit tests |
+
+New leads:
+
+- Beside eight large scans, another person's search of 3 ms waited up to 2.8 s, against 1.5 s on 0.2. The machine was busy.
+- A registrar that wakes from a pause of 35 s logs that stored ids are lost, apparently falsely.
+- With the resends' last fix, two lines whose level had changed were lost after 0.2 had led, in one run that was not reduced. It may be TI1.
+- A keyed request that 0.2 stored, with one uid in two blocks, gains a copy on a retry.
+- With `--audit`, a node on a backup stores the events of its queries nowhere, and takes 23 s to stop. A write without a leader can get its 503 after 6 s, where the manual says 8.
+- A damaged backlog of alerts is deleted with only a line in the log. Alertmanager holds a finished alert for a minute, which is less than its default `group_interval`.
+- An RFC 5424 program or host named `info` overrides the priority. An empty `[]` ends the reading of JSON arrays. A running follower ignores a new `stratum login`.
+- With a state directory of 0.2, the follower missed files that had been moved out of its patterns.
 
 ## Leads
 

@@ -9,7 +9,7 @@ The table names one test for each, and its file has the rest. A test named `know
 
 ## Since 040acfe7
 
-Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TV come from later independent testing.
+Every bug that was known at 040acfe7 (release 0.2), or has been found since. KN were read from this journal, WP are promises that had been weakened, CV caveats that hid a fault, and WT tests that had been weakened. TA to TZ and UA to UC come from later independent testing.
 A row without a file of its own links to where it was first described. Where such a row says "proved impossible", that is the earlier argument, and was not examined again.
 
 | | bug | state |
@@ -224,7 +224,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [KN61](../admission.md) | Thousands of large retries take much of an overloaded node's CPU | open |
 | [KN62](../registrars.md) | A store with one shard of ids keeps it, which limits it to about a million records a second | open |
 | [KN63](KN63-queries-fail-while-data-files-are-refused.md) | Queries fail if the leader dies while the bucket refuses only data files | fixed |
-| [KN64](KN64-dependencies-of-a-busy-store.md) | Jaeger's UI cannot show the dependencies of a busy store | fixed |
+| [KN64](KN64-dependencies-of-a-busy-store.md) | Jaeger's UI cannot show the dependencies of a busy store | partly fixed |
 | [KN65](N-the-leader-grows-in-a-soak.md) | Under steady queries, the heap grows by 1 to 2 MiB a minute | open |
 | [KN66](N-smallest-node-passes-its-memory.md) | Nodes of 256 MiB or less can reach about 310 MiB. Give a node 512 MiB | open |
 | [KN67](KN67-the-catalogs-entries-are-not-budgeted.md) | The catalog's entries are not budgeted, so a large node can pass `--memory` | partly fixed |
@@ -420,7 +420,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TU1](TU1-purged-lines-return-in-another-reading.md) | Under a rule, purged lines return if they come again in another reading | partly fixed; caused by a fix |
 | [TU2](TU2-a-piece-takes-an-older-blocks-stamps.md) | Under a rule, a cut retry doubles logs without a time if an older block had the same lines | fixed; caused by a fix |
 | [TU3](TU3-purged-logs-without-a-time-return.md) | Under a rule, purged logs with neither a uid nor a time return if 0.2 stored them, or in another order | partly fixed; caused by a fix |
-| [TU4](TU4-an-older-leader-strips-the-stamps.md) | Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored | fixed |
+| [TU4](TU4-an-older-leader-strips-the-stamps.md) | Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored | partly fixed |
 | [TU5](TU5-a-service-name-of-bytes.md) | Under a rule, logs that 0.1 stored with a service name of bytes are doubled, or return from a purge | fixed; caused by a fix |
 | [TU6](TU6-a-lost-race-describes-the-row.md) | After a recovery, a resend that had lost a race decides whether a log counts as dropped | fixed; caused by a fix |
 | [TU7](TU7-fresh-writes-with-old-lines-take-turns.md) | Under a rule, fresh writes that share old lines without a time take turns | fixed; caused by a fix |
@@ -489,7 +489,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TS3](TS3-a-restore-leaves-the-backups-snapshot.md) | A restore leaves the backup's snapshot, and a purged value stays in it | fixed; caused by a fix |
 | [TS4](TS4-a-backup-lacks-the-marks-of-revisions.md) | A backup lacks the marks of revisions that quote a purged value | partly fixed |
 | [TS5](TS5-a-readable-state-has-old-windows-judged-anew.md) | When a rule's state is readable again, an edit has earlier windows judged anew | fixed |
-| [TW1](TW1-a-backlog-ends-an-alert-that-fires.md) | After a restart, a backlog tells a webhook `resolved` for alerts that fire | fixed; caused by a fix |
+| [TW1](TW1-a-backlog-ends-an-alert-that-fires.md) | After a restart, a backlog tells a webhook `resolved` for alerts that fire | partly fixed; caused by a fix |
 | [TW2](TW2-a-lost-reply-gives-up-alerts.md) | One lost reply to the write of a backlog has alerts given up | fixed; caused by a fix |
 | [TW3](TW3-a-purge-misses-a-backlog-on-its-way.md) | A purge misses the alerts that are being moved into a backlog | fixed; caused by a fix |
 | [TW4](TW4-a-long-preview-misses-counts-and-rates.md) | A long preview misses firings of a rate, a sum or many groups, and says that there are no more | fixed; caused by a fix |
@@ -502,7 +502,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [TW14](TW14-a-slow-alertmanager-ends-finished-alerts-at-once.md) | If sending takes over 2 s, Alertmanager holds finished alerts too briefly to page | fixed |
 | [TW10](TW10-a-backup-misses-alerts-that-are-being-moved.md) | A backup lacks the alerts that are moved into a backlog while it runs | fixed; caused by a fix |
 | [TW12](TW12-a-backups-snapshot-holds-every-backlog.md) | A backup's snapshot holds every backlog of alerts, so its restore can pass `--memory` | open; caused by a fix |
-| [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | fixed; caused by a fix |
+| [TW13](TW13-many-alerts-stop-late-records.md) | After 20,000 alerts of a rule, late records of earlier windows are not judged | partly fixed; caused by a fix |
 | [UA2](UA2-a-late-log-lets-an-edit-reach-back.md) | After a long outage, another service's late log has an edited rule page for an old burst | open; caused by a fix |
 | [UA3](UA3-a-changed-group-pages-in-other-windows.md) | A late log lets an edit page for its group in other windows too | open |
 | [UA4](UA4-late-rows-after-an-outage-hide-earlier-ones.md) | After a long outage, further late logs hide those of the outage from an edited rule | fixed; caused by a fix |
@@ -512,7 +512,7 @@ A row without a file of its own links to where it was first described. Where suc
 | [N](N-a-kill-after-a-purge-fails-rules.md) | A kill within minutes of a purge fails rules that had judged their windows | fixed; caused by a fix |
 | [N](N-a-late-alert-before-lost-rows-is-never-sent.md) | A late alert is never sent if all later windows have lost rows | fixed; caused by a fix |
 | [TS6](TS6-a-purge-reads-other-services-files.md) | A purge of several terms reads other services' files, and a lost one stops it | fixed; caused by a fix |
-| [TX1](TX1-a-run-fails-queries-on-its-backup.md) | A run of a backup has a node that looks into it report sound files as lost | fixed; caused by a fix |
+| [TX1](TX1-a-run-fails-queries-on-its-backup.md) | A run of a backup has a node that looks into it report sound files as lost | partly fixed; caused by a fix |
 | [TX2](TX2-a-node-exits-on-a-read-only-backup.md) | A query node exits on a backup that takes no writes | fixed |
 | [N](N-a-purge-writes-into-a-backup.md) | A purge that is sent to a node on a backup writes into the backup | fixed; caused by a fix |
 | [N](N-a-fields-pattern-passes-for-vague.md) | A purge by the shape of a field's value is refused as vague | open; caused by a fix |

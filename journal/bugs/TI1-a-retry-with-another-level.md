@@ -38,7 +38,7 @@ It passes 100,000 seeds, and fails at once if receipts describe nothing. It mode
 **What is left.** After a recovery, and for a line or a document, the retry's own level decides, and a search can only spare the log. So one that 0.2 stored as DEBUG is still left out if it comes again as INFO after the drop.
 A recovered receipt may have the time of a try that stored nothing, so only a read of all the service's rows could tell. And a line's row may have another body than its retry, so a miss proves nothing. It ends when those ids expire.
 An outside fuzzer also lost logs without a time at an unchanged level, in 8 of 320 requests of one run. In those that were read, 0.2 had stored them, a retry had been left out, a rule had dropped them and the catalog had been recovered.
-The likely cause is that same receipt, whose time lies above the floor. It was not traced, nor shown to be older than the fixes of [TU4](TU4-an-older-leader-strips-the-stamps.md). It has no test.
+The likely cause is that same receipt, whose time lies above the floor. Independent testing reduced it to a history without chance, which loses the logs with a uid on 9b607ce3 too, and loses none without release 0.2 or without the recovery. So it is older than the fixes of [TU4](TU4-an-older-leader-strips-the-stamps.md). It has no test of its own.
 A log without a name is taken to have the level that it had, though another release's parser may find another in its text.
 
 **On real nodes.** The outside scripts of TI1, TI3, TN1, TN2, TN3, TN5 and TP2 hold. So did four racing resends through two nodes, of logs that 0.2 and this release had stored, after each of two drops.
