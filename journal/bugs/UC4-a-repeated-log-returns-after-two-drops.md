@@ -1,7 +1,7 @@
 # UC4: A purged log that a block repeats returns after two drops and three cut retries
 
 - **State:** open
-- **Test:** none. The model in `stratum-dedup` does not show it, and no test on a node has been written
+- **Test:** `removal::rules::known_issue_a_purged_log_that_its_block_repeats_returns_after_two_drops`. The model in `stratum-dedup` does not show it
 - **Caused by a fix:** one of those that came with [TU2](TU2-a-piece-takes-an-older-blocks-stamps.md) and [TU3](TU3-purged-logs-without-a-time-return.md), for this history. Similar ones undid the purge before too
 
 Found by independent testing, on one node. In the block `121CB012A` the letters had uids, nothing had a time, and `1` and `2` were DEBUG. A rule dropped those. `B012A` was resent, and then the whole block. `1` was purged, and the rule dropped DEBUG again. After the pieces `121CB0`, `21CB01` and `121CB01`, one `1` was back. Of 384 variants, 16 undo the purge only since those fixes, and 124 did before them too.

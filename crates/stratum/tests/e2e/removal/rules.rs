@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use stratum_lab::client::Export;
 use stratum_lab::s3::Family;
 
-use super::{call, run};
+use super::{call, run, until_purge_is};
 use crate::access::KeyFile;
 use crate::bed::{Bed, eventually, forgetful_node, metric};
 use crate::records::{DAY, logs_of, now, resource_logs, span, spans_of};
@@ -322,6 +322,36 @@ async fn each_resend_stores_the_logs_that_have_been_dropped_since_the_last() {
             assert_eq!(bodies(&bed).await, "DEBUG, INFO, WARN");
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a purged log is back")]
+async fn known_issue_a_purged_log_that_its_block_repeats_returns_after_two_drops() {
+    let bed = Bed::start([forgetful_node("all")]).await;
+    // A letter is a log with a uid. None has a time.
+    let send = async |names: &str| {
+        let logs = names.split_inclusive(|_| true).map(|name| {
+            let level = if "12".contains(name) { "DEBUG" } else { "WARN" };
+            let uid = ("ABC".contains(name)).then_some(("log.record.uid", name));
+            let attributes = Vec::from_iter([("g", name)].into_iter().chain(uid));
+            line(0, level, name, &attributes)
+        });
+        bed.store(&logs_of("ci", logs)).await;
+    };
+    send("121CB012A").await;
+    drop_level(&bed, "debug", 4).await;
+    send("B012A").await;
+    send("121CB012A").await;
+    let request = json!({ "query": "g:1", "signal": "logs" });
+    let (status, purge) = call(bed.client(0).post("/api/v1/purges").json(&request)).await;
+    assert_eq!(status, 200, "{purge}");
+    until_purge_is(&bed, &purge, "removed").await;
+    drop_level(&bed, "debug", 4).await;
+    for piece in ["121CB0", "21CB01", "121CB01"] {
+        send(piece).await;
+    }
+    let purged = bed.count("logs WHERE body = '1'").await;
+    assert_eq!(purged, 0, "a purged log is back");
 }
 
 #[tokio::test]
