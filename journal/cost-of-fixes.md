@@ -1,6 +1,6 @@
 # What the bug fixes cost
 
-Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each. [The fixes since 040acfe7](#the-fixes-since-040acfe7) are timed at the end, and [again up to 746b3c5d](#up-to-746b3c5d). So are [those from 46e06746 to 9eff9212](#from-46e06746-to-9eff9212).
+Two tables have every cost in speed, space and availability, and each format and reply that changed: one [since commit c796b1d](#every-cost-and-change-since-c796b1d), and one [up to it](#every-cost-and-change). The measurements come before each. [The fixes since 040acfe7](#the-fixes-since-040acfe7) are timed at the end, and [again up to 746b3c5d](#up-to-746b3c5d). So are [those from 46e06746 to 9eff9212](#from-46e06746-to-9eff9212), and [all from 040acfe7 to 1e7b3567](#from-040acfe7-to-1e7b3567).
 
 Commit 5ad1ec0 has nearly all the fixes of [the bugs](bugs/) that were found since e3ae1b8. **They make writes dearer, and queries a little slower.** A live record takes 24% more CPU, the median ack is
 about a quarter later, and the nodes send a quarter to a third more PUTs. The median everyday query takes 30 to 40 ms longer. `stratum ingest` takes 85% longer. No checked answer was wrong, and none was stale.
@@ -631,3 +631,51 @@ On `dense` no query failed, and no checked answer was wrong or stale. About a qu
 | history: µs of CPU a record | 14.4 (13.4–14.9) | 13.3 (13.0–14.5) | −8% |
 
 Not timed: ingest alone, `acks`, `stratum ingest`, the commits from 746b3c5d to 46e06746, and those after 9eff9212.
+
+### From 040acfe7 to 1e7b3567
+
+Release 0.2, which is 040acfe7, was timed against 1e7b3567, "Judge resends of dropped logs by when they were stored", before that commit was rebased, as c34d5823. So these figures include the costs of all the fixes since the release, up to that commit.
+**Under ingest, the p99 of acks is 3% longer.** Only that pair of ranges lies apart. On `dense` it is 5% longer, and the ranges barely overlap. In `acks` it is 11% longer, within the old range.
+The medians of everyday queries are 2 to 8 ms shorter. CPU and bytes for a record, PUTs, GETs and the largest node are about the same.
+The longer p99s of queries, the dearer live record and the larger node of the timings above did not show. The cause was not looked for, and three runs each cannot tell a change of a few percent from chance.
+In all six runs no query failed, no write was retried, and no checked answer was wrong or stale. About a quarter of `dense`'s 1,880 answers a run were checked.
+
+The method and the table's rules are [those above](#the-fixes-since-040acfe7), with three runs each, no warm-up, and 1e7b3567's `stratum-lab`. A run is the first three of those commands at once, without `stratum ingest`.
+The virtual machine's 32 cores (AMD EPYC) waited 3.3 s in all for their host in 040acfe7's second run, and 0.3 to 0.9 s in the others. Every run ended, and each cell has all three: the median, the least and the most.
+
+| | 040acfe7 | 1e7b3567 | change |
+|---|--:|--:|--:|
+| **Ingest, 250,000 records/s** | | | |
+| µs of CPU a live record, with compaction | 17.46 (16.22–17.65) | 17.20 (16.86–17.32) |  |
+| ack p50, ms | 545 (543–550) | 552 (539–554) | +1% |
+| ack p99, ms | 971 (951–976) | 1,001 (980–1,041) | **+3%** |
+| PUTs | 2,572 (2,571–2,658) | 2,569 (2,550–2,637) | −0.1% |
+| GETs | 1,881 (1,856–1,903) | 1,894 (1,868–1,924) |  |
+| largest node, MB | 1,565 (1,465–1,782) | 1,604 (1,505–1,842) |  |
+| history: bytes a record | 58.64 (58.60–58.73) | 58.61 (58.58–58.85) |  |
+| history: µs of CPU a record | 14.6 (13.8–16.7) | 14.1 (12.9–14.9) |  |
+| **`dense`, 200 people, 25,000 records/s** | | | |
+| one term: p50, ms | 138 (134–138) | 130 (128–134) | −6% |
+| one term: p99, ms | 408 (374–432) | 377 (328–399) |  |
+| one service: p50, ms | 125 (125–126) | 123 (122–126) | −2% |
+| one service: p99, ms | 287 (274–289) | 268 (263–297) | −7% |
+| rows: p50, ms | 200 (197–204) | 196 (190–206) | −2% |
+| rows: p99, ms | 517 (455–542) | 467 (431–489) |  |
+| needles: p50, ms | 137 (134–142) | 134 (134–136) |  |
+| needles: p99, ms | 312 (307–321) | 318 (289–321) |  |
+| scans: p50, ms | 268 (267–274) | 238 (220–276) | −11% |
+| scans: p99, ms | 809 (808–821) | 808 (483–815) |  |
+| ack p50, ms | 264 (251–270) | 269 (263–272) |  |
+| ack p99, ms | 588 (581–614) | 615 (613–654) | +5% |
+| PUTs | 2,215 (2,199–2,246) | 2,218 (2,157–2,221) |  |
+| GETs | 128,394 (126,144–129,812) | 128,515 (112,707–133,730) |  |
+| nodes' cores in use | 3.38 (3.20–3.39) | 3.25 (3.18–3.27) |  |
+| largest node, MB | 954 (880–975) | 953 (786–995) |  |
+| history: bytes a record | 52.49 (52.17–52.58) | 52.42 (52.40–52.43) |  |
+| history: µs of CPU a record | 12.6 (12.3–14.5) | 13.2 (12.2–13.8) |  |
+| **`acks`, 10 requests/s** | | | |
+| ack p50, ms | 191 (180–203) | 201 (184–207) |  |
+| ack p99, ms | 452 (446–538) | 500 (466–525) |  |
+| dollars a month for requests | 444 (439–447) | 441 (440–445) |  |
+
+Not timed: `stratum ingest`, overload, purges, alerts, recoveries, and the commits after 1e7b3567.
