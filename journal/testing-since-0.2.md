@@ -142,6 +142,13 @@ Those that only waited for a fact, or left something where an existing reader fi
 | The fault checker, `--faults 90 --removals --alerts --shippers --backups --seed 20101` | 9b607ce3 | Passed, with 12.7 million records |
 | The same with `--id-shards 3 --shippers --seed 20103` | 9b607ce3 | **Broke `ExactTail`.** That is [fixed](bugs/N-a-tail-repeats-an-adopted-retry.md) |
 | CI | acf0b757 | Two tests of syslog **failed**, by [a race](bugs/N-a-node-is-ready-before-its-syslog-port.md) that is fixed. It was stopped among the unit tests |
+| The fault checker, `--runs 4 --faults 90 --seed 20201` | The server of d2eca9cd, as are all below | All four passed: 360 faults, 51.2 million records and 41,843 checked answers. The cores were not idle |
+| Judged records, seeds 9411 and 9412, at 8,000 records a second | | 11.8 and 15.1 million records, and 60 faults each. **Both broke D12 and D13,** 6 and 14 times: the replies to cut retries counted records as left out. Those that were read came after both copies of the ids had been lost. Seed 9412 **broke A7,** since `stratum recover` ended with 3. G1 to G3 broke as always. The judge was the mended copy |
+| The newer outside scripts | | Of the first 190 of 204, all hold but KN44, KN64 and AX9 |
+| The sweeps of random statements, restores and faults, seeds 41901 to 41903 | | All hold. 4,994 statements agree with DuckDB, with `Stratum-Parse: off` |
+| The sweep of the loader, seed 41904 | | No line was lost. **35 of 120 histories doubled some,** and as many do on 9b607ce3. About 36 are expected of [KN23](bugs/FI3-a-mirrored-or-copied-file-is-stored-again.md), but these were not read one by one |
+
+Not run: 1,000 faults on idle cores, the 256 older outside scripts, the sweep of SQL's forms, the scenarios `overload`, `failover` and `sickness`, 100,000 seeds of the catalog's simulation, and `make demo` from a fresh clone.
 
 New leads:
 
