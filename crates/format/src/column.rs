@@ -125,6 +125,10 @@ fixed_columns! {
     /// With [`Self::Place`], the order of logs of one time. See `rows::arrival`.
     30 Arrival "_arrival" Integer;
     31 Place "_place" Integer;
+    /// Short hashes of a log's neighbours, as it was sent. See `rows::retry_columns`.
+    32 Link "_link" Integer;
+    /// The ids of a log that cannot be worked out from its other columns. See there too.
+    33 RecordName "_name" Prose;
 }
 
 stratum_wire::convert!(Fixed as String, |column| column.name().to_owned(), |name| {
@@ -161,6 +165,8 @@ impl Fixed {
                 Template,
                 Arrival,
                 Place,
+                Link,
+                RecordName,
             ],
             Signal::Spans => &[
                 Time,

@@ -48,8 +48,10 @@ impl Level {
     pub const LASTING_PAIRS: Self = Self(2);
     /// A node that cannot write the bucket must show that it has read the lease.
     pub const PROVEN_READERS: Self = Self(2);
+    /// Data files may have the columns `_link` and `_name`, without which a merge would lose ids.
+    pub const IDS_IN_ROWS: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
-    pub const NEWEST: Self = Self::ALERTS_BY_NAME;
+    pub const NEWEST: Self = Self(3);
 
     /// `None` if it is a later release's.
     pub fn known(number: u32) -> Option<Self> {

@@ -257,11 +257,11 @@ impl FixedBuilder {
             FixedValues::Integers(durations) if column == Fixed::Duration => {
                 write_deltas(durations, leaf, presence, chunks)?;
             }
-            // Where a service is quiet nearly every row has its own, and a dictionary would not pay.
-            FixedValues::Integers(arrivals)
-                if column == Fixed::Arrival && seldom_repeat(arrivals) =>
+            // A dictionary would not pay for hashes, nor for the arrivals of a quiet service.
+            FixedValues::Integers(integers)
+                if column == Fixed::Link || column == Fixed::Arrival && seldom_repeat(integers) =>
             {
-                chunks.write(leaf, presence, |chunk| chunk.write_deltas(arrivals))?;
+                chunks.write(leaf, presence, |chunk| chunk.write_deltas(integers))?;
             }
             FixedValues::Integers(integers) => {
                 chunks.write(leaf, presence, |chunk| write_coded(integers, chunk))?;

@@ -35,6 +35,8 @@ mod reader;
 mod records;
 mod removal;
 mod repeats;
+#[cfg(test)]
+mod retry_column_tests;
 mod schema;
 #[cfg(test)]
 mod stock_tests;

@@ -210,7 +210,8 @@ fn field_ids_never_change() {
         "time=1 time_nanos=101 service=2 host=3 level=4 body=5 trace_id=10 span_id=11 \
          observed_time=15 observed_time_nanos=115 severity_number=16 severity_text=17 \
          event_name=18 flags=21 dropped_attributes=22 scope_name=25 scope_version=26 _types=27 \
-         _origin=28 _template=29 _arrival=30 _place=31 resource=201 attributes=202"
+         _origin=28 _template=29 _arrival=30 _place=31 _link=32 _name=33 \
+         resource=201 attributes=202"
     );
     assert_eq!(
         ids(Signal::Spans),

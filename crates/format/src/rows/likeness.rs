@@ -96,13 +96,7 @@ impl Table {
         write(Some(signatures), bytes);
         write(Some(if counts { delivery } else { "" }), bytes);
         let columns = Fixed::of(self.signal).iter().copied();
-        let is_ours = |it: &Fixed| {
-            matches!(
-                it,
-                Fixed::Template | Fixed::Types | Fixed::Arrival | Fixed::Place
-            )
-        };
-        for column in columns.filter(|it| !is_ours(it)) {
+        for column in columns.filter(|&it| !it.is_internal() || it == Fixed::Origin) {
             match column.storage() {
                 Storage::Time | Storage::Integer => {
                     write(self.integer(column, row).map(i64::to_le_bytes), bytes)

@@ -8,6 +8,7 @@ mod details;
 mod likeness;
 mod order;
 mod restore;
+mod retry_columns;
 mod row;
 mod select;
 mod source;
