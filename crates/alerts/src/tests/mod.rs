@@ -1,6 +1,7 @@
 //! Tests of the whole crate, each in a [`world::World`].
 
 mod delivery;
+mod edit_simulation;
 mod edits;
 mod faults;
 mod judging;

@@ -29,29 +29,28 @@ const SEEDS_OF_BUGS: [u64; 21] = [
     2474, 2872, 2873, 3156,
 ];
 
-/// `STRATUM_SEEDS=100..900` asks for others.
 #[test]
 fn receivers_hear_what_a_plain_model_has() {
-    let seeds = std::env::var("STRATUM_SEEDS").unwrap_or("0..60".into());
-    let (first, end) = seeds
-        .split("..")
-        .map(|it| it.parse().unwrap())
-        .collect_tuple()
-        .unwrap();
-    let fails = |&(seed, has_pauses): &(u64, bool)| {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            runtime.block_on(simulate(seed, has_pauses))
-        }))
-        .is_err()
-    };
-    let failed = (first..end)
-        .chain(SEEDS_OF_BUGS)
+    let failed = (seeds().chain(SEEDS_OF_BUGS))
         .cartesian_product([false, true])
-        .filter(fails)
+        .filter(|&(seed, has_pauses)| fails(simulate(seed, has_pauses)))
         .collect_vec();
     assert!(failed.is_empty(), "seeds {failed:?}");
+}
+
+/// `STRATUM_SEEDS=100..900` asks for others.
+pub fn seeds() -> Range<u64> {
+    let seeds = std::env::var("STRATUM_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Runs it on a paused clock of its own.
+pub fn fails(simulation: impl Future<Output = ()>) -> bool {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    let run = std::panic::AssertUnwindSafe(|| runtime.block_on(simulation));
+    std::panic::catch_unwind(run).is_err()
 }
 
 /// An alert of a stored state is taken to last through the windows that its provisional one has not judged.
@@ -188,7 +187,7 @@ fn model(world: &World, service: &str, every: i64, hold: i64) -> Vec<Range<i64>>
     runs.filter_map(firing).collect()
 }
 
-fn second(time: &Value) -> i64 {
+pub fn second(time: &Value) -> i64 {
     (time_of(time) - ORIGIN) / SECOND
 }
 

@@ -35,6 +35,8 @@ pub struct World {
     pub modified: Mutex<HashMap<String, Nanos>>,
     started: Instant,
     pub lines: Mutex<Vec<Lines>>,
+    /// The places in `lines` of those that a purge has taken, each with its second.
+    pub purges: Mutex<Vec<(usize, i64)>>,
     pub conditions: Mutex<Conditions>,
     /// Nothing leaves or reaches these nodes, and they cannot tell the time.
     pub paused: Mutex<BTreeSet<String>>,
@@ -312,13 +314,17 @@ impl Node for TestNode {
         let conditions = self.0.conditions.lock().clone();
         let purged =
             (conditions.purged).filter(|_| conditions.waits_for_spans == (signal == Signal::Spans));
-        Vec::from_iter(purged.map(|(it, second)| Purged {
+        let (lines, purges) = (self.0.lines.lock(), self.0.purges.lock());
+        let taken = (purges.iter().filter(|_| signal == Signal::Logs))
+            .map(|&(place, second)| (lines[place].service, (lines[place].seconds.clone(), second)));
+        let all = taken.chain(purged.map(|it| ("cart", it)));
+        Vec::from_iter(all.map(|(service, (it, second))| Purged {
             asked_at: ORIGIN + second * SECOND,
             times: TimeRange {
                 min: ORIGIN + it.start * SECOND,
                 max: ORIGIN + (it.end - 1) * SECOND,
             },
-            services: Some(ServiceRange::new("cart", "cart")),
+            services: Some(ServiceRange::new(service, service)),
         }))
     }
 
@@ -360,6 +366,7 @@ impl World {
             modified,
             started,
             lines,
+            purges: Mutex::default(),
             conditions,
             paused: Mutex::default(),
             overdue: Mutex::default(),
@@ -390,10 +397,22 @@ impl World {
 
     /// Of the lines in these `seconds` that are stored by the second `at`.
     pub fn counts(&self, seconds: Range<i64>, at: i64) -> BTreeMap<&'static str, i64> {
-        let mut counts = BTreeMap::new();
-        for it in self.lines.lock().iter().filter(|it| it.stored <= at) {
+        self.counts_after_purges(seconds, at, at)
+    }
+
+    /// The same, without the lines that were purged by the second `purged`.
+    pub fn counts_after_purges(
+        &self,
+        seconds: Range<i64>,
+        at: i64,
+        purged: i64,
+    ) -> BTreeMap<&'static str, i64> {
+        let (mut counts, purges) = (BTreeMap::new(), self.purges.lock().clone());
+        for (place, it) in self.lines.lock().iter().enumerate() {
             if let count @ 1.. =
                 it.seconds.end.min(seconds.end) - it.seconds.start.max(seconds.start)
+                && it.stored <= at
+                && !purges.iter().any(|it| it.0 == place && it.1 <= purged)
             {
                 *counts.entry(it.service).or_default() += count;
             }
