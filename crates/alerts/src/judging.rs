@@ -279,7 +279,7 @@ pub fn is_inconclusive(
         Some(Loss::SinceJudging) if reading.table.trend == Trend::Rises => {
             !is_above && (value.is_none() || value < below || has_fired && above.is_some())
         }
-        // Late rows may have moved a ratio either way. A pass asks which groups they can have tripped.
+        // Late rows may have moved any other measure either way.
         Some(Loss::SinceJudging) => value.is_none(),
     }
 }
@@ -300,16 +300,16 @@ pub fn breach(
         Ok(duration) if reading.table.is_duration => format!("{duration:?}"),
         _ => number.to_string(),
     };
-    let caveat = (reading.loss).map_or(
-        "",
-        |_| ", without the records that have expired or been purged",
-    );
+    let caveat = match reading.loss.is_some() || reading.has_lost_spans {
+        true => ", without the records that have expired or been purged",
+        false => "",
+    };
     let passes = |value, side: &str, limit| {
         let [value, limit] = [value, limit].map(shown);
         Some(format!("{value} is {side} {limit}, over {window}{caveat}"))
     };
     match (value, rule.above, rule.below) {
-        _ if rule.no_data && !has_rows => Some(format!("no data for {window}")),
+        _ if rule.no_data && !has_rows => Some(format!("no data for {window}{caveat}")),
         (Some(value), Some(limit), _) if value > limit => passes(value, "above", limit),
         (Some(value), _, Some(limit)) if value < limit => passes(value, "below", limit),
         _ => None,

@@ -14,7 +14,7 @@
 //! - An alert stays in its rule's state until every receiver has confirmed its start and its end, or has them
 //!   in a `spill`. Otherwise a failure says that the `backlog` was too large.
 //! - Nothing is sent before it has been written, to the bucket or else to the node's disk, if either takes it.
-//! - A rule is judged only by the revision that its state names.
+//! - A rule is judged only by the revision that its state names, and a window again only by its first condition.
 //!
 //! So a fault can repeat a notification, or delay it, and does not lose it. `tests::simulation` checks that, and
 //! journal/alerts.md and journal/alerts-by-name.md have the reasons.
@@ -22,7 +22,6 @@
 mod alert;
 mod announced;
 mod backlog;
-mod census;
 mod crossings;
 mod delivery;
 mod erasure;
@@ -31,6 +30,7 @@ mod late;
 mod level_1;
 mod link;
 mod listing;
+mod loss;
 mod many_groups;
 mod merge;
 mod message;
@@ -40,6 +40,7 @@ mod preview;
 mod provisional;
 mod quota;
 mod reading;
+mod replay;
 mod rule;
 mod runner;
 mod scheduler;
@@ -56,7 +57,8 @@ mod writer;
 
 pub use self::{
     erasure::erase,
-    node::{Arrivals, Node, Purged, Question, Row, SearchError, Stamps, StateCopy, Table},
+    loss::Purged,
+    node::{Arrivals, Node, Question, Row, SearchError, Stamps, StateCopy, Table},
     notifier::{Notifier, Receiver, ReceiverKind},
     preview::{Preview, preview},
     reading::label_value,

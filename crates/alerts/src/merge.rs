@@ -79,6 +79,7 @@ impl RuleState {
             self.is_failure_confirmed = false;
         }
         self.author = now as u64;
+        self.take_closed_windows(&other);
         if other.provisional_after > self.provisional_after && self.evaluated != 0 {
             self.take_over_from(&other, &receivers[usize::from(!was_behind)], now);
         }
@@ -103,6 +104,22 @@ impl RuleState {
             )
         };
         progress(self) > progress(other)
+    }
+
+    /// What a copy that is `behind` has judged by an earlier condition is closed here too.
+    fn take_closed_windows(&mut self, behind: &Self) {
+        let is_outdated = behind.revision < self.revision && behind.condition != self.condition;
+        let edited = match is_outdated && behind.condition != 0 {
+            true => behind.evaluated,
+            false => behind.edited,
+        };
+        if edited <= self.edited || self.evaluated == 0 {
+            return;
+        }
+        (self.edited, self.changes) = (edited, self.changes + 1);
+        let first = behind.provisional_after.map_or(0, |it| it + 1);
+        self.closed_ahead.insert(first..edited);
+        (behind.put_off.ranges()).for_each(|it| self.closed_ahead.remove(it));
     }
 
     /// Has those alerts sent again of which the owner of a copy that is `behind` may last have sent an end.

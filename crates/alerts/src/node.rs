@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use stratum_model::{Expiry, Nanos, ServiceRange, Signal, Tenant, TimeRange};
+use stratum_model::{Expiry, Nanos, Signal, Tenant, TimeRange};
 use stratum_search::Trend;
 
-use crate::{sharing::SharedAnswer, state::Stamp};
+use crate::{loss::Purged, sharing::SharedAnswer, state::Stamp};
 
 #[async_trait]
 pub trait Node: Send + Sync {
@@ -50,14 +50,6 @@ pub trait Node: Send + Sync {
     async fn kept_on_disk(&self) -> Vec<StateCopy>;
 }
 
-/// Bounds on some of a purge's rows.
-pub struct Purged {
-    pub asked_at: Nanos,
-    pub times: TimeRange,
-    /// `None` if they are unknown.
-    pub services: Option<ServiceRange>,
-}
-
 /// The rows that were stored between two snapshots.
 pub struct Arrivals {
     /// The later one.
@@ -90,10 +82,6 @@ pub struct Question {
     pub limit: Option<Vec<String>>,
     /// Asks for the groups that the steps drop too, so that one which is not listed has no rows.
     pub minds_silence: bool,
-    /// Asks only for the rows that were stored after this snapshot.
-    pub stored_after: Option<u64>,
-    /// The one to read, if not the newest.
-    pub snapshot: Option<u64>,
     pub from: Nanos,
     /// Not included.
     pub to: Nanos,

@@ -4,82 +4,21 @@
 //! last window. But the receivers have since heard the provisional one, and none of that may be said again or taken
 //! back. So the stored state's alerts first get the ends, the labels and the receipts that it has given them.
 //!
-//! Nor may an edit since then reach back: what the provisional state found healthy before it raises no alert.
-//!
 //! Of two provisional states, the one that was begun first takes the part of the stored one.
 
-use std::{
-    collections::{HashMap, HashSet},
-    ops::Range,
-};
+use std::collections::{HashMap, HashSet};
 
-use serde::{Deserialize, Serialize};
-use stratum_model::{Nanos, TimeRange};
+use stratum_model::Nanos;
 
 use crate::{
     alert::{Alert, PastFiring, group_of},
-    late::affected,
-    node::Node,
-    rule::Rule,
-    state::{RuleState, Series},
+    state::RuleState,
 };
 
-/// The windows that a provisional state judged before its rule was edited, up to the first that has gained rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Verdicts {
-    ends: Range<Nanos>,
-    /// Up to this, the rows that they gained are known.
-    snapshot: u64,
-}
-
 impl RuleState {
-    /// Whether a provisional state has judged the window that ends `at`, knowing as much of this `series`.
-    pub fn has_verdict(&self, series: &Series, at: Nanos) -> bool {
-        self.verdicts.as_ref().is_some_and(|Verdicts { ends, .. }| {
-            ends.contains(&at)
-                && (series.labels.is_empty() || ends.start <= series.seen)
-                && series.breached.is_none_or(|since| ends.start <= since)
-        })
-    }
-
-    /// Those of its [`Verdicts`] that still stand, which it drops once it is past them. `None` if that is unknown.
-    pub fn standing_verdicts(
-        &mut self,
-        node: &dyn Node,
-        rule: &Rule,
-    ) -> Option<Option<Range<Nanos>>> {
-        let Some(Verdicts { ends, snapshot }) = &mut self.verdicts else {
-            return Some(None);
-        };
-        let arrivals = node.arrivals(Some(*snapshot))?;
-        for times in affected(rule, &arrivals).unwrap_or(vec![TimeRange::ALL]) {
-            if ends.start - rule.definition.window.0 <= times.max {
-                ends.end = times.min.clamp(ends.start - 1, ends.end - 1) + 1;
-            }
-        }
-        *snapshot = arrivals.snapshot;
-        let ends = ends.clone();
-        self.verdicts.take_if(|_| ends.end <= self.evaluated);
-        // Each of a set of windows reaches to the next.
-        let [first, end] = [ends.start, ends.end].map(|it| rule.last_end(it - 1) + rule.every());
-        Some(Some(first..end).filter(|it| !it.is_empty()))
-    }
-
-    fn take_verdicts(&mut self, provisional: &Self) -> Option<()> {
-        let first = provisional.provisional_after? + 1;
-        let unjudged = provisional.unjudged.ranges().map(|it| it.start);
-        let ends = first..unjudged.fold(provisional.edited, Nanos::min);
-        if first < ends.end && self.evaluated < ends.end {
-            let snapshot = provisional.snapshot?;
-            self.verdicts = Some(Verdicts { ends, snapshot });
-        }
-        Some(())
-    }
-
     /// The `receivers` are those of the `provisional` state.
     pub fn take_over_from(&mut self, provisional: &Self, receivers: &[String], now: Nanos) {
         let ended_before = self.ended.len();
-        self.take_verdicts(provisional);
         self.end_what_is_over(provisional);
         if provisional.revision > self.revision {
             self.relabel(&provisional.labels, now);

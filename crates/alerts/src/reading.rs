@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
 use stratum_saved::label_name;
-use stratum_search::{GroupValue, Trend};
+use stratum_search::GroupValue;
 
 use crate::{
     alert::group_of,
@@ -28,6 +28,8 @@ pub struct Readings<'t> {
 pub struct Reading<'t> {
     pub table: &'t Table,
     pub loss: Option<Loss>,
+    /// Spans are gone that the rule's relations may have needed.
+    pub has_lost_spans: bool,
     pub rows: &'t [&'t Row],
     /// The name of each label, and its place among a row's keys.
     names: BTreeMap<String, usize>,
@@ -67,6 +69,7 @@ impl<'t> Readings<'t> {
             rows: rows.map_or(&[], Vec::as_slice),
             names,
             loss: None,
+            has_lost_spans: false,
         }
     }
 }
@@ -79,22 +82,8 @@ impl Reading<'_> {
         self.names.iter().filter_map(label).collect()
     }
 
-    pub fn with_rows<'r>(&'r self, rows: &'r [&'r Row]) -> Reading<'r> {
-        Reading {
-            table: self.table,
-            loss: self.loss,
-            rows,
-            names: self.names.clone(),
-        }
-    }
-
     pub fn group(&self, row: &Row) -> u64 {
         group_of(&owned(&self.labels(row)))
-    }
-
-    /// Whether lost rows alone could have tripped either limit, though the window was healthy with them.
-    pub fn may_be_skewed(&self) -> bool {
-        self.loss == Some(Loss::SinceJudging) && self.table.trend != Trend::Rises
     }
 
     /// Those that its groups have for one label.

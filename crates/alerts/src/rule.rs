@@ -185,8 +185,6 @@ pub fn question(rules: &[&Rule], end: Nanos) -> Question {
         services: services.unique().collect(),
         limit: definition.services.clone(),
         minds_silence: rules.iter().any(|it| it.minds_silence()),
-        stored_after: None,
-        snapshot: None,
         from: end - definition.window.0,
         to: end,
     }

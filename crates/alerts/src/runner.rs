@@ -8,19 +8,20 @@ use std::{
 
 use futures::TryFutureExt;
 use itertools::Itertools;
-use stratum_model::{Expiry, HOUR, MINUTE, Nanos, SECOND};
+use stratum_model::{HOUR, MINUTE, Nanos, SECOND, Signal};
 use tokio::{
-    sync::{Notify, watch},
+    sync::watch,
     time::{Instant, timeout},
 };
 
 use crate::{
     alert::Alert,
-    census, late,
+    late,
+    loss::{Removals, Searched},
     many_groups::Answer,
-    node::{Purged, Question, SearchError, Table},
+    node::{Question, SearchError, Table},
     quota::Quota,
-    reading::{Loss, Reading, Readings},
+    reading::{Reading, Readings},
     rule::{Rule, question},
     shard::{Context, Member},
     sharing::Sharing,
@@ -50,7 +51,6 @@ pub struct Searcher {
 
 struct Runner<'s> {
     searcher: &'s Searcher,
-    needs_census: &'s Notify,
     /// By name, the rules whose last search failed.
     retry_at: HashMap<String, Instant>,
     lag: Lag,
@@ -85,11 +85,8 @@ pub async fn run(
     sharing: watch::Receiver<Option<Arc<Sharing>>>,
 ) {
     let past = late::keep_judging(&searcher, members.clone());
-    let needs_census = &Notify::new();
-    let counting = census::keep_counting(&searcher, members.clone(), needs_census);
     let mut runner = Runner {
         searcher: &searcher,
-        needs_census,
         retry_at: HashMap::new(),
         lag: Lag::default(),
         sharing,
@@ -105,7 +102,7 @@ pub async fn run(
             _ = timeout(pause, members.changed()).await;
         }
     };
-    tokio::join!(present, past, counting);
+    tokio::join!(present, past);
 }
 
 impl Runner<'_> {
@@ -122,9 +119,6 @@ impl Runner<'_> {
             } else if let Some(end) = member.with(|state, _| {
                 let end = state.next_window(&member.rule, now);
                 state.failing.take_if(|_| end.is_none());
-                if state.steps_to_count(&member.rule).is_some() {
-                    self.needs_census.notify_one();
-                }
                 end
             }) {
                 due.extend(end.map(|end| (end, member)));
@@ -311,46 +305,25 @@ impl Searcher {
         let (node, first) = (&self.context.node, members[0]);
         let readings = Readings::new(table, &first.rule);
         let (tenant, signal) = (&first.rule.tenant, first.rule.definition.signal.into());
-        let purged = node.purged(tenant, signal);
-        let expired = node.expired(tenant, signal);
+        let removals = |signal| Removals {
+            purged: node.purged(tenant, signal),
+            expired: node.expired(tenant, signal),
+        };
+        let own = removals(signal);
+        let spans = first.rule.has_relations.then(|| removals(Signal::Spans));
         for member in members {
-            let was_judged = member.with(|state, _| state.has_judged(end));
-            let mut reading = readings.of(&member.rule);
-            reading.loss = self.loss(
-                &member.rule,
+            let searched = Searched {
+                rule: &member.rule,
                 end,
-                was_judged == Some(true),
-                &purged,
-                &expired,
-            );
+                newest: node.now().map_or(end, |it| member.rule.last_due(it)),
+                is_repeat: member.with(|state, _| state.has_judged(end)) == Some(true),
+            };
+            let mut reading = readings.of(&member.rule);
+            reading.loss = searched.loss(&own);
+            reading.has_lost_spans = spans.iter().any(|it| searched.has_lost_spans(it));
             take(member, &reading);
             tokio::task::consume_budget().await;
         }
-    }
-
-    /// Whether rows of the window are gone that it had, or would have had, when it was due.
-    fn loss(
-        &self,
-        rule: &Rule,
-        end: Nanos,
-        was_judged: bool,
-        purged: &[Purged],
-        expired: &[Expiry],
-    ) -> Option<Loss> {
-        let (node, window) = (&self.context.node, rule.definition.window.0);
-        let is_purged = purged.iter().any(|it| {
-            it.times.min < end
-                && end - window <= it.times.max
-                && (was_judged || end + rule.definition.delay() <= it.asked_at)
-                && it.services.as_ref().is_none_or(|it| rule.may_read(it))
-        });
-        let mut cuts = rule.cuts(expired).filter(|it| end - window < *it);
-        if was_judged {
-            return (is_purged || cuts.next().is_some()).then_some(Loss::SinceJudging);
-        }
-        let newest = node.now().map_or(end, |it| rule.last_due(it));
-        let has_expired = cuts.any(|it| it <= newest - window || end <= it);
-        (end < newest && (is_purged || has_expired)).then_some(Loss::BeforeJudging)
     }
 
     /// If the rule's search has been edited, asks the new one for the times in which its groups last had rows.

@@ -12,8 +12,6 @@ use stratum_search::format_time;
 
 use crate::{
     alert::{Alert, Cause, Durability, PastFiring, bytes_of, labels_of},
-    census::Census,
-    provisional::Verdicts,
     reading::Labels,
     rule::Rule,
     windows::Windows,
@@ -86,7 +84,7 @@ pub struct RuleState {
     pub evaluated: Nanos,
     /// The same of another copy, whose alerts it has taken over.
     pub evaluated_by_rival: Nanos,
-    /// The last window before it had this `condition`.
+    /// The windows that end before this are closed, unless they are `put_off`: another `condition` has judged them.
     pub edited: Nanos,
     /// Some window has been judged by this `condition`.
     pub is_judged: bool,
@@ -100,14 +98,10 @@ pub struct RuleState {
     pub unjudged: Windows,
     /// Of those, the ones that have never been judged.
     pub put_off: Windows,
-    /// For those that are there only for late rows, a snapshot after which all of those were stored.
-    pub gained_after: Vec<(u64, Windows)>,
     /// Up to this snapshot, the windows that gained rows have been noted.
     pub snapshot: Option<u64>,
-    /// Of the rows up to `edited`.
-    pub census: Option<Census>,
-    /// While it catches up with a provisional copy.
-    pub verdicts: Option<Verdicts>,
+    /// Closed ones that another copy has judged, and that this one has yet to catch up with.
+    pub closed_ahead: Windows,
 
     pub series: Vec<Series>,
     /// While the rule cannot be evaluated.
@@ -226,8 +220,7 @@ impl RuleState {
     pub fn bytes(&self) -> usize {
         let series = self.series.iter().map(Series::bytes);
         let past = self.past.len() * size_of::<PastFiring>();
-        let census = self.census.as_ref().map_or(0, Census::bytes);
-        past + census + series.chain(self.alerts().map(Alert::bytes)).sum::<usize>()
+        past + series.chain(self.alerts().map(Alert::bytes)).sum::<usize>()
     }
 
     /// Those whose absence from an answer the `rule` would take for silence.
@@ -243,6 +236,15 @@ impl RuleState {
     pub fn has_judged(&self, end: Nanos) -> bool {
         (end < self.evaluated || end == self.evaluated && self.is_judged)
             && !self.put_off.contains(end)
+    }
+
+    /// Whether another copy has judged the window that ends `at` by another condition, knowing as much of this `series`.
+    pub fn has_verdict(&self, series: &Series, at: Nanos) -> bool {
+        self.closed_ahead.ranges().next().is_some_and(|first| {
+            self.closed_ahead.contains(at)
+                && (series.labels.is_empty() || first.start <= series.seen)
+                && series.breached.is_none_or(|since| first.start <= since)
+        })
     }
 
     /// Whether a window has been due for longer than `slack`, which another owner may thus have judged first.
@@ -265,18 +267,10 @@ impl RuleState {
         if self.evaluated == 0 || every > rule.every() && self.evaluated + every + delay > saved {
             self.evaluated = self.evaluated.max(rule.last_due(saved) - rule.every());
         }
-        if self.condition != rule.condition {
-            // Its windows may now end at other times.
-            for it in std::mem::take(&mut self.unjudged).ranges() {
-                let first = rule.last_end(it.start - 1) + rule.every();
-                self.unjudged
-                    .insert(first..rule.last_end(it.end - 1).max(first) + rule.every());
-            }
-            (self.arrived, self.edited) = (self.unjudged.clone(), self.evaluated);
-            if self.condition == 0 {
-                self.settled = self.evaluated;
-            }
-            self.is_judged &= self.condition == 0;
+        if self.condition == 0 {
+            self.settled = self.evaluated;
+        } else if self.condition != rule.condition {
+            self.close_past(rule, now);
         }
         (self.seen_by).get_or_insert((rule.selection, rule.definition.window.0));
         (self.revision, self.condition) = (rule.revision, rule.condition);
@@ -286,6 +280,21 @@ impl RuleState {
             alert.description.clone_from(&rule.definition.description);
         }
         self.relabel(&rule.definition.labels, now);
+    }
+
+    /// Its condition has been edited. Only the windows that have had no result stay open, and the newest.
+    fn close_past(&mut self, rule: &Rule, now: Nanos) {
+        let every = rule.every();
+        // Its windows may now end at other times.
+        for it in std::mem::take(&mut self.put_off).ranges() {
+            let first = rule.last_end(it.start - 1) + every;
+            (self.put_off).insert(first..rule.last_end(it.end - 1).max(first) + every);
+        }
+        (self.unjudged, self.arrived) = (self.put_off.clone(), self.put_off.clone());
+        let next = rule.last_end(self.evaluated) + every;
+        let is_newest = rule.last_due(now) < next;
+        self.edited = (self.edited).max(if is_newest { self.evaluated } else { next });
+        self.is_judged = false;
     }
 
     /// Gives it the rule's own labels. To a receiver, other labels make another alert.
@@ -393,6 +402,8 @@ impl RuleState {
             self.evaluated = last_due - rule.every();
             (self.settled, self.evaluated_by_rival) = (self.settled.min(self.evaluated), 0);
             self.forgotten = self.forgotten.min(self.evaluated);
+            (self.edited, self.closed_ahead) =
+                (self.edited.min(self.evaluated), Windows::default());
         }
         let next = rule.last_end(self.evaluated) + rule.every();
         let oldest = rule.last_end(last_due - rule.catch_up_max().min(now));
@@ -424,6 +435,7 @@ impl RuleState {
             rule.last_end(end - 1) + rule.every()..rule.last_end(self.evaluated) + rule.every();
         self.unjudged.insert(ends.clone());
         self.put_off.insert(ends);
+        (self.closed_ahead.ranges()).for_each(|it| self.put_off.remove(it));
         self.forget_pending();
     }
 
@@ -437,6 +449,9 @@ impl RuleState {
     pub fn settle(&mut self, rule: &Rule, now: Nanos) {
         // Rows that come at the last moment leave as long again for judging them.
         self.settled = self.settled.max(self.evaluated - 2 * rule.lateness_max());
+        if !self.closed_ahead.ranges().any(|it| self.evaluated < it.end) {
+            self.closed_ahead = Windows::default();
+        }
         if let Some(excess) = self.past.len().checked_sub(PAST_FIRINGS_MAX) {
             let mut ends = Vec::from_iter(self.past.iter().map(|it| it.ended));
             self.forgotten = self.forgotten.max(*ends.select_nth_unstable(excess).1);
@@ -458,15 +473,7 @@ impl RuleState {
     pub fn mark_judged(&mut self, ends: Range<Nanos>) {
         self.unjudged.remove(ends.clone());
         self.put_off.remove(ends.clone());
-        self.forget_gains(ends.clone());
         self.arrived.remove(ends);
-    }
-
-    pub fn forget_gains(&mut self, ends: Range<Nanos>) {
-        self.gained_after.retain_mut(|(_, windows)| {
-            windows.remove(ends.clone());
-            windows.ranges().next().is_some()
-        });
     }
 
     /// The only way in which a window goes unjudged.

@@ -29,6 +29,9 @@ pub struct RuleStatus {
     pub state: State,
     /// A recent window had no value to judge: nothing matched, or the measure's field was missing.
     pub no_data: bool,
+    /// The end of the oldest window for which late records still raise an alert. An edit of the condition moves it
+    /// up to the newest window. It is null until the rule has been evaluated.
+    pub judged_from: Option<String>,
     /// Why a receiver has not confirmed one of its alerts, which is being sent again.
     pub delivery_error: Option<String>,
     /// With the alert that says why, if the rule is failing.
@@ -126,6 +129,9 @@ pub async fn statuses(
             match state.evaluated != 0 || state.failure.is_some() {
                 true => all.push(RuleStatus {
                     delivery_error,
+                    judged_from: (node.now())
+                        .filter(|_| state.condition == rule.condition)
+                        .map(|now| format_time(state.oldest_open(&rule, now))),
                     ..status(
                         &rule.name,
                         &state,
@@ -234,6 +240,7 @@ fn status(name: &str, rule: &RuleState, is_current: bool) -> RuleStatus {
         name: name.to_owned(),
         state,
         no_data: rule.has_no_data && is_current,
+        judged_from: None,
         delivery_error: None,
         firing,
         pending,

@@ -22,7 +22,7 @@ const WINDOW: i64 = 30;
 const LINES_END: i64 = 4000;
 /// A killed owner takes the results of up to 20 windows with it, if they changed nothing.
 const UNWRITTEN: i64 = 22 * EVERY;
-const CAVEAT: &str = "without the records that have expired or been purged";
+pub const CAVEAT: &str = "without the records that have expired or been purged";
 
 #[test]
 fn a_window_pages_only_by_the_condition_that_first_evaluated_it() {
@@ -66,7 +66,9 @@ async fn simulate(seed: u64) {
             sleep(Duration::from_millis(dice.random_range(1..60_000))).await;
             let node = dice.random_range(0..NODES.len());
             match dice.random_range(0..20) {
-                0 => model.kills.extend(nodes[node].take().map(|_| world.second())),
+                0 => model
+                    .kills
+                    .extend(nodes[node].take().map(|_| world.second())),
                 1 | 2 if let Some(running) = nodes[node].take() => running.stop().await,
                 1..=4 => _ = nodes[node].get_or_insert_with(|| world.start(NODES[node])),
                 // For longer than a snapshot lasts.
@@ -146,9 +148,8 @@ impl Model {
 
     /// Each alert of a service that the webhook has heard, from its start to its end.
     fn alerts(&self, service: &str) -> Vec<Range<i64>> {
-        let is_own = |it: &Value| {
-            it["labels"]["alertname"] == "busy" && it["labels"]["service"] == service
-        };
+        let is_own =
+            |it: &Value| it["labels"]["alertname"] == "busy" && it["labels"]["service"] == service;
         let notices = self.world.notices().into_iter().filter(is_own);
         let ends = notices.map(|it| match it["status"] == "resolved" {
             true => (second(&it["startsAt"]), second(&it["endsAt"])),
@@ -213,7 +214,9 @@ impl Model {
         let ends = (0..settled).step_by(EVERY as usize);
         let skipped = ends.clone().find(|it| !searches.contains_key(it));
         assert_eq!(skipped, None, "seed {seed}: a window was never evaluated");
-        let earlier = searches.iter().filter(|it| it.1.iter().any(|it| *it < current));
+        let earlier = searches
+            .iter()
+            .filter(|it| it.1.iter().any(|it| *it < current));
         let closed = earlier.map(|it| *it.0).max().unwrap_or(-EVERY);
         for service in SERVICES {
             let alerts = self.alerts(service);

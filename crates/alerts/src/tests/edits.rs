@@ -171,23 +171,21 @@ fn lenient_rules() -> [Value; 4] {
 const STRICT: &str = r#"{ "above": 5 }"#;
 
 #[tokio::test(start_paused = true)]
-async fn after_a_long_outage_an_edit_reaches_back_only_to_windows_that_have_gained_rows() {
-    for (before, (is_killed, edited)) in
-        lenient_rules()
-            .into_iter()
-            .cartesian_product([(false, 300), (true, 300), (false, 5000)])
-    {
+async fn an_edit_closes_the_past_whatever_outage_and_late_rows_follow() {
+    let stories = [(false, 300), (true, 300), (false, 5000)];
+    for (before, (is_killed, edited)) in lenient_rules().into_iter().cartesian_product(stories) {
         let world = World::new(&[("cart", edited - 100..edited - 90)]);
-        world.lines.lock().push(Lines {
-            service: "pay",
-            seconds: 100..110,
+        let late = [("closed", edited - 100), ("open", edited)].map(|(service, start)| Lines {
+            service,
+            seconds: start..start + 10,
             stored: edited + 500,
         });
+        world.lines.lock().extend(late);
         world.save("busy", before.clone()).await;
         let node = world.start("a");
         world.until(edited as u64).await;
         world.save("busy", STRICT.parse().unwrap()).await;
-        world.until(edited as u64 + 15).await;
+        world.until(edited as u64 + 25).await;
         match is_killed {
             true => drop(node),
             false => node.stop().await,
@@ -195,8 +193,55 @@ async fn after_a_long_outage_an_edit_reaches_back_only_to_windows_that_have_gain
         world.until(edited as u64 + 2000).await;
         let _node = world.start("a");
         world.until(edited as u64 + 2100).await;
-        let expected = ["firing busy pay", "resolved busy pay"];
+        let expected = ["firing busy open", "resolved busy open"];
         assert_eq!(world.heard(), expected, "{before} {is_killed} {edited}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_edit_of_the_condition_closes_the_past() {
+    for (field, value, closes) in [
+        ("description", json!("new"), false),
+        ("labels", json!({ "team": "pay" }), false),
+        ("delay", json!("3s"), false),
+        ("above", json!(6), true),
+        ("for", json!("10s"), true),
+    ] {
+        let world = World::new(&[]);
+        world.lines.lock().push(Lines {
+            service: "pay",
+            seconds: 100..130,
+            stored: 400,
+        });
+        let mut rule = json!({ "above": 5 });
+        world.save("busy", rule.clone()).await;
+        assert_eq!(world.status().await["judged_from"], Value::Null);
+        let _node = world.start("a");
+        world.until(305).await;
+        rule[field] = value;
+        world.save("busy", rule).await;
+        world.until(500).await;
+        assert_eq!(world.heard().len(), if closes { 0 } else { 2 }, "{field}");
+        let from = super::simulation::second(&world.status().await["judged_from"]);
+        assert_eq!(from, if closes { 300 } else { -10 }, "{field}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_windows_outlast_an_edit_and_get_their_first_result_from_it() {
+    for every in ["10s", "7s", "20s"] {
+        let world = World::new(&[("cart", 20..30), ("pay", 150..160)]);
+        world.save("busy", json!({ "above": 100 })).await;
+        let _node = world.start("a");
+        world.at(100, |it| it.search_seconds = 30).await;
+        world.until(500).await;
+        let strict = json!({ "above": 5, "every": every });
+        world.save("busy", strict).await;
+        world.at(600, |it| it.search_seconds = 0).await;
+        world.until(800).await;
+        let mut heard = world.heard();
+        heard.retain(|it| it.contains("busy"));
+        assert_eq!(heard, ["firing busy pay", "resolved busy pay"], "{every}");
     }
 }
 
@@ -220,7 +265,7 @@ async fn heard_of_an_edit_without_the_state(world: &Arc<World>, rules: [Value; 2
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_it_does_once_a_state_is_readable_again() {
+async fn an_edit_closes_the_windows_of_a_provisional_state() {
     for (before, stored) in lenient_rules()
         .into_iter()
         .cartesian_product([398, 400, 401, 402, 403, 410, 9999])
@@ -233,8 +278,7 @@ async fn so_it_does_once_a_state_is_readable_again() {
         });
         let rules = [before.clone(), STRICT.parse().unwrap()];
         let heard = heard_of_an_edit_without_the_state(&world, rules).await;
-        let expected = &["firing busy pay", "resolved busy pay"][..2 * usize::from(stored < 800)];
-        assert_eq!(heard, expected, "{before} {stored}");
+        assert_eq!(heard, [""; 0], "{before} {stored}");
     }
 }
 
@@ -257,8 +301,7 @@ async fn what_only_the_unreadable_state_could_see_fires_despite_an_edit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old burst pages")]
-async fn known_issue_an_edit_within_a_long_outage_reaches_back() {
+async fn an_edit_within_a_long_outage_pages_for_no_old_burst() {
     let world = World::new(&[("cart", 100..110)]);
     world.save("busy", json!({ "above": 100 })).await;
     let node = world.start("a");
@@ -272,7 +315,7 @@ async fn known_issue_an_edit_within_a_long_outage_reaches_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_rows_let_an_edit_reach_back_only_in_the_groups_whose_values_they_change() {
+async fn late_rows_and_spans_reopen_no_window_that_an_edit_has_closed() {
     for (has_relation, is_restarted) in [false, true].into_iter().cartesian_product([false, true]) {
         let world = World::new(&[("cart", 100..110)]);
         let late = |service, seconds, stored| Lines {
@@ -308,14 +351,13 @@ async fn late_rows_let_an_edit_reach_back_only_in_the_groups_whose_values_they_c
             node = world.start("b");
         }
         world.until(1600).await;
-        let expected = ["firing busy pay", "resolved busy pay"];
-        assert_eq!(world.heard(), expected, "{has_relation} {is_restarted}");
+        assert_eq!(world.heard(), [""; 0], "{has_relation} {is_restarted}");
         drop(node);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn groups_that_fire_steadily_take_no_room_from_late_ones_after_an_edit() {
+async fn groups_that_fire_steadily_take_no_room_from_late_ones() {
     let name = |kind: &str, number: i64| &*format!("{kind}{number}").leak();
     let world = World::new(&Vec::from_iter(
         (0..100).map(|it| (name("busy", it), -99..2000)),
@@ -328,8 +370,6 @@ async fn groups_that_fire_steadily_take_no_room_from_late_ones_after_an_edit() {
     world.lines.lock().extend((0..40).map(late));
     world.save("busy", json!({ "above": 0 })).await;
     let _node = world.start_with("a", 1 << 20, &[WEBHOOK]);
-    world.until(1000).await;
-    world.save("busy", json!({ "above": 0.5 })).await;
     world.until(1090).await;
     world.received.lock().clear();
     world.until(1200).await;
@@ -341,8 +381,7 @@ async fn groups_that_fire_steadily_take_no_room_from_late_ones_after_an_edit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old burst pages")]
-async fn known_issue_another_services_late_log_lets_an_edit_reach_back_after_an_outage() {
+async fn another_services_late_log_pages_for_no_old_burst_after_an_edit() {
     let world = World::new(&[("cart", 100..110)]);
     world.lines.lock().push(Lines {
         service: "other",
@@ -376,11 +415,10 @@ async fn late_rows_that_follow_a_long_outage_do_not_hide_those_of_the_outage() {
             |above| json!({ "query": "-service:web | stats count() by service", "above": above });
         world.save("busy", rule(5)).await;
         let node = world.start("a");
-        world.until(300).await;
+        world.until(50).await;
         world.save("busy", rule(6)).await;
         world.until(350).await;
         node.stop().await;
-        // The rows cannot be counted again before more have come.
         world.at(2000, |it| it.is_stale = true).await;
         let _node = world.start("a");
         world.at(stale_until, |it| it.is_stale = false).await;
@@ -391,8 +429,7 @@ async fn late_rows_that_follow_a_long_outage_do_not_hide_those_of_the_outage() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the unchanged burst pages")]
-async fn known_issue_a_group_that_changes_in_one_window_pages_in_another() {
+async fn a_group_that_gains_rows_in_one_closed_window_pages_in_no_other() {
     let world = World::new(&[("cart", 100..110), ("cart", 200..210)]);
     let late = [("cart", 100..101), ("pay", 200..210)].map(|(service, seconds)| Lines {
         service,
@@ -405,7 +442,5 @@ async fn known_issue_a_group_that_changes_in_one_window_pages_in_another() {
     world.until(300).await;
     world.save("busy", STRICT.parse().unwrap()).await;
     world.until(500).await;
-    let pages = world.heard().into_iter().counts();
-    assert_eq!(pages["firing busy pay"], 1);
-    assert_eq!(pages["firing busy cart"], 1, "the unchanged burst pages");
+    assert_eq!(world.heard(), [""; 0]);
 }

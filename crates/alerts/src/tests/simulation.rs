@@ -141,14 +141,14 @@ async fn save(world: &Arc<World>, rule: usize, dice: &mut SmallRng) {
     rule["description"] = dice.random_range(0..9).to_string().into();
     rule["labels"] =
         json!({ "team": if name == "twin" { dice.random_range(0..2) } else { 0 }.to_string() });
-    // At level 1, an edit of the search still leaves the state behind.
-    let variant = if world.conditions.lock().is_at_level_1 {
-        0
-    } else {
-        dice.random_range(0..3)
+    let variant = match world.conditions.lock().is_at_level_1 {
+        true => 0,
+        false => dice.random_range(0..3),
     };
     let filter = if name == "quiet" { "service:dead " } else { "" };
-    rule["query"] = format!("{filter}-service:other{variant} | stats count() by service").into();
+    // An edit of the condition would close the past, for which `edit_simulation` has the model. No row is late here.
+    let other = if name == "quiet" { variant } else { 0 };
+    rule["query"] = format!("{filter}-service:other{other} | stats count() by service").into();
     rule["delay"] = format!("{}s", 10 - 3 * variant).into();
     world.save(name, rule).await;
 }

@@ -214,11 +214,22 @@ async fn windows_that_have_lost_rows_fire_only_for_what_their_late_rows_show() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ratio_that_has_lost_rows_fires_only_in_the_groups_that_gained_some() {
+async fn a_ratio_that_has_lost_rows_is_evaluated_on_what_is_left() {
     let heard = heard_after_a_removal(true, true, 205..206).await;
-    assert_eq!(heard, [""; 0]);
+    assert_eq!(heard, ["firing odd cart", "resolved odd cart"]);
     let heard = heard_after_a_removal(true, true, 205..260).await;
-    assert_eq!(heard, ["firing odd pay", "resolved odd pay"]);
+    assert!(heard.contains(&"firing odd pay".into()), "{heard:?}");
+}
+
+/// One alert has begun and ended, and has said that its window had lost rows.
+#[track_caller]
+fn check_caveat(world: &World) {
+    let (start, _end) = world.notices().into_iter().collect_tuple().unwrap();
+    let summary = start["annotations"]["summary"].as_str().unwrap();
+    assert!(
+        summary.ends_with(super::edit_simulation::CAVEAT),
+        "{summary}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -251,8 +262,7 @@ async fn a_purge_fails_only_the_rules_that_read_its_rows_in_a_window_that_was_du
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge has tripped it")]
-async fn known_issue_a_late_row_has_its_own_groups_ratio_judged_by_what_a_purge_left() {
+async fn a_ratio_that_a_purge_has_tripped_says_so() {
     let world = World::new(&[("cart", -99..900), ("cart", 300..900), ("cart", -99..300)]);
     world.conditions.lock().is_ratio = true;
     world.save("odd", json!({ "below": 40 })).await;
@@ -265,7 +275,7 @@ async fn known_issue_a_late_row_has_its_own_groups_ratio_judged_by_what_a_purge_
         stored: 410,
     });
     world.until(600).await;
-    assert!(world.heard().is_empty(), "the purge has tripped it");
+    check_caveat(&world);
 }
 
 #[tokio::test(start_paused = true)]
@@ -326,7 +336,7 @@ async fn a_late_span_has_the_windows_judged_again_whose_rows_it_can_make_match()
 }
 
 /// Of a rule on the logs of failed traces, after a purge of spans that began a minute before some of them.
-async fn heard_after_a_purge_of_spans(limit: Value, change: fn(&mut Vec<Lines>)) -> Vec<String> {
+async fn check_a_purge_of_spans(limit: Value, change: fn(&mut Vec<Lines>)) {
     let world = World::new(&[("pay", -99..200), ("pay", 230..900), ("pay", 200..230)]);
     world.conditions.lock().waits_for_spans = true;
     let mut rule = limit;
@@ -341,14 +351,12 @@ async fn heard_after_a_purge_of_spans(limit: Value, change: fn(&mut Vec<Lines>))
         stored: 410,
     });
     world.until(600).await;
-    world.heard()
+    check_caveat(&world);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge has tripped it")]
-async fn known_issue_a_purge_of_spans_trips_the_lower_limit_of_a_relation() {
-    let heard = heard_after_a_purge_of_spans(json!({ "below": 20 }), |it| _ = it.pop()).await;
-    assert_eq!(heard, [""; 0], "the purge has tripped it");
+async fn a_relation_that_a_purge_of_spans_takes_below_its_limit_says_so() {
+    check_a_purge_of_spans(json!({ "below": 20 }), |it| _ = it.pop()).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -368,12 +376,9 @@ async fn a_purge_of_other_spans_hides_no_dip_from_a_relation() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge has tripped it")]
-async fn known_issue_a_purge_of_spans_trips_a_negated_relation() {
+async fn a_negated_relation_that_a_purge_of_spans_trips_says_so() {
     // Under a negation, it is the loss of a span that makes rows match.
-    let heard =
-        heard_after_a_purge_of_spans(json!({ "above": 40 }), |it| it.push(it[2].clone())).await;
-    assert!(heard.is_empty(), "the purge has tripped it");
+    check_a_purge_of_spans(json!({ "above": 40 }), |it| it.push(it[2].clone())).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -396,8 +401,8 @@ async fn a_late_burst_fires_and_ends_though_all_later_windows_have_lost_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_records_are_judged_however_many_alerts_a_rule_has_had() {
-    for is_down in [false, true] {
+async fn late_records_from_before_a_rules_last_20_000_alerts_fail_it() {
+    for (late, name) in [(100, "StratumRuleFailed"), (220, "busy late")] {
         let burst = |it: i64| {
             (
                 &*(it % 4000).to_string().leak(),
@@ -408,28 +413,17 @@ async fn late_records_are_judged_however_many_alerts_a_rule_has_had() {
         for service in ["late", "0"] {
             world.lines.lock().push(Lines {
                 service,
-                seconds: 100..101,
+                seconds: late..late + 1,
                 stored: 300,
             });
         }
         world
             .save("busy", json!({ "above": 0, "window": "10s" }))
             .await;
-        let mut _node = world.start_with("a", 256 << 20, &[WEBHOOK]);
+        let _node = world.start_with("a", 256 << 20, &[WEBHOOK]);
         world.until(290).await;
         world.received.lock().clear();
-        // The catalog then no longer has the snapshot by which to tell what is new.
-        if is_down {
-            _node.stop().await;
-            world.until(1000).await;
-            _node = world.start_with("a", 256 << 20, &[WEBHOOK]);
-        }
-        world.until(1100).await;
-        let name = if is_down {
-            "StratumRuleFailed"
-        } else {
-            "busy late"
-        };
+        world.until(400).await;
         assert_eq!(
             world.heard(),
             ["firing", "resolved"].map(|it| format!("{it} {name}"))

@@ -190,42 +190,10 @@ impl Node for TestNode {
             all.value_without_rows = question.query.contains("count(").then_some(0.0);
             return Ok(all);
         }
-        if let Some((_, step)) = question.query.split_once(" by time(") {
-            let step = step.trim_end_matches("s)").parse().unwrap();
-            let row = |start: i64| {
-                let counts = self.0.counts(start..to.min(start + step as i64), second);
-                Row {
-                    keys: [Some((ORIGIN + start * SECOND).to_string().into())].into(),
-                    value: Some(counts.values().sum::<i64>() as f64),
-                    is_kept: true,
-                    is_kept_without_rows: true,
-                }
-            };
-            let table = Table {
-                snapshot: second as u64,
-                rows: (from..to).step_by(step).map(row).collect(),
-                ..Table::default()
-            };
-            return (!conditions.is_stale
-                && !conditions.bucket_is_down
-                && !conditions.is_alone(&self.1))
-            .then_some(table)
-            .ok_or(SearchError::Unavailable("stale".into()));
-        }
         let from = conditions
             .retention_seconds
             .map_or(from, |it| from.max(second - it));
-        let snapshot = question.snapshot.map_or(second, |it| it as i64);
-        if second - snapshot > 600 {
-            return Err(SearchError::Refused("the snapshot has expired".into()));
-        }
-        let mut counts = self.0.counts(from..to, snapshot);
-        if let Some(after) = question.stored_after {
-            for (service, earlier) in self.0.counts(from..to, after as i64) {
-                counts.entry(service).and_modify(|it| *it -= earlier);
-            }
-            counts.retain(|_, it| *it > 0);
-        }
+        let mut counts = self.0.counts(from..to, second);
         counts.retain(|service, _| {
             !question.query.contains(&format!("-service:{service} "))
                 && (question.services.as_ref()).is_none_or(|it| it.iter().any(|it| it == service))

@@ -89,8 +89,6 @@ impl Node for Evaluator {
             services,
             limit,
             minds_silence,
-            stored_after,
-            snapshot,
             from,
             to,
         } = question;
@@ -106,9 +104,7 @@ impl Node for Evaluator {
                 .unwrap_or_else(|| self.principal.services.clone()),
             ..self.principal.clone()
         };
-        let answer = move |_, context| {
-            search::table_for_rules(context, minds_silence, stored_after, snapshot)
-        };
+        let answer = move |_, context| search::table_for_rules(context, minds_silence);
         // In a task of its own it gets a meter of its own. It would otherwise stop a preview's as it ends.
         let node = self.node.clone();
         let search = async move { search::run_with(&node, &principal, request, answer).await };

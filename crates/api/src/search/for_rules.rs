@@ -1,7 +1,6 @@
 //! The groups of a search as an alert rule judges them. They are made under the query's meter and deadline.
 
 use stratum_alerts::{Row, Table, label_value};
-use stratum_model::SnapshotNumber;
 use stratum_query::{Interrupt, passing};
 use stratum_search::Cell;
 
@@ -12,20 +11,10 @@ use super::{
 use crate::failure::Failure;
 
 /// If a rule `minds_silence`, even the groups that the steps drop are listed, so that none seems silent.
-/// It reads only the rows that were `stored_after` a snapshot, or those of an earlier `snapshot`, if one is given.
 pub async fn table_for_rules(
     mut context: SearchContext,
     minds_silence: bool,
-    stored_after: Option<u64>,
-    snapshot: Option<u64>,
 ) -> Result<Table, Failure> {
-    if stored_after.is_some() && context.search.has_relations() {
-        return Err(Failure::invalid(
-            "a late span can make earlier rows of its trace match",
-        ));
-    }
-    context.arrived_after = stored_after.map(SnapshotNumber);
-    context.snapshot = snapshot.map(SnapshotNumber).or(context.snapshot);
     let stats = context.search.stats().cloned();
     let (place, mut stats) = stats
         .and_then(|it| Some((it.first_measure()?, it)))

@@ -321,7 +321,7 @@ async fn a_rule_for_silence_with_a_limit_is_judged_among_any_number_of_groups() 
 }
 
 #[tokio::test]
-async fn a_purge_trips_no_share_or_difference_unless_late_records_push_it() {
+async fn a_share_or_a_difference_that_has_lost_records_fires_and_says_so() {
     let bed = Bed::single().await;
     let client = bed.client(0);
     for (name, measure, above) in [
@@ -363,8 +363,13 @@ async fn a_purge_trips_no_share_or_difference_unless_late_records_push_it() {
     purged.unwrap().error_for_status().unwrap();
     store("healed", "good and late", 1).await;
     store("stormy", "bad and late", 100).await;
-    for services in until_fired("stormy").await {
-        assert_eq!(Vec::from_iter(services), ["marker", "stormy"]);
+    until_fired("stormy").await;
+    let rules = get(client, "/api/v1/alerts").await["rules"].take();
+    for rule in rules.as_array().unwrap() {
+        for alert in rule["history"].as_array().unwrap() {
+            let is_marked = alert["summary"].as_str().unwrap().ends_with("been purged");
+            assert_eq!(is_marked, alert["labels"]["service"] != "marker", "{alert}");
+        }
     }
 }
 
