@@ -73,6 +73,9 @@ pub struct Receipt {
     /// It is not told of the end before this.
     pub held_until: Option<Nanos>,
     pub has_end: bool,
+    /// Alertmanager is sent the end again and again, until it has confirmed it at this time or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeat_until: Option<Nanos>,
 }
 
 /// Of an alert's start or end, whichever was later. It is not sent until it is written.
@@ -212,6 +215,19 @@ impl Alert {
     /// Whether the `receiver` has yet to confirm its start, or its end if it has one.
     pub fn is_owed_to(&self, receiver: &str) -> bool {
         (self.receipt(receiver)).is_none_or(|it| self.ended.is_some() && !it.has_end)
+    }
+
+    /// Whether its end is yet to be sent again to the `receiver`, which has had it.
+    pub fn is_repeated_to(&self, receiver: &str) -> bool {
+        (self.receipt(receiver)).is_some_and(|it| it.repeat_until.is_some())
+    }
+
+    pub fn stop_repeating(&mut self, receiver: &str) {
+        let own = self
+            .receipts
+            .iter_mut()
+            .filter(|it| it.receiver == receiver);
+        own.for_each(|it| it.repeat_until = None);
     }
 
     /// What is sent of its start.

@@ -3,6 +3,8 @@
 //! They take no room from new alerts, which the other receivers must still hear. They have what those leave of the
 //! quota, and a little more. At half of that they `spill` into the bucket, so that a failed write can be repeated. If
 //! they outgrow it all the same, the oldest are given up, and their rules say so.
+//!
+//! Those whose ends are only being repeated count among them, and are the first to go.
 
 use itertools::Itertools;
 
@@ -25,22 +27,26 @@ impl State {
         let Self {
             rules, receivers, ..
         } = self;
-        let is_refused = |alert: &Alert| {
-            let mut waiting = receivers
-                .keys()
-                .filter(|it| alert.is_owed_to(it))
-                .peekable();
-            waiting.peek().is_some() && waiting.all(|it| away.contains(it))
+        let is_refused =
+            |alert: &Alert| (receivers.keys()).all(|it| away.contains(it) || !alert.is_owed_to(it));
+        let is_repeat = |alert: &Alert| {
+            receivers.keys().any(|it| alert.is_repeated_to(it))
+                && !receivers.keys().any(|it| alert.is_owed_to(it))
         };
         let ended = rules.values().flat_map(|it| &it.ended);
         let backlog = ended.filter(|it| is_refused(it)).collect_vec();
         let mut bytes = backlog.iter().map(|it| it.bytes()).sum();
         memory.resize(rules.values().map(RuleState::bytes).sum::<usize>() - bytes);
         let (of_tenant, room) = memory.resize_backlog(bytes);
+        if of_tenant > room / 2 && backlog.iter().any(|it| is_repeat(it)) {
+            (rules.values_mut()).for_each(|it| it.ended.retain(|it| !is_repeat(it)));
+            return self.fit(memory, own, may_give_up);
+        }
         let excess = of_tenant.saturating_sub(room);
         // A receiver that has a start must get its end.
         let is_spare = |alert: &Alert| {
             is_refused(alert)
+                && receivers.keys().any(|it| alert.is_owed_to(it))
                 && receivers
                     .keys()
                     .filter_map(|it| alert.receipt(it))

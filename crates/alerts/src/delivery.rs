@@ -30,9 +30,10 @@ const REDELIVERY_PAUSE: Duration = Duration::from_secs(5);
 const HOLD_PAUSE: Duration = Duration::from_secs(1);
 /// Alertmanager tells nobody of an alert that ends before its group is next sent. By default that takes
 /// up to five minutes.
-const HOLD_MAX: Nanos = 6 * MINUTE;
-/// For an alert that was all but over when it was sent. A new group's usual wait is half of this.
-pub const HOLD_OF_PAST_MIN: Nanos = MINUTE;
+pub const HOLD_MAX: Nanos = 6 * MINUTE;
+/// Alertmanager keeps no alert on disk. If it restarts before it has sent a group, only a repeat of the end resolves
+/// the page. Its API asks for so long.
+const REPEAT_TIME: Nanos = 5 * MINUTE;
 /// An alert that a receiver has had for less than this at its end was all but over.
 const MOMENT: Nanos = 2 * SECOND;
 
@@ -175,7 +176,7 @@ fn owed_to_alertmanager(
             .filter(|it| it.receiver == receiver)
         {
             let life = match looked - receipt.since < MOMENT && !alert.is_of_outage {
-                true => length.clamp(HOLD_OF_PAST_MIN, HOLD_MAX),
+                true => HOLD_MAX,
                 false => length.min(HOLD_MAX),
             };
             let until = receipt.held_until.unwrap_or(receipt.since + life);
@@ -198,7 +199,10 @@ fn owed_to_alertmanager(
     let starts = live
         .iter()
         .filter(|it| renews || it.receipt(receiver).is_none());
-    let notices = (ends.map(|it| it.notice(it.ended)))
+    let repeats = rule.ended.iter().filter(|it| {
+        renews && !is_behind && it.is_repeated_to(receiver) && !identities.contains(&it.identity())
+    });
+    let notices = (repeats.chain(ends.copied()).map(|it| it.notice(it.ended)))
         .chain(starts.map(|it| match it.receipt(receiver) {
             Some(_) => it.notice(None),
             None => it.start(),
@@ -211,7 +215,8 @@ fn owed_to_alertmanager(
         held_until.is_some_and(|it| it <= now) && identities.contains(&alert.identity())
     };
     for place in rule.ended.iter().positions(is_superseded).collect_vec() {
-        rule.ended[place].confirm(receiver, now).has_end = true;
+        let receipt = rule.ended[place].confirm(receiver, now);
+        (receipt.has_end, receipt.repeat_until) = (true, None);
     }
     notices
 }
@@ -231,6 +236,10 @@ fn confirm(rule: &mut RuleState, receiver: &Receiver, sent: &[Alert], now: Nanos
         } else if has_start || is_whole {
             let has_end = is_whole && alert.ended.is_some();
             let receipt = alert.confirm(receiver, now);
+            receipt.repeat_until = match receipt.has_end {
+                false => (has_end && !is_webhook).then_some(now + REPEAT_TIME),
+                true => receipt.repeat_until.filter(|it| !has_end || now < *it),
+            };
             receipt.has_end |= has_end;
             if has_start && is_webhook {
                 receipt.last_start = Some(now);

@@ -249,7 +249,7 @@ impl Held {
             .is_some_and(|(since, listed)| nanos(listed - since) >= FAILURE_GRACE)
     }
 
-    fn change<T>(
+    pub fn change<T>(
         &mut self,
         name: &str,
         change: impl FnOnce(&mut RuleState, &mut Reservation) -> T,
@@ -383,7 +383,9 @@ impl Held {
         refusals.retain(|it, _| own.contains(it));
         if knows_receivers {
             let receivers = Vec::from_iter(receivers.keys().cloned());
-            let is_delivered = |alert: &Alert| !receivers.iter().any(|it| alert.is_owed_to(it));
+            let is_delivered = |alert: &Alert| {
+                !(receivers.iter()).any(|it| alert.is_owed_to(it) || alert.is_repeated_to(it))
+            };
             rules.retain(|_, rule| {
                 rule.provisional_after.take_if(|_| is_whole);
                 rule.redact(&receivers);

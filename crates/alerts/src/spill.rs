@@ -16,13 +16,13 @@ use tokio::time::Instant;
 
 use crate::{
     alert::{Alert, Cause, Durability},
-    delivery::HOLD_OF_PAST_MIN,
+    delivery::HOLD_MAX,
     erasure::erase_in,
     level_1::{decode, encode},
     notifier::{Receiver, ReceiverKind},
     reading::Labels,
     shard::{Context, Shard},
-    state::{RuleState, Stamp, State},
+    state::{Stamp, State},
     stored::{self, Unavailable, backlog_path},
 };
 
@@ -32,6 +32,8 @@ const ALERTS_MAX: usize = 100;
 const OBJECTS_MAX: usize = 64;
 const WRITES_MAX: usize = 16;
 const STUCK_PAUSE: Duration = Duration::from_mins(1);
+/// The `rule` of a damaged object's failure. No rule can have this name.
+const BACKLOGS: &str = "alerts/backlog";
 
 /// Moves out some of what the refusing receivers have not heard of at all. Each rule keeps its newest, to show the refusal.
 pub async fn spill(context: &Context, shard: &Shard, now: Nanos) -> Result<(), Unavailable> {
@@ -152,13 +154,17 @@ fn oldest(state: &State, receiver: &str, now: Nanos) -> Vec<State> {
 #[derive(Default)]
 pub struct Stuck {
     until: HashMap<Path, Instant>,
-    /// Those that have been sent.
+    /// Those that have been sent, or reported as damaged.
     undeleted: HashSet<Path>,
 }
 
 impl Stuck {
     pub fn is_due(&self, path: &Path) -> bool {
         self.until.get(path).is_none_or(|it| *it <= Instant::now())
+    }
+
+    fn pause(&mut self, path: &Path) {
+        (self.until).insert(path.clone(), Instant::now() + STUCK_PAUSE);
     }
 }
 
@@ -180,7 +186,11 @@ pub async fn send(
         let now = context.node.now().unwrap_or(now);
         let part = decode(json, &[], now);
         if part.is_damaged {
-            tracing::warn!(%path, "a backlog of alerts is damaged, and cannot be sent");
+            report_damage(shard, path, now);
+            // The failure is written before its cause is deleted.
+            stuck.pause(path);
+            stuck.undeleted.insert(path.clone());
+            return Ok(());
         }
         let notices = notices(part, shard, receiver, now);
         let mut rest = &notices[..];
@@ -196,23 +206,36 @@ pub async fn send(
         shard.held.lock().backlogs.remove(path);
         return Ok(());
     }
-    stuck
-        .until
-        .insert(path.clone(), Instant::now() + STUCK_PAUSE);
+    stuck.pause(path);
     found.map_err(|Unavailable| format!("the bucket does not give {path}"))?;
     tracing::warn!(%path, "the bucket does not delete a backlog of alerts that has been sent");
     stuck.undeleted.insert(path.clone());
     Ok(())
 }
 
+/// Whose alerts it had is unknown, so the failure is of no saved rule.
+fn report_damage(shard: &Shard, path: &Path, now: Nanos) {
+    tracing::warn!(%path, "a backlog of alerts is damaged, and cannot be sent");
+    let why = format!("{path} is damaged, so a receiver will never hear of its finished alerts");
+    shard.held.lock().change(BACKLOGS, |state, _| {
+        state.raise(Alert::of_failure(BACKLOGS, Labels::new(), &why, now));
+        state.delete(now);
+    });
+    shard.changed.notify_one();
+}
+
 /// None of them ends an alert of the same identity that the `receiver` has open. That one's end will do.
 fn notices(part: State, shard: &Shard, receiver: &Receiver, now: Nanos) -> Vec<Alert> {
-    let (held, key, mut notices) = (shard.held.lock(), receiver.key(), Vec::new());
+    let (mut held, key, mut notices) = (shard.held.lock(), receiver.key(), Vec::new());
     for (name, mut rule) in part.rules {
-        let own = held.state.rules.get(&name);
+        let mut own = held.state.rules.get_mut(&name);
         rule.erase(own.iter().flat_map(|it| it.erased.clone()));
         rule.redact(std::slice::from_ref(&key));
-        let own = own.into_iter().flat_map(RuleState::alerts);
+        // Another alert's repeated end would end these too.
+        let sent = HashSet::<_>::from_iter(rule.ended.iter().map(Alert::identity));
+        let twins = own.iter_mut().flat_map(|it| &mut it.ended);
+        (twins.filter(|it| sent.contains(&it.identity()))).for_each(|it| it.stop_repeating(&key));
+        let own = own.into_iter().flat_map(|it| it.alerts());
         let open = own.filter(|it| it.receipt(&key).is_some_and(|it| !it.has_end));
         let open = HashSet::<_>::from_iter(open.map(Alert::identity));
         for alert in &rule.ended {
@@ -222,9 +245,7 @@ fn notices(part: State, shard: &Shard, receiver: &Receiver, now: Nanos) -> Vec<A
                 ReceiverKind::Webhook => notices.extend([start, alert.notice(alert.ended)]),
                 ReceiverKind::Alertmanager if is_open => {}
                 // It fires there until then.
-                ReceiverKind::Alertmanager => {
-                    notices.push(start.notice(Some(now + HOLD_OF_PAST_MIN)))
-                }
+                ReceiverKind::Alertmanager => notices.push(start.notice(Some(now + HOLD_MAX))),
             }
         }
     }

@@ -7,7 +7,7 @@ use stratum_model::{SECOND, Tenant};
 use super::*;
 
 #[tokio::test(start_paused = true)]
-async fn alertmanager_holds_a_late_alert_for_its_length_and_then_hears_its_end() {
+async fn alertmanager_holds_a_late_alert_beyond_its_group_interval_and_then_hears_its_end() {
     let faults: [fn(&mut Conditions); 3] = [
         |it| it.is_stale = true,
         |it| it.receivers_are_down = true,
@@ -16,7 +16,7 @@ async fn alertmanager_holds_a_late_alert_for_its_length_and_then_hears_its_end()
     for (fault, (seconds, held)) in
         faults
             .into_iter()
-            .cartesian_product([(5, 60), (100, 120), (700, 360)])
+            .cartesian_product([(5, 360), (100, 360), (700, 360)])
     {
         let world = World::new(&[("cart", 100..100 + seconds)]);
         world.save("busy", json!({ "above": 0 })).await;
@@ -290,7 +290,7 @@ async fn a_cut_off_nodes_old_end_hides_no_brief_alert_from_alertmanager() {
     world.until(149).await;
     assert!(world.managed() == ["cart"; 12], "its hold is cut short");
     world.at(150, |it| it.cut_off.clear()).await;
-    world.until(260).await;
+    world.until(560).await;
     assert!(world.managed().is_empty());
 }
 
@@ -494,7 +494,7 @@ async fn known_issue_a_dead_receiver_misses_what_neither_memory_nor_the_bucket_t
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_alertmanager_holds_each_of_many_finished_alerts_for_a_minute() {
+async fn a_slow_alertmanager_holds_each_of_many_finished_alerts_for_six_minutes() {
     let world = World::new(&Vec::from_iter(
         (0..2000).map(|it| (&*it.to_string().leak(), 100..101)),
     ));
@@ -508,9 +508,9 @@ async fn a_slow_alertmanager_holds_each_of_many_finished_alerts_for_a_minute() {
             (it.receivers_are_down, it.reply_seconds) = (false, 1)
         })
         .await;
-    world.until(255).await;
+    world.until(555).await;
     assert_eq!(world.managed().len(), 2000);
-    world.until(300).await;
+    world.until(600).await;
     assert!(world.managed().is_empty());
 }
 
@@ -527,4 +527,88 @@ async fn alertmanager_hears_an_end_that_a_long_outage_has_delayed() {
         .await;
     world.until(2300).await;
     assert!(!world.managed().contains(&"cart".into()));
+}
+
+/// The seconds at which Alertmanager was told that an alert is over.
+fn ends_heard_by_alertmanager(world: &World) -> Vec<i64> {
+    let received = world.received.lock();
+    let ends = received.iter().filter(|(_, at, body)| {
+        let mut alerts = body.as_array().into_iter().flatten();
+        alerts.any(|it| it["labels"]["service"] == "cart" && time_of(&it["endsAt"]) <= *at)
+    });
+    ends.map(|it| (it.1 - ORIGIN) / SECOND).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn alertmanager_hears_an_end_for_five_minutes_whichever_of_the_two_restarts() {
+    for fault in [
+        "none",
+        "the node dies",
+        "the rule goes",
+        "the receiver is down",
+    ] {
+        let world = World::new(&[("cart", 0..100)]);
+        world.save("busy", json!({ "above": 5 })).await;
+        let mut node = Some(world.start("a"));
+        world.until(200).await;
+        match fault {
+            "the node dies" => node = node.map(drop).map(|()| world.start("b")),
+            "the rule goes" => world.delete("busy").await,
+            "the receiver is down" => world.conditions.lock().receivers_are_down = true,
+            _ => {}
+        }
+        world.at(900, |it| it.receivers_are_down = false).await;
+        world.until(2000).await;
+        let ends = ends_heard_by_alertmanager(&world);
+        let (&first, &last) = ends.first().zip(ends.last()).unwrap();
+        assert!((first + 300..950).contains(&last), "{fault}: {ends:?}");
+        let gaps = ends.iter().tuple_windows().filter(|(a, b)| *b - *a > 45);
+        assert_eq!(gaps.count(), usize::from(last >= 900), "{fault}: {ends:?}");
+        assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
+        drop(node);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_end_does_not_end_the_next_alert_of_its_group() {
+    let world = World::new(&[("cart", 0..100), ("cart", 200..900)]);
+    world.save("busy", json!({ "above": 5 })).await;
+    let _node = world.start("a");
+    world.until(800).await;
+    assert!(
+        ends_heard_by_alertmanager(&world)
+            .iter()
+            .all(|it| *it < 222)
+    );
+    assert_eq!(world.managed(), ["cart"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_ends_take_no_memory_from_new_alerts() {
+    let burst = |it: i64| (&*it.to_string().leak(), 100 + 5 * it..101 + 5 * it);
+    let world = World::new(&(0..200).map(burst).collect_vec());
+    world.save("busy", json!({ "above": 0 })).await;
+    let _node = world.start_with("a", 50_000, &[WEBHOOK, ALERTMANAGER]);
+    world.until(1200).await;
+    let heard = world.heard();
+    assert!(heard.len() == 400 && heard.iter().all(|it| it.contains("busy")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_backlog_raises_a_failure() {
+    use object_store::ObjectStoreExt;
+
+    let (world, _node) = with_a_dead_webhook(&[]).await;
+    world.until(4300).await;
+    let paths = async || crate::stored::list(&world.bucket).await.unwrap();
+    let first = paths().await.into_keys().next().unwrap();
+    world.bucket.put(&first, "{\"rul".into()).await.unwrap();
+    world.conditions.lock().webhook_is_down = false;
+    world.until(4500).await;
+    let mut failures = world.notices();
+    failures.retain(|it| it["labels"]["alertname"] == "StratumRuleFailed");
+    assert_eq!(failures.len(), 4, "a start and an end for each webhook");
+    let summary = failures[0]["annotations"]["summary"].as_str().unwrap();
+    assert!(summary.contains(first.as_ref()), "{summary}");
+    assert_eq!(paths().await.len(), 1);
 }
