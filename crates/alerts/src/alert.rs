@@ -1,11 +1,12 @@
 //! One firing, from its start to its end, and who has heard of either.
 
-use std::{collections::BTreeMap, mem::replace};
+use std::mem::replace;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_model::Nanos;
+use stratum_saved::labels_of;
 
 use crate::{
     reading::Labels,
@@ -254,21 +255,6 @@ impl Alert {
         let first = (self.first.as_deref()).map_or(0, |it| size_of_val(it) + it.1.len());
         size_of::<Self>() + bytes_of(&self.labels) + texts + first
     }
-}
-
-/// Those of an alert. Routes depend on the rule's own, so a field that would change one is renamed.
-pub fn labels_of(of_rule: &Labels, group: &Labels) -> Labels {
-    let mut all: BTreeMap<_, _> = group.clone();
-    for (name, own) in of_rule {
-        if let Some(field) = all.insert(name.clone(), own.clone()).filter(|it| it != own) {
-            let mut name = format!("field_{name}");
-            while all.contains_key(&name) || of_rule.contains_key(&name) {
-                name.push('_');
-            }
-            all.insert(name, field);
-        }
-    }
-    all
 }
 
 /// Stands for the labels of a group.

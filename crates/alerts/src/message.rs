@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use serde_json::{Value, json};
 use stratum_model::{Nanos, Tenant};
+use stratum_saved::fill_in;
 use stratum_search::format_time;
 
 use crate::{
@@ -26,16 +27,18 @@ pub struct Wording<'a> {
 impl Wording<'_> {
     /// As Alertmanager's API takes it. It takes an alert for resolved once `ends` has passed.
     pub fn alert(&self, alert: &Alert, ends: Option<Nanos>) -> Value {
+        let labels = self.labels(alert);
+        let description = (alert.description.as_ref()).map(|it| fill_in(it, &labels, alert.value));
         let annotations = [
             ("summary", Some(alert.summary.clone())),
             ("value", alert.value.map(|it| it.to_string())),
-            ("description", alert.description.clone()),
+            ("description", description),
         ];
         let annotations = annotations
             .into_iter()
             .filter_map(|(name, text)| Some((name.to_owned(), text?)));
         json!({
-            "labels": self.labels(alert),
+            "labels": labels,
             "annotations": Labels::from_iter(annotations),
             "startsAt": format_time(alert.began),
             "endsAt": ends.map(format_time),

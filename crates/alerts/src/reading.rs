@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
-use stratum_saved::label_name;
+pub use stratum_saved::Labels;
+use stratum_saved::label_names;
 use stratum_search::GroupValue;
 
 use crate::{
@@ -12,8 +13,7 @@ use crate::{
     rule::Rule,
 };
 
-pub type Labels = BTreeMap<String, String>;
-/// The same, by name, for a look-up that copies no text.
+/// [`Labels`] by name, for a look-up that copies no text.
 pub type BorrowedLabels<'a> = Vec<(&'a str, &'a str)>;
 
 /// An answer, with its rows sorted out for the rules that share it.
@@ -112,19 +112,6 @@ pub fn borrowed(labels: &Labels) -> BorrowedLabels<'_> {
 
 pub fn owned(labels: &BorrowedLabels) -> Labels {
     labels.iter().map(|it| (it.0.into(), it.1.into())).collect()
-}
-
-/// What goes with each column, by the name of its label. No two get the same name.
-pub fn label_names<T>(columns: impl Iterator<Item = (impl AsRef<str>, T)>) -> BTreeMap<String, T> {
-    let mut names = BTreeMap::new();
-    for (column, value) in columns {
-        let mut name = label_name(column.as_ref());
-        while names.contains_key(&name) {
-            name.push('_');
-        }
-        names.insert(name, value);
-    }
-    names
 }
 
 const VALUE_BYTES_MAX: usize = 256;

@@ -3,10 +3,10 @@
 use itertools::Itertools;
 use serde_json::{Value, json};
 use stratum_model::{DAY, Expiry, Nanos, Selector, ServiceRange, Signal, Tenant};
-use stratum_saved::{AlertRule, Document, Invalid, Saved};
+use stratum_saved::{AlertRule, Document, Invalid, Saved, label_names};
 use stratum_search::{GroupField, OfService, Search, spell_value};
 
-use crate::{node::Question, reading::label_names};
+use crate::node::Question;
 
 /// After an outage only the last so many windows are judged.
 const CATCH_UP_MAX: i64 = 1_000;
@@ -40,7 +40,10 @@ impl Rule {
             name: saved.name.clone(),
             revision: saved.revision,
             saved_at: saved.saved_at,
-            ..Self::unsaved(saved.tenant.clone(), AlertRule::parse(saved.json.get())?)
+            ..Self::unsaved(
+                saved.tenant.clone(),
+                AlertRule::parse_stored(saved.json.get())?,
+            )
         })
     }
 

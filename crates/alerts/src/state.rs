@@ -8,10 +8,11 @@ use std::{
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use stratum_model::{MINUTE, Nanos};
+use stratum_saved::labels_of;
 use stratum_search::format_time;
 
 use crate::{
-    alert::{Alert, Cause, Durability, PastFiring, bytes_of, labels_of},
+    alert::{Alert, Cause, Durability, PastFiring, bytes_of},
     reading::Labels,
     rule::Rule,
     windows::Windows,

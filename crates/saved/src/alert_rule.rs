@@ -7,7 +7,12 @@ use serde::Deserialize;
 use stratum_model::{Nanos, SECOND};
 use stratum_search::{Role, Stats};
 
-use crate::document::{Document, Invalid, Kind, Length, SignalName, compile, require};
+use crate::{
+    document::{Document, Invalid, Kind, Length, SignalName, compile, require},
+    template::{PLACEHOLDERS_MAX, Placeholder, templates},
+};
+
+pub type Labels = BTreeMap<String, String>;
 
 /// Enough for an SDK's batch, a Collector's and an ack.
 const DELAY_DEFAULT: Nanos = 10 * SECOND;
@@ -43,6 +48,7 @@ pub struct AlertRule {
     /// Added to each of its alerts, for routing.
     #[serde(default)]
     pub labels: BTreeMap<String, String>,
+    /// Sent with each alert. `{{ $labels.NAME }}`, `{{ $labels }}` and `{{ $value }}` are filled in.
     pub description: Option<String>,
     /// The services that it reads, as names with `*`. Whoever is limited to some sees it only if those cover these.
     pub services: Option<Vec<String>>,
@@ -118,10 +124,44 @@ impl Document for AlertRule {
             )
         })
     }
+
+    /// A template that is not filled in would reach the pager as it is.
+    fn check_new(&self) -> Result<(), Invalid> {
+        require(
+            !self.labels.values().any(|it| it.contains("{{")),
+            "labels",
+            "a label takes no template. Each field after `by` is a label already",
+        )?;
+        let groups = compile(self.signal, &self.query, &self.filters)?.group_fields();
+        let groups = label_names(groups.iter().map(|it| (&it.column, ())));
+        let mut known = Vec::from_iter(groups.keys().map(|it| (it.clone(), "group".to_owned())));
+        known.extend(OWN_LABELS.map(|it| (it.to_owned(), String::new())));
+        let known = labels_of(&self.labels, &known.into_iter().collect());
+        let text = self.description.as_deref().unwrap_or_default();
+        for (number, (place, placeholder)) in templates(text).enumerate() {
+            let message = match placeholder {
+                None => {
+                    "only {{ $labels.NAME }}, {{ $labels }} and {{ $value }} are filled in".into()
+                }
+                Some(Placeholder::Label(name)) if !known.contains_key(name) => {
+                    let names = Vec::from_iter(known.into_keys()).join(", ");
+                    format!("this rule's alerts have no label {name:?}, but only {names}")
+                }
+                _ if number == PLACEHOLDERS_MAX => format!("it may have {number} templates"),
+                Some(_) => continue,
+            };
+            let [start, end] = [place.start, place.end].map(|it| text[..it].chars().count());
+            return Err(Invalid {
+                at: Some(start..end),
+                ..Invalid::new("description", message)
+            });
+        }
+        Ok(())
+    }
 }
 
 /// What a field is called as a label: only with what Alertmanager takes, and not like one of our own.
-pub fn label_name(field: &str) -> String {
+fn label_name(field: &str) -> String {
     let name = field.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
     match name.starts_with(|it: char| it.is_ascii_alphabetic()) && !OWN_LABELS.contains(&&*name) {
         true => name,
@@ -129,11 +169,101 @@ pub fn label_name(field: &str) -> String {
     }
 }
 
+/// What goes with each column, by the name of its label. No two get the same name.
+pub fn label_names<T>(columns: impl Iterator<Item = (impl AsRef<str>, T)>) -> BTreeMap<String, T> {
+    let mut names = BTreeMap::new();
+    for (column, value) in columns {
+        let mut name = label_name(column.as_ref());
+        while names.contains_key(&name) {
+            name.push('_');
+        }
+        names.insert(name, value);
+    }
+    names
+}
+
+/// Those of an alert. Routes depend on the rule's own, so a field that would change one is renamed.
+pub fn labels_of(of_rule: &Labels, group: &Labels) -> Labels {
+    let mut all = group.clone();
+    for (name, own) in of_rule {
+        if let Some(field) = all.insert(name.clone(), own.clone()).filter(|it| it != own) {
+            let mut name = format!("field_{name}");
+            while all.contains_key(&name) || of_rule.contains_key(&name) {
+                name.push('_');
+            }
+            all.insert(name, field);
+        }
+    }
+    all
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn only_a_new_rule_is_refused_for_a_template_that_is_not_filled_in() {
+        let many = "{{ $value }}".repeat(33);
+        for (field, value, expected) in [
+            (
+                "description",
+                json!("{{ $labels.http_route }} {{$value}} {{ $labels }}"),
+                "",
+            ),
+            (
+                "description",
+                json!("{{ $labels.team }} of {{ $labels.tenant }}"),
+                "",
+            ),
+            (
+                "description",
+                json!("é {{ $value | humanize }}"),
+                "description, at character 3: only",
+            ),
+            (
+                "description",
+                json!("{{ $labels.http.route }}"),
+                "description, at character 1: only",
+            ),
+            (
+                "description",
+                json!("{{ .Value }}"),
+                "description, at character 1: only",
+            ),
+            (
+                "description",
+                json!("{{ $value"),
+                "description, at character 1: only",
+            ),
+            (
+                "description",
+                json!("{{ $labels.pod }}"),
+                "description, at character 1: this rule's",
+            ),
+            (
+                "description",
+                json!(many),
+                "description, at character 385: it may have 32",
+            ),
+            (
+                "labels",
+                json!({ "pod": "{{ $labels.pod }}" }),
+                "labels: a label takes no",
+            ),
+        ] {
+            let query = "| stats count() by http.route";
+            let mut rule = json!({ "query": query, "window": "1m", "every": "1m", "above": 1 });
+            rule["labels"] = json!({ "team": "pay" });
+            rule[field] = value;
+            let error = AlertRule::parse(&rule.to_string()).err();
+            let message = error.map(|it| it.to_string()).unwrap_or_default();
+            assert!(message.starts_with(expected), "{message}");
+            assert_eq!(message.is_empty(), expected.is_empty(), "{message}");
+            AlertRule::parse_stored(&rule.to_string()).unwrap();
+        }
+    }
 
     #[test]
     fn a_limit_that_no_count_can_be_below_is_refused() {

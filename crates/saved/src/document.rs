@@ -32,7 +32,17 @@ pub trait Document: DeserializeOwned + JsonSchema {
     /// Whatever its types cannot say.
     fn check(&self) -> Result<(), Invalid>;
 
+    /// What only a document that is being saved must meet. One that is stored goes on working without.
+    fn check_new(&self) -> Result<(), Invalid> {
+        Ok(())
+    }
+
     fn parse(json: &str) -> Result<Self, Invalid> {
+        let document = Self::parse_stored(json)?;
+        document.check_new().map(|()| document)
+    }
+
+    fn parse_stored(json: &str) -> Result<Self, Invalid> {
         let parser = &mut serde_json::Deserializer::from_str(json);
         let document: Self = serde_path_to_error::deserialize(parser)
             .map_err(|error| Invalid::new(error.path(), error.inner()))?;
@@ -62,7 +72,7 @@ pub struct Invalid {
     /// Such as `panels[2].query`, or `.` for the whole.
     pub field: String,
     pub message: String,
-    /// Within a query, in code points.
+    /// Within a query or a description, in code points.
     pub at: Option<Range<usize>>,
 }
 

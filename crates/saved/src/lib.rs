@@ -10,13 +10,15 @@ mod erasure;
 mod library;
 mod revisions;
 mod search;
+mod template;
 
 pub use self::{
-    alert_rule::{AlertRule, label_name},
+    alert_rule::{AlertRule, Labels, label_names, labels_of},
     dashboard::Dashboard,
     document::{Document, Invalid, Kind, Length},
     erasure::quotes,
     library::{Error, Expected, Library, Saved},
     revisions::id_of,
     search::SavedSearch,
+    template::fill_in,
 };

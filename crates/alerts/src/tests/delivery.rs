@@ -529,6 +529,24 @@ async fn alertmanager_hears_an_end_that_a_long_outage_has_delayed() {
     assert!(!world.managed().contains(&"cart".into()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_description_is_filled_in_and_a_stored_rule_with_other_templates_still_pages() {
+    let world = World::new(&[("cart", -99..900)]);
+    let description = "{{ $labels.service }} has {{ $value }}, or {{ $value | humanize }}";
+    let rule = json!({ "above": 5, "description": description });
+    world.save("busy", rule).await;
+    let _node = world.start("a");
+    world.until(20).await;
+    let received = world.received.lock();
+    let first = received
+        .iter()
+        .map(|it| &it.2.get("alerts").unwrap_or(&it.2)[0]);
+    let said = first
+        .map(|it| &it["annotations"]["description"])
+        .collect_vec();
+    assert_eq!(said, ["cart has 30, or {{ $value | humanize }}"; 2]);
+}
+
 /// The seconds at which Alertmanager was told that an alert is over.
 fn ends_heard_by_alertmanager(world: &World) -> Vec<i64> {
     let received = world.received.lock();
