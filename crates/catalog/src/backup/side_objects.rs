@@ -36,10 +36,14 @@ struct Name<'a> {
 }
 
 impl<'a> Name<'a> {
-    /// `None` if no node would have written it.
+    /// `None` if it is not backed up, or no node would have written it.
     fn parse(path: &'a str) -> Option<Self> {
         let side = side_of(StoreFolder::of_path(path)?)?;
         let (folder, file) = path.rsplit_once('/').filter(|it| !it.1.starts_with('.'))?;
+        // Backlogs have old, finished alerts, and no bound. A snapshot is loaded whole.
+        if side == Side::States && file.starts_with("backlog-") {
+            return None;
+        }
         // The mark of a revision that quotes a purged value comes and goes by itself, as a state does.
         let side = match side {
             Side::Revisions if file.ends_with(".purged") => Side::States,
@@ -90,16 +94,7 @@ impl SideObjects {
     }
 
     /// Adds what the folders of the `bucket` have beyond these. It reads none again that is `known`.
-    pub async fn read(self, bucket: &dyn Bucket, known: &Self) -> Result<Self> {
-        let found = self.read_once(bucket, known).await?;
-        // Between the listing and its read, a shard of alerts may have moved some into new objects.
-        match found.0.keys().any(|it| it.contains("/shard-")) {
-            true => found.read_once(bucket, known).await,
-            false => Ok(found),
-        }
-    }
-
-    async fn read_once(mut self, bucket: &dyn Bucket, known: &Self) -> Result<Self> {
+    pub async fn read(mut self, bucket: &dyn Bucket, known: &Self) -> Result<Self> {
         let listed = list(bucket).await?;
         let mut newest = BTreeMap::<_, (Name, &Listed)>::new();
         for (name, object) in named(&listed) {
@@ -334,42 +329,16 @@ mod tests {
         assert_eq!((backup.0.len(), kept.len()), (1, 0));
     }
 
-    const BACKLOG: &str = "alerts/shop/backlog-0-a-1.json";
-
-    #[tokio::test(start_paused = true)]
-    async fn alerts_that_a_shard_moves_out_while_it_is_read_are_backed_up() {
-        use stratum_store::faulty::{Fault, FaultyStore};
-
-        const SHARD: &str = "alerts/shop/shard-0.json";
-        let (objects, second) = (
-            std::sync::Arc::<FaultyStore>::default(),
-            std::time::Duration::from_secs(1),
-        );
-        let bucket = crate::system::StoreBucket::new(stratum_store::Store::from_object_store(
-            objects.clone(),
-        ));
-        bucket.write(SHARD, "[1]".into()).await.unwrap();
-        objects.fail_under(Some((SHARD, Fault::DelayRead(second))));
-        let spill = async {
-            tokio::time::sleep(second / 2).await;
-            bucket.write(BACKLOG, "[1]".into()).await.unwrap();
-            bucket.write(SHARD, "[]".into()).await.unwrap();
-        };
-        let known = SideObjects::default();
-        let (found, ()) = tokio::join!(SideObjects::default().read(&bucket, &known), spill);
-        let contents = found.unwrap().into_vec().into_iter().map(|it| it.content);
-        assert_eq!(Vec::from_iter(contents), ["[1]", "[]"]);
-    }
-
     #[tokio::test]
-    #[should_panic(expected = "the snapshot holds them all")]
-    async fn known_issue_a_backups_snapshot_holds_every_backlog_of_alerts() {
+    async fn a_snapshot_has_the_states_of_alerts_and_not_their_backlogs() {
+        let paths = ["shard-0", "backlog-0-a-1"].map(|it| format!("alerts/shop/{it}.json"));
         let bucket = crate::system::StoreBucket::new(stratum_store::Store::in_memory());
-        bucket.write(BACKLOG, "[1]".into()).await.unwrap();
-        let found = SideObjects::default()
-            .read(&bucket, &SideObjects::default())
-            .await;
-        assert!(found.unwrap().0.is_empty(), "the snapshot holds them all");
+        for path in &paths {
+            bucket.write(path, "[1]".into()).await.unwrap();
+        }
+        let known = SideObjects::default();
+        let found = SideObjects::default().read(&bucket, &known).await.unwrap();
+        assert_eq!(Vec::from_iter(found.0.into_keys()), paths[..1]);
     }
 
     #[test]
