@@ -107,6 +107,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: Over 5% of queries fail through no mistake of their own. }
 
+      - alert: StratumNotificationsFailing
+        # StratumRuleFailed would take the same path, so only this can say so.
+        expr: rate(stratum_alert_deliveries_total{outcome="failed"}[3m]) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A node cannot deliver the alerts of Stratum's own rules to a receiver." }
+
       - alert: StratumReloadFailing
         # After a minute without its keys a node refuses scrapes too, so its last word stands.
         expr: |

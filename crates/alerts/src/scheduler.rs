@@ -116,6 +116,7 @@ pub async fn run(
     bytes_max: usize,
     stop: CancellationToken,
 ) {
+    metrics::counter!("stratum_alert_deliveries_total", "outcome" => "failed").increment(0);
     let look_again = control.look_again.clone();
     let context = Arc::new(Context {
         node: node.clone(),

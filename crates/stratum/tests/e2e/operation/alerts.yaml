@@ -136,3 +136,15 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{}', value: 1 }
+
+  - name: one node cannot reach a receiver, and another could not for a moment
+    interval: 1m
+    input_series:
+      - { series: 'stratum_alert_deliveries_total{instance="a", outcome="failed"}', values: 0+12x20 }
+      - { series: 'stratum_alert_deliveries_total{instance="b", outcome="failed"}', values: 0x17 9x2 }
+      - { series: 'stratum_alert_deliveries_total{instance="b", outcome="sent"}', values: 0+2x20 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="StratumNotificationsFailing", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{instance="a"}', value: 1 }
