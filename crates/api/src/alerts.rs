@@ -8,55 +8,28 @@ use std::{path::PathBuf, sync::Arc};
 
 use axum::{Router, body::Body, extract::State};
 use http::{Method, StatusCode};
-use parking_lot::Mutex;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use stratum_alerts::{Control, Notifier, Preview, RuleStatus};
-use stratum_catalog::NodeInfo;
-use stratum_model::HOUR;
-use stratum_saved::{AlertRule, Document, Saved};
-use stratum_search::parse_time;
-use tokio::{runtime::Handle, sync::Semaphore, task::spawn_blocking};
-use tokio_util::sync::CancellationToken;
-
-use self::evaluator::Evaluator;
-pub use self::peers::tell_of_change;
-use crate::{
-    AppState,
+use stratum_http::{
     access::{
         Principal, Scope,
         policy::{Delivery, Kind, Policy},
     },
     body::read_json,
     failure::Failure,
-    openapi::DescribedRouter,
-    reply_budget::{JsonReply, ReplyBudget},
-    saved::services_of,
 };
+use stratum_model::HOUR;
+use stratum_query_http::reply_budget::JsonReply;
+use stratum_saved::{AlertRule, Document, Saved};
+use stratum_search::parse_time;
+use tokio::{runtime::Handle, task::spawn_blocking};
+use tokio_util::sync::CancellationToken;
 
-/// Each holds all of a tenant's states. Further ones wait.
-const STATE_READS_MAX: usize = 4;
-/// For their replies, on a node that has no budget for those of queries.
-const REPLY_BYTES_MAX: usize = 64 << 20;
-
-/// What a node keeps for alerts, whatever its roles.
-pub struct Alerting {
-    /// As a leader last named them.
-    members: Mutex<Vec<NodeInfo>>,
-    state_reads: Arc<Semaphore>,
-    replies: ReplyBudget,
-}
-
-impl Default for Alerting {
-    fn default() -> Self {
-        Self {
-            members: Mutex::default(),
-            state_reads: Semaphore::new(STATE_READS_MAX).into(),
-            replies: ReplyBudget::new(REPLY_BYTES_MAX),
-        }
-    }
-}
+use self::evaluator::Evaluator;
+pub use self::peers::tell_of_change;
+use crate::{AppState, saved::services_of, state::DescribedRouter};
 
 /// Adds them all.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {

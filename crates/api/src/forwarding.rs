@@ -9,7 +9,7 @@
 //! that is better off, or runs here after all. A reply that has begun can only break off.
 //! Wherever it starts again, the time that it has spent is taken off its timeout.
 
-mod affinity;
+pub mod affinity;
 
 use std::{io, time::Duration};
 
@@ -29,22 +29,24 @@ use http::{
 };
 use serde::Deserialize;
 use stratum_catalog::Catalog;
+use stratum_http::{
+    access::{
+        Forwarded, Principal, Scope, Scopes,
+        policy::{Delivery, Kind, Policy},
+    },
+    body::read_bytes,
+};
 use stratum_model::Tenant;
 use stratum_net::Peers;
+use stratum_query_http::{
+    SPENT,
+    tail::{TailFromNow, tail_wait},
+};
 use stratum_wire::message;
 use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
 
-pub use self::affinity::pass_to_home_if_busy;
-use crate::{
-    AppState,
-    access::{
-        Principal, Scope, Scopes,
-        policy::{Delivery, Kind, Policy},
-    },
-    body::read_bytes,
-    tail::{TailFromNow, tail_wait},
-};
+use crate::AppState;
 
 const PATH: &str = "/peer/forward/v1";
 /// For a principal with a row filter. Release 0.1 would ignore that, and has no such path.
@@ -63,16 +65,6 @@ const REQUEST_BYTES_MAX: usize = 4 << 20;
 
 /// For a peer's own answer that the time is up, which is worded for its route.
 const PEER_GRACE: Duration = Duration::from_millis(500);
-
-tokio::task_local! {
-    /// While the handler of a query runs that has started before, here or on another node.
-    static SPENT: Duration;
-}
-
-/// How much of its time the calling handler's query had used when it started this time.
-pub fn time_spent() -> Duration {
-    SPENT.try_get().unwrap_or_default()
-}
 
 /// What the body of any query may say of its time.
 #[derive(Default, Deserialize)]
@@ -108,10 +100,6 @@ struct Envelope {
 // 6 is retired.
 message!(Envelope { 1 method, 2 uri, 3 headers, 4 body, 5 tenant, 7 has_key, 8 person, 9 spent, 10 services });
 
-/// Marks a request that a peer has let in. No client can set it.
-#[derive(Clone)]
-pub struct Forwarded(pub Principal);
-
 pub async fn pass_on_if_outdone(
     State(node): State<AppState>,
     Extension(policy): Extension<Policy>,
@@ -120,7 +108,10 @@ pub async fn pass_on_if_outdone(
 ) -> Response {
     let is_own = request.extensions().get::<Forwarded>().is_none();
     let is_query = matches!(policy.kind, Kind::Query(_));
-    let (true, Ok(catalog)) = (is_own && is_query && node.has_queries(), node.catalog()) else {
+    let (true, Ok(catalog)) = (
+        is_own && is_query && node.own_queries().is_some(),
+        node.catalog(),
+    ) else {
         return next.run(request).await;
     };
     let (head, body) = request.into_parts();
@@ -307,7 +298,7 @@ mod tests {
     use super::*;
     use crate::{
         routes,
-        tests::{PROTOBUF, ready_node, send, two_spans},
+        testing::{PROTOBUF, ready_node, send, two_spans},
     };
 
     fn of_sql(sql: &str) -> Envelope {
@@ -348,8 +339,9 @@ mod tests {
                 Request::post(FILTERED_PATH).body(Body::from(stratum_wire::encode(&envelope)));
             let reply = routes.clone().oneshot(request.unwrap()).await.unwrap();
             assert!(reply.headers().contains_key(FILTERED));
-            let answer: serde_json::Value =
-                crate::body::read_json(reply.into_body()).await.unwrap();
+            let answer: serde_json::Value = stratum_http::body::read_json(reply.into_body())
+                .await
+                .unwrap();
             assert_eq!(answer["rows"][0][0], count, "{services:?}");
         }
     }

@@ -14,7 +14,7 @@ use stratum_fuzz::{IndexedRandom, Rng, SmallRng, edge, mutate};
 
 use crate::{
     AppState,
-    tests::{JSON, PROTOBUF, Reply, framed, ready_node, send, two_spans},
+    testing::{JSON, PROTOBUF, Reply, framed, ready_node, send, two_spans},
 };
 
 const BYTES_MAX: usize = 128 << 20;

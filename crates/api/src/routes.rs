@@ -1,4 +1,4 @@
-//! Gathers each folder's routes, and puts them behind the layers that enforce their policies.
+//! Gathers each crate's routes, and puts them behind the layers that enforce their policies.
 //!
 //! Both ports have all of them, so a client that is given the wrong one loses nothing. But on the port
 //! for gRPC only a key opens those of operators.
@@ -15,19 +15,22 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use http::{Method, StatusCode, Version, header::CONTENT_TYPE};
+use stratum_http::{
+    Node,
+    access::{Principal, guard, me, policy, sign_on},
+    audit,
+    failure::Failure,
+    grpc,
+    openapi::{DescribedRouter, Routes},
+    outcome,
+};
+use stratum_query_api::{flight, mcp, search, sql};
+use stratum_query_http::{QueryNode, body_budget, progressive};
 use stratum_telemetry::TRACEPARENT;
 use tower_http::catch_panic::CatchPanicLayer;
 use tracing::{Instrument, Span};
 
-use crate::{
-    AppState,
-    access::{Principal, guard, me, policy, sign_on},
-    admin, alerts, audit, body_budget,
-    failure::Failure,
-    flight, forwarding, inputs, jaeger, mcp,
-    openapi::{DescribedRouter, Routes},
-    otlp, outcome, progressive, saved, search, sql,
-};
+use crate::{admin, alerts, forwarding, saved, state::AppState};
 
 /// `pages` need no key.
 pub fn routes(node: AppState, pages: Router) -> Router {
@@ -52,49 +55,50 @@ pub fn without_keyless_admin(routes: Router) -> Router {
     routes.layer(Extension(guard::AdminNeedsKey))
 }
 
-pub(crate) fn declared(node: &AppState) -> Routes {
-    let folders = [
+pub(crate) fn declared(node: &AppState) -> Routes<AppState> {
+    let mut of_any_node = me::routes(stratum_inputs::routes(DescribedRouter::default()));
+    if node.gate().sign_on.is_some() {
+        of_any_node = audit::fingerprints::routes(sign_on::routes::routes(of_any_node));
+    }
+    let of_queries = [
         search::routes,
-        otlp::routes,
-        inputs::routes,
         sql::routes,
         flight::routes,
-        jaeger::routes,
+        stratum_jaeger::routes,
         mcp::routes,
-        saved::routes,
-        alerts::routes,
-        admin::routes,
-        me::routes,
     ];
-    let of_sign_on: [fn(_) -> _; _] = [sign_on::routes, audit::routes];
-    let folders = folders
+    let router = of_any_node.with_state(Node::clone(node));
+    let router = of_queries
         .into_iter()
-        .chain(node.gate().sign_on.iter().flat_map(|_| of_sign_on));
-    let router = folders.fold(DescribedRouter::default(), |router, add| add(router));
-    router.finish()
+        .fold(router, |router, add| add(router));
+    let router = router.with_state(QueryNode::clone(node));
+    admin::routes(alerts::routes(saved::routes(router))).finish()
 }
 
 fn http_layers(routes: Router<AppState>, node: AppState) -> Router {
     routes
         .route_layer(middleware::from_fn_with_state(
-            node.clone(),
-            audit::record_change_first,
+            Node::clone(&node),
+            audit::write_ahead::record_change_first,
         ))
         .route_layer(middleware::from_fn(progressive::answer_in_lines))
         .route_layer(middleware::from_fn_with_state(
             node.clone(),
-            forwarding::pass_to_home_if_busy,
+            forwarding::affinity::pass_to_home_if_busy,
         ))
         .route_layer(middleware::from_fn_with_state(
             node.clone(),
             forwarding::pass_on_if_outdone,
         ))
         .route_layer(middleware::from_fn_with_state(
-            node.clone(),
+            QueryNode::clone(&node),
             body_budget::charge,
         ))
         .route_layer(middleware::from_fn(trace))
-        .route_layer(middleware::from_fn_with_state(node.clone(), guard::check))
+        .route_layer(middleware::from_fn_with_state(
+            Node::clone(&node),
+            guard::check,
+        ))
         .route_layer(CatchPanicLayer::custom(|_| panicked().into_response()))
         .with_state(node)
 }
@@ -102,12 +106,15 @@ fn http_layers(routes: Router<AppState>, node: AppState) -> Router {
 fn grpc_layers(routes: Router<AppState>, node: AppState) -> Router {
     routes
         .route_layer(middleware::from_fn_with_state(
-            node.clone(),
+            QueryNode::clone(&node),
             body_budget::charge,
         ))
         .route_layer(middleware::from_fn(trace))
-        .route_layer(middleware::from_fn_with_state(node.clone(), guard::check))
-        .route_layer(CatchPanicLayer::custom(|_| otlp::grpc::refuse(panicked())))
+        .route_layer(middleware::from_fn_with_state(
+            Node::clone(&node),
+            guard::check,
+        ))
+        .route_layer(CatchPanicLayer::custom(|_| grpc::refuse(panicked())))
         .route_layer(middleware::from_fn(only_grpc))
         .with_state(node)
 }
@@ -136,7 +143,7 @@ async fn no_such_path(request: Request) -> Response {
     // A service's name has its package before it.
     let service = request.uri().path().split('/').nth(1).unwrap_or_default();
     if is_grpc(&request) && request.version() == Version::HTTP_2 && service.contains('.') {
-        otlp::grpc::refuse(not_found("Stratum takes logs and traces"))
+        grpc::refuse(not_found("Stratum takes logs and traces"))
     } else if request.method() == Method::POST {
         not_found("no such path. OTLP/HTTP goes to /v1/logs and /v1/traces").into_response()
     } else {

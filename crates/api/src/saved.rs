@@ -23,25 +23,22 @@ use serde_json::{
     Map, Value,
     value::{RawValue, to_raw_value},
 };
-use stratum_model::Tenant;
-use stratum_saved::{
-    AlertRule, Dashboard, Document, Error, Expected, Invalid, Kind, Saved, SavedSearch,
-};
-use stratum_search::format_time;
-
-use crate::{
-    AppState,
+use stratum_http::{
     access::{
         Principal,
         Scope::{Edit, Read},
         Services,
         policy::{Kind::Control, Policy},
     },
-    alerts,
     body::{read_json, refuse_parameters},
     failure::Failure,
-    openapi::{DescribedRouter, Operation},
+    openapi::Operation,
 };
+use stratum_model::Tenant;
+use stratum_saved::{AlertRule, Dashboard, Document, Error, Expected, Kind, Saved, SavedSearch};
+use stratum_search::format_time;
+
+use crate::{AppState, alerts, state::DescribedRouter};
 
 /// Adds them all.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
@@ -327,31 +324,6 @@ fn expected(headers: &HeaderMap) -> Result<Expected, Failure> {
 
 fn not_found() -> Failure {
     Failure::new(StatusCode::NOT_FOUND, "nothing is saved under this name")
-}
-
-impl From<Invalid> for Failure {
-    fn from(mistake: Invalid) -> Self {
-        Self {
-            at: mistake.at.clone(),
-            ..Self::invalid(mistake)
-        }
-    }
-}
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::Invalid(mistake) => mistake.into(),
-            Error::Changed => Self::new(StatusCode::PRECONDITION_FAILED, error),
-            Error::Damaged(_) => Self {
-                retryable: false,
-                ..Self::unavailable(error)
-            },
-            Error::Unreadable(..) | Error::IgnoresConditions | Error::Bucket(_) => {
-                Self::unavailable(error)
-            }
-        }
-    }
 }
 
 #[cfg(test)]

@@ -3,7 +3,10 @@
 use std::{fs, num::NonZero, sync::Arc};
 
 use anyhow::{Context, anyhow, ensure};
-use stratum_api::{Gate, Keys, SignOn, SignOnConfig};
+use stratum_http::access::{
+    Gate, Keys,
+    sign_on::{SignOn, SignOnConfig},
+};
 use stratum_net::{Certificate, Listening, RequestBudget};
 
 use crate::{flags::Flags, machine, reload};

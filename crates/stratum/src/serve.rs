@@ -6,12 +6,22 @@ use std::{fmt::Display, net::SocketAddr, path::PathBuf, sync::Arc, time::Duratio
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::FutureExt;
-use stratum_api::{AppState, Parts, Queries, Syslog};
+use stratum_api::AppState;
 use stratum_catalog::{Catalog, CatalogError, Level};
 use stratum_compact::Compactor;
+use stratum_http::{
+    Node, Parts,
+    access::key_routes,
+    audit::{
+        Recorded,
+        writer::{AuditWriter, audit_routes},
+    },
+};
 use stratum_ingest::Ingester;
+use stratum_inputs::{otlp, syslog::Syslog};
 use stratum_memory::Governor;
 use stratum_query::{Engine, TierConfig};
+use stratum_query_http::Queries;
 use stratum_store::{CacheConfig, Store, StoreError, folder_owner::close_to_others};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -132,11 +142,11 @@ impl Server {
             .clone()
             .unwrap_or(peer.local_addr()?.to_string());
         let recorded = match flags.audit || flags.oidc_issuer.is_some() {
-            true => stratum_api::Recorded::Everything,
-            false => stratum_api::Recorded::Changes,
+            true => Recorded::Everything,
+            false => Recorded::Changes,
         };
         let audit = (flags.keys.is_some())
-            .then(|| stratum_api::AuditWriter::start(node.clone(), recorded, host));
+            .then(|| AuditWriter::start(Node::clone(&node), recorded, host, otlp::handler()));
         let (closing, listeners) = (CancellationToken::new(), TaskTracker::new());
         if !stratum_ui::is_built() {
             tracing::info!("this binary was built without the web UI; `make build` includes it");
@@ -149,7 +159,7 @@ impl Server {
         }
         listeners.close();
         let syslog =
-            Syslog::new(node.clone(), flags.syslog_key.as_deref()).context("--syslog-key")?;
+            Syslog::new(Node::clone(&node), flags.syslog_key.as_deref()).context("--syslog-key")?;
         node.set_opening_ports(true);
 
         let Some(running) = leaving
@@ -292,8 +302,8 @@ impl Server {
         });
         let mut peer_routes = catalog
             .peer_routes()
-            .merge(stratum_api::key_routes(node.clone()))
-            .merge(stratum_api::audit_routes(node.clone()));
+            .merge(key_routes(node.gate().clone()))
+            .merge(audit_routes(Node::clone(node), otlp::handler()));
         let library = Arc::new(stratum_saved::Library::new(background_store.raw()));
         let compaction = CancellationToken::new();
         let (mut queries, mut alerts) = (None, None);
@@ -385,12 +395,14 @@ impl Server {
                 stratum_compact::stand_in(catalog.clone(), compactor, compaction.clone());
             self.background.transfers.spawn(standing_in);
         }
-        node.open(Parts {
-            catalog: catalog.clone(),
-            ingester: ingester.clone(),
+        node.open(
+            Parts {
+                catalog: catalog.clone(),
+                ingester: ingester.clone(),
+                library,
+            },
             queries,
-            library,
-        });
+        );
         Ok(Running {
             alerts: alerts.map(|work| self.background.queries.spawn(work)),
             catalog,

@@ -28,7 +28,7 @@ pub fn install() -> anyhow::Result<impl Fn() -> String + use<>> {
     for name in RARE_EVENTS {
         metrics::counter!(name).increment(0);
     }
-    stratum_api::start_counters();
+    stratum_http::outcome::start_counters();
     // A restart between two scrapes may leave every counter as it was.
     metrics::gauge!("stratum_start_time_seconds").set(UNIX_EPOCH.elapsed().unwrap_or_default());
     let upkeep = metrics.clone();

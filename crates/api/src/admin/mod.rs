@@ -10,17 +10,17 @@ use http::{Method, header::CONTENT_TYPE};
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_catalog::Trouble;
-
-use crate::{
-    AppState,
+use stratum_http::{
     access::{
         Principal,
         Scope::{Admin, Metrics, Read},
         policy::{Kind, Policy},
     },
     failure::Failure,
-    openapi::{DescribedRouter, Operation},
+    openapi::Operation,
 };
+
+use crate::{AppState, state::DescribedRouter};
 
 /// Adds them all.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {

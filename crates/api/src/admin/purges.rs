@@ -10,25 +10,24 @@ use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::json;
-use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, TimeRange};
-use stratum_plan::{Output, ScanRequest};
-use stratum_query::{Matches, QueryError, QueryOptions};
-use stratum_search::{
-    Search, format_time, parse_time,
-    purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated},
-};
-
-use crate::{
-    AppState,
+use stratum_http::{
     access::{
         Principal, Scope,
         policy::{Kind::Control, Policy},
     },
     body::{read_json, refuse_parameters},
     failure::Failure,
-    openapi::DescribedRouter,
-    search::range::{Now, read_range},
 };
+use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, TimeRange};
+use stratum_plan::{Output, ScanRequest};
+use stratum_query::{Matches, QueryError, QueryOptions};
+use stratum_query_api::search::range::{Now, read_range};
+use stratum_search::{
+    Search, format_time, parse_time,
+    purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated},
+};
+
+use crate::{AppState, state::DescribedRouter};
 
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
     const ALL: &str = "/api/v1/purges";
@@ -144,7 +143,7 @@ async fn begin(
     let timeout = node.timeout(request.timeout_ms.or(Some(u64::MAX)))?;
     let library = node.library()?.clone();
     let may_read = principal.may(Scope::Read);
-    let work = async move |queries: crate::Queries| {
+    let work = async move |queries: stratum_query_http::Queries| {
         let (engine, tenant, search) = (&queries.engine, &queries.tenant, request.search()?);
         let now = Now::of(engine, tenant).await?;
         let times = request.times(&search, now)?;

@@ -8,13 +8,7 @@ use itertools::{Itertools, iproduct};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use stratum_model::{Expiry, RetentionPolicy, RetentionRule, Selector, Signal, Tenant, TimeRange};
-use stratum_plan::Predicate;
-use stratum_search::{Search, format_retention, parse_retention};
-
-use super::{usage::Meter, visible_rules::as_seen_by};
-use crate::{
-    AppState,
+use stratum_http::{
     access::{
         Principal,
         Scope::{Admin, Read},
@@ -22,8 +16,13 @@ use crate::{
     },
     body::{read_json, refuse_parameters},
     failure::Failure,
-    openapi::DescribedRouter,
 };
+use stratum_model::{Expiry, RetentionPolicy, RetentionRule, Selector, Signal, Tenant, TimeRange};
+use stratum_plan::Predicate;
+use stratum_search::{Search, format_retention, parse_retention};
+
+use super::{usage::Meter, visible_rules::as_seen_by};
+use crate::{AppState, state::DescribedRouter};
 
 /// The rules are written with every version of the catalog.
 const RULES_MAX: usize = 64;

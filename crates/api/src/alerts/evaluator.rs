@@ -10,19 +10,17 @@ use stratum_alerts::{
     Arrivals, Node, Purged, Question, SearchError, SharedAnswer, Stamps, StateCopy, Table,
 };
 use stratum_catalog::{Level, Now, Snapshot};
+use stratum_http::access::Principal;
 use stratum_model::{
     Expiry, Kind, Nanos, SECOND, Selector, ServiceRange, Signal, SnapshotNumber, Tenant, TimeRange,
 };
+use stratum_query_api::search::{self, TableRequest};
 use stratum_search::format_time;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{disk, peers};
-use crate::{
-    AppState,
-    access::Principal,
-    search::{self, TableRequest},
-};
+use crate::AppState;
 
 pub struct Evaluator {
     node: AppState,

@@ -18,15 +18,15 @@ use axum::{
 use http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use tokio::time::{Instant, timeout};
-
-use super::{Forwarded, HOME_PATH, SPENT, forward, time_allowed, time_spent, until_silent};
-use crate::{
-    AppState,
+use stratum_http::{
     access::policy::{Delivery, Kind, Policy},
     body::read_bytes,
-    progressive::accepts_lines,
 };
+use stratum_query_http::{SPENT, progressive::accepts_lines, time_spent};
+use tokio::time::{Instant, timeout};
+
+use super::{Forwarded, HOME_PATH, forward, time_allowed, until_silent};
+use crate::AppState;
 
 /// As long as a scan waits for a silent peer.
 const SILENCE_MAX: Duration = Duration::from_millis(750);

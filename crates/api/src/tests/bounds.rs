@@ -207,7 +207,7 @@ async fn work_on_a_thread_of_its_own_ends_with_its_request() {
         started.blocking_send(()).unwrap();
     };
     let request = node.query(&super::ANYONE, async |_| {
-        Ok(crate::search::on_own_thread(work).await?)
+        Ok(stratum_query_api::search::on_own_thread(work).await?)
     });
     tokio::select! {
         outcome = request => panic!("it ended: {outcome:?}"),

@@ -4,6 +4,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 use stratum_memory::{Governor, Meter};
+use stratum_query_api::flight;
+use stratum_query_http::QueryNode;
 
 use super::{bounds::store, *};
 
@@ -103,7 +105,9 @@ async fn check_that_caches_give_way(cached: usize, query: usize) {
     let found = send(&node, "POST /api/v1/search", &[], "{}").await.json();
     assert_eq!(found["rows"][0]["body"], "paid");
     let its_own = node
-        .query(&super::ANYONE, async |it: crate::Queries| Ok(it.engine))
+        .query(&super::ANYONE, async |it: stratum_query_http::Queries| {
+            Ok(it.engine)
+        })
         .await;
     assert!(engine.get_or_init(|| its_own.ok().unwrap()).footer_bytes() > 0);
     tokio::time::pause();
@@ -121,7 +125,9 @@ async fn caches_give_way_before_a_statement_is_called_too_large() {
     store(&node, &["paid".to_owned()]).await;
     send(&node, "POST /api/v1/search", &[], "{}").await;
     let engine = node
-        .query(&super::ANYONE, async |it: crate::Queries| Ok(it.engine))
+        .query(&super::ANYONE, async |it: stratum_query_http::Queries| {
+            Ok(it.engine)
+        })
         .await;
     let engine = engine.ok().unwrap();
     assert!(engine.footer_bytes() > 0);
@@ -166,7 +172,8 @@ async fn every_kind_of_answer_is_whole_after_a_second_run() {
 
     let stream = || {
         let handle = flight::handle::Handle::new(sql.to_owned());
-        let messages = flight::statement::run(node.clone(), super::ANYONE.clone(), handle);
+        let messages =
+            flight::statement::run(QueryNode::clone(&node), super::ANYONE.clone(), handle);
         messages.try_collect::<Vec<_>>()
     };
     let undisturbed = stream().await.unwrap();

@@ -1,13 +1,11 @@
 //! Searches that are run from within the node.
 
 use serde_json::{Value as Json, json};
+use stratum_http::access::Principal;
 use stratum_model::Tenant;
+use stratum_query_api::search::{Request, TableRequest, run};
 
-use super::{PROTOBUF, ready_node, send, two_spans};
-use crate::{
-    access::Principal,
-    search::{Request, TableRequest, run},
-};
+use crate::testing::{PROTOBUF, ready_node, send, two_spans};
 
 #[tokio::test]
 async fn a_search_runs_without_http_and_for_its_tenant_alone() {

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use itertools::Itertools;
-use stratum_api::{Decoded, decode_otlp};
 use stratum_format::{
     EncodedFile, MergeOptions, Rows, RowsBuilder, encode_file, merge_files, merge_indexes,
     merge_rollups,
 };
+use stratum_inputs::otlp::protobuf::{Decoded, decode as decode_otlp};
 use stratum_lab::kestrel::{self, Stream};
 use stratum_model::{Entry, HOUR, Kind, Nanos, ObjectName, Signal, Tenant, TimeRange, Version};
 use stratum_summary::{Summarizer, merge_summaries};

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use chrono::{DateTime, TimeDelta, Utc};
-use stratum_api::{Key, Keys, Scope};
+use stratum_http::access::{Key, Keys, Scope};
 use stratum_model::Tenant;
 
 #[derive(clap::Subcommand)]

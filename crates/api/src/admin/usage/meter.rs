@@ -8,11 +8,12 @@ use arrow::{
 };
 use itertools::Itertools;
 use stratum_catalog::{Catalog, Snapshot};
+use stratum_http::failure::Failure;
 use stratum_model::{Nanos, Signal, Tenant, TimeRange};
 use stratum_plan::{Extraction, Fixed, Measure, Output, Predicate, Scalar, ScanRequest, SortKey};
 use stratum_query::{QueryError, QueryOptions};
-
-use crate::{Queries, failure::Failure, search::range::Now};
+use stratum_query_api::search::range::Now;
+use stratum_query_http::Queries;
 
 pub struct Meter {
     queries: Queries,

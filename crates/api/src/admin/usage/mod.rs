@@ -12,22 +12,21 @@ use axum::{
 use http::{Method, header::CONTENT_TYPE};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use stratum_model::{DAY, MINUTE, Signal, Tenant, TimeRange, nanos};
-use stratum_plan::{Fixed, Predicate};
-use stratum_search::format_time;
-
-pub use self::meter::Meter;
-use crate::{
-    AppState,
+use stratum_http::{
     access::{
         Principal,
         Scope::{Admin, Metrics, Read},
         policy::{Kind::Control, Policy},
     },
     failure::Failure,
-    openapi::DescribedRouter,
-    search::range::read_range,
 };
+use stratum_model::{DAY, MINUTE, Signal, Tenant, TimeRange, nanos};
+use stratum_plan::{Fixed, Predicate};
+use stratum_query_api::search::range::read_range;
+use stratum_search::format_time;
+
+pub use self::meter::Meter;
+use crate::{AppState, state::DescribedRouter};
 
 /// Of S3's standard class, in dollars for a gigabyte and a month.
 const PRICE_DEFAULT: f64 = 0.023;

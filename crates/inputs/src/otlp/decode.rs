@@ -1,0 +1,171 @@
+//! OTLP's part in a write: its two encodings, and its reply.
+
+use std::cell::OnceCell;
+
+use bytes::Bytes;
+use http::HeaderMap;
+use opentelemetry_proto::tonic::collector::logs::v1::{
+    ExportLogsPartialSuccess, ExportLogsServiceResponse,
+};
+use prost::Message;
+use stratum_ingest::{Ack, Additions, Intake, WriteError};
+use stratum_model::{DAY, Log, Origin, Rejection, Signal, Span};
+
+use super::{
+    json, json_salvage,
+    protobuf::{self, Decoded},
+    skipped,
+};
+use crate::{
+    export::{Decoder, header},
+    mended_bytes, parsing,
+};
+
+/// Of one request. Any further logs are stored as they came, so that parsing cannot take a request past its
+/// limit of processor time.
+const PARSED_LOGS_MAX: u32 = 200_000;
+
+/// What a request's headers ask for.
+#[derive(Clone, Copy)]
+pub struct Options {
+    pub parses: bool,
+    /// Its sender is a forwarder, which has acknowledged the records and could only drop what is refused.
+    pub is_acknowledged: bool,
+}
+
+impl Options {
+    pub fn of(headers: &HeaderMap) -> Self {
+        Self {
+            parses: parsing::is_wanted(headers),
+            is_acknowledged: header(headers, "stratum-acknowledged").eq_ignore_ascii_case("true"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Protobuf,
+    Json,
+}
+
+/// A request's ack, and the warning for its sender, if a field was skipped.
+pub type Stored = (Ack, Option<String>);
+
+pub fn decoder(
+    signal: Signal,
+    encoding: Encoding,
+    options: Options,
+) -> impl Decoder<Option<String>> {
+    move |request, intake: &mut Intake| decode(signal, encoding, options, request, intake)
+}
+
+fn decode(
+    signal: Signal,
+    encoding: Encoding,
+    options: Options,
+    mut request: Bytes,
+    intake: &mut Intake,
+) -> Result<Option<String>, WriteError> {
+    let (mut skipped_in_json, mut first_mistake) = (None, None);
+    if encoding == Encoding::Json {
+        intake.hold_buffers(request.len() + json::protobuf_bytes_max(request.len()))?;
+        let (converted, skipped) = match json::to_protobuf(signal, &request) {
+            Ok(converted) => converted,
+            Err(mistake) => {
+                let converted;
+                (converted, first_mistake) = salvage(signal, &request, intake)?.ok_or(mistake)?;
+                converted
+            }
+        };
+        (request, skipped_in_json) = (converted.into(), skipped);
+    }
+    intake.hold_buffers(request.len())?;
+    let (mut logs, mut resource) = (0, OnceCell::new());
+    protobuf::decode(signal, &request, |decoded| {
+        match decoded {
+            Decoded::NewOrigin => intake.change_origin(),
+            Decoded::Log(origin, log) => {
+                logs += 1;
+                if options.is_acknowledged {
+                    stamp_if_too_new(origin, log, intake);
+                }
+                let resource = || resource.get_or_init(|| parsing::Stated::of(&origin.resource));
+                let additions = match options.parses && logs <= PARSED_LOGS_MAX {
+                    true => parsing::additions(log, resource),
+                    false => Additions::default(),
+                };
+                intake.push_parsed_log(origin, log, &additions)?
+            }
+            Decoded::Span(origin, span) => {
+                if options.is_acknowledged {
+                    move_back_if_too_new(span, intake);
+                }
+                intake.push_span(origin, span)?
+            }
+            Decoded::EndOfBlock => {
+                resource.take();
+                intake.end_block();
+            }
+            Decoded::Rejected(rejection) => intake.reject(rejection),
+        }
+        Ok(())
+    })?;
+    let warning = skipped::warning(signal, &request, skipped_in_json)?;
+    Ok((first_mistake.into_iter().chain(warning)).reduce(|first, second| first + "; " + &second))
+}
+
+/// Leaves it its observed time, if the store takes that, and otherwise none.
+fn stamp_if_too_new(origin: &Origin, log: &mut Log, intake: &Intake) {
+    let stated = match log.time {
+        0 => log.observed_time.unwrap_or(0),
+        time => time,
+    };
+    if intake.foresee(origin, log, stated) == Err(Rejection::TooNew) {
+        parsing::set_time_aside(stated, log);
+        log.observed_time =
+            (log.observed_time).filter(|it| intake.foresee(origin, log, *it).is_ok());
+    }
+}
+
+/// By whole days, so that a retry gets the same time, and the spans of one clock stay in step.
+fn move_back_if_too_new(span: &mut Span, intake: &Intake) {
+    let Some(ahead) = intake.time_ahead_if_too_new(span.start) else {
+        return;
+    };
+    let days = (ahead + DAY / 2) / DAY * DAY;
+    parsing::keep_stated_time(span.start, &mut span.attributes);
+    span.start -= days;
+    for event in span.events.iter_mut().filter(|it| it.time > days) {
+        event.time -= days;
+    }
+}
+
+fn salvage(
+    signal: Signal,
+    json: &[u8],
+    intake: &mut Intake,
+) -> Result<Option<json_salvage::Salvaged>, WriteError> {
+    let mended_bytes = mended_bytes(json);
+    let protobuf_bytes = json::protobuf_bytes_max(json.len().max(mended_bytes));
+    intake.hold_buffers(json.len() + mended_bytes + protobuf_bytes)?;
+    let text = String::from_utf8_lossy(json);
+    Ok(json_salvage::to_protobuf(signal, &text))
+}
+
+/// The number of records that were left out, and why. With none, it is OTLP's form of a warning.
+pub fn partial_success((ack, warning): Stored) -> Option<(u32, String)> {
+    let rejections = ack.rejections();
+    let reasons = (rejections.total() > 0).then(|| rejections.to_string());
+    let message = Vec::from_iter(reasons.into_iter().chain(warning)).join("; ");
+    (!message.is_empty()).then_some((rejections.total(), message))
+}
+
+/// The responses for logs and for spans are the same on the wire.
+pub fn protobuf_response(stored: Stored) -> Vec<u8> {
+    let partial_success =
+        partial_success(stored).map(|(rejected, error_message)| ExportLogsPartialSuccess {
+            rejected_log_records: rejected.into(),
+            error_message,
+        });
+    ExportLogsServiceResponse { partial_success }.encode_to_vec()
+}

@@ -1,0 +1,112 @@
+//! `/mcp`: the Model Context Protocol, by which a language model searches as its user.
+//!
+//! It keeps no sessions, so each call may go to another node, and is admitted like any query. Its
+//! `tools` ask what the HTTP routes ask, under the same principal, and `excerpt` cuts their answers to
+//! what a model can read. Nothing here changes anything.
+
+mod excerpt;
+mod tools;
+mod trace_tree;
+
+use std::sync::Arc;
+
+use axum::{
+    body::{Body, Bytes},
+    extract::{Request, State},
+    response::{IntoResponse, Response},
+};
+use http::{
+    HeaderValue, Method, StatusCode,
+    header::{ACCEPT, CONTENT_TYPE, HOST},
+};
+use rmcp::transport::streamable_http_server::{
+    StreamableHttpServerConfig, StreamableHttpService, session::never::NeverSessionManager,
+};
+use serde_json::{Map, Value, json};
+use stratum_http::{
+    access::{
+        Principal,
+        browser::check_origin,
+        policy::{Delivery, Kind, Policy},
+    },
+    audit,
+    body::{parse_json, read_bytes},
+    failure::Failure,
+};
+use stratum_query_http::{DescribedRouter, QueryNode};
+
+use self::tools::Tools;
+
+type Message = Map<String, Value>;
+
+/// A batch is one event of the audit trail, which must have all that it asks.
+const BATCH_BYTES_MAX: usize = audit::TEXT_BYTES_MAX;
+/// They are answered in turn, in one place among the tenant's concurrent queries.
+const BATCH_MESSAGES_MAX: usize = 32;
+
+/// Adds the one.
+pub fn routes(router: DescribedRouter) -> DescribedRouter {
+    let policy = Policy::json(Kind::Query(Delivery::Whole));
+    router.route(Method::POST, audit::MCP_PATH, policy, call, |it| {
+        it.summary("The Model Context Protocol, over streamable HTTP")
+            .takes::<Message>(json!({ "jsonrpc": "2.0", "id": 1, "method": "tools/list" }))
+            .gives::<Message>();
+    })
+}
+
+async fn call(
+    State(node): State<QueryNode>,
+    principal: Principal,
+    request: Request,
+) -> Result<Response, Failure> {
+    let (mut head, body) = request.into_parts();
+    // Held to the same limits as any query's body.
+    let body = read_bytes(body).await?;
+    check_origin(&head.headers, "MCP does not answer")?;
+    // `rmcp` demands both headers. The guard has judged the host, and every reply is plain JSON.
+    let either = HeaderValue::from_static("application/json, text/event-stream");
+    head.headers.insert(ACCEPT, either);
+    head.headers
+        .insert(HOST, HeaderValue::from_static("localhost"));
+    let config = StreamableHttpServerConfig::default()
+        .with_legacy_session_mode(false)
+        .with_json_response(true);
+    let failure = head.extensions.get().cloned().unwrap_or_default();
+    let tools = Tools {
+        node,
+        principal,
+        failure,
+    };
+    let sessions = Arc::new(NeverSessionManager::default());
+    let server = StreamableHttpService::new(move || Ok(tools.clone()), sessions, config);
+    let answer =
+        |message: Bytes| server.handle(Request::from_parts(head.clone(), Body::from(message)));
+    if !body.trim_ascii_start().starts_with(b"[") {
+        parse_json::<Message>(&body)?;
+        return Ok(answer(body).await.into_response());
+    }
+
+    // The revision 2025-03-26 lets a client send several messages as one batch.
+    let batch: Vec<Message> = parse_json(&body)?;
+    if !(1..=BATCH_MESSAGES_MAX).contains(&batch.len()) || body.len() > BATCH_BYTES_MAX {
+        return Err(Failure::invalid(format!(
+            "a batch has 1 to {BATCH_MESSAGES_MAX} messages, and up to {BATCH_BYTES_MAX} bytes: send them singly"
+        )));
+    }
+    let mut answers = Vec::new();
+    for message in batch {
+        let reply = answer(Value::Object(message).to_string().into())
+            .await
+            .into_response();
+        match reply.status() {
+            StatusCode::OK => answers.push(read_bytes(reply.into_body()).await?),
+            StatusCode::ACCEPTED => {}
+            _ => return Ok(reply),
+        }
+    }
+    if answers.is_empty() {
+        return Ok(StatusCode::ACCEPTED.into_response());
+    }
+    let list = [b"[", &answers.join(&b',')[..], b"]"].concat();
+    Ok(([(CONTENT_TYPE, "application/json")], list).into_response())
+}

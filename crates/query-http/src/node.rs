@@ -1,0 +1,218 @@
+//! The state of the routes that query.
+//!
+//! Invariant: a handler gets the engine only in exchange for a [`Principal`], whose limit to some
+//! services is then added to every scan.
+
+use std::{
+    ops::Deref,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use http::StatusCode;
+use stratum_http::{Node, access::Principal, failure::Failure, lacks_role};
+use stratum_memory::Meter;
+use stratum_model::Tenant;
+use stratum_query::{Engine, FairPool, QueryError, TIMEOUT_DEFAULT};
+use tokio::{runtime::Handle, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use crate::{reply_budget::ReplyBudget, reruns::Reruns};
+
+/// A stream whose reader stalls holds a queue of decoded row groups, which no budget counts. The
+/// queue grows with the node's threads, and those with its memory, up to an eighth of it. So this
+/// bound need not.
+const LARGE_STREAMS_MAX: usize = 3;
+/// A node that is running so many rounded searches or counts passes further ones to their homes.
+const KEPT_SEARCHES_MAX: usize = 2;
+/// For the bodies of all queries together. The largest fits twice.
+const BODY_BYTES_MIN: usize = 8 << 20;
+/// For writing out an answer that was ready just in time.
+const DEADLINE_GRACE: Duration = Duration::from_secs(1);
+
+tokio::task_local! {
+    /// While the handler of a query runs that has started before, here or on another node.
+    pub static SPENT: Duration;
+}
+
+/// How much of its time the calling handler's query had used when it started this time.
+pub fn time_spent() -> Duration {
+    SPENT.try_get().unwrap_or_default()
+}
+
+/// A [`Node`], with what it needs to run queries. Clones are the same node.
+#[derive(Clone)]
+pub struct QueryNode {
+    node: Node,
+    /// Never set on a node without the query role.
+    queries: Arc<OnceLock<Queries>>,
+    /// For the bodies of queries while there is nothing to answer them.
+    unanswerable: Arc<FairPool>,
+}
+
+impl Deref for QueryNode {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.node
+    }
+}
+
+/// What the query role adds to a node.
+#[derive(Clone)]
+pub struct Queries {
+    pub engine: Engine,
+    /// Of the principal for whom this copy was made.
+    pub tenant: Tenant,
+    pub replies: ReplyBudget,
+    pub large_streams: Arc<FairPool>,
+    bodies: Arc<FairPool>,
+    reruns: Arc<Reruns>,
+    /// See `forwarding::affinity`.
+    pub kept_searches: Arc<tokio::sync::Semaphore>,
+    /// Jaeger's dependencies may be estimated, unless a request says otherwise.
+    pub samples_dependencies: bool,
+    runtime: Handle,
+}
+
+impl Queries {
+    /// Queries run on `runtime`, where they cannot delay an ack or a lease. Their replies, until
+    /// they are sent, share `reply_bytes`, and their bodies half as much.
+    pub fn new(engine: Engine, runtime: Handle, reply_bytes: usize) -> Self {
+        Self {
+            reruns: Reruns::new(engine.clone()).into(),
+            kept_searches: tokio::sync::Semaphore::new(KEPT_SEARCHES_MAX).into(),
+            engine,
+            tenant: Tenant::default(),
+            replies: ReplyBudget::new(reply_bytes),
+            large_streams: FairPool::new(LARGE_STREAMS_MAX),
+            bodies: FairPool::new(BODY_BYTES_MIN.max(reply_bytes / 2)),
+            samples_dependencies: false,
+            runtime,
+        }
+    }
+
+    pub fn with_sampled_dependencies(self, samples_dependencies: bool) -> Self {
+        Self {
+            samples_dependencies,
+            ..self
+        }
+    }
+}
+
+impl QueryNode {
+    pub fn new(node: Node) -> Self {
+        Self {
+            node,
+            queries: Arc::default(),
+            unanswerable: FairPool::new(BODY_BYTES_MIN),
+        }
+    }
+
+    /// Call it before [`Node::open`], so that an open node never seems to lack the role.
+    pub fn set_queries(&self, queries: Queries) {
+        self.queries.get_or_init(|| queries);
+    }
+
+    pub fn own_queries(&self) -> Option<&Queries> {
+        self.queries.get()
+    }
+
+    /// The memory for the bodies of queries.
+    pub(crate) fn bodies(&self) -> &Arc<FairPool> {
+        self.own_queries()
+            .map_or(&self.unanswerable, |it| &it.bodies)
+    }
+
+    /// How much longer a query may take whose request asked for `millis`.
+    pub fn timeout(&self, millis: Option<u64>) -> Result<Duration, Failure> {
+        self.timeout_beside(Duration::ZERO, millis)
+    }
+
+    /// As [`Self::timeout`], for one that may `wait` for news besides.
+    pub fn timeout_beside(&self, wait: Duration, millis: Option<u64>) -> Result<Duration, Failure> {
+        let asked = millis.map_or(TIMEOUT_DEFAULT, Duration::from_millis);
+        Ok((asked.min(self.timeout_max()?) + wait).saturating_sub(time_spent()))
+    }
+
+    pub fn timeout_max(&self) -> Result<Duration, Failure> {
+        Ok(self.catalog()?.settings().query_timeout_max)
+    }
+
+    /// As [`Self::query_within`], for an API that has no way to ask for a timeout.
+    pub async fn query<T: Send + 'static, F>(
+        &self,
+        principal: &Principal,
+        query: impl FnOnce(Queries) -> F + Clone,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        self.query_within(principal, self.timeout(None)?, || true, query)
+            .await
+    }
+
+    /// Runs `query`, and the writing of its reply, on the runtime for queries. Dropping the future
+    /// stops it. If the node runs short of memory, a copy of it runs later, unless it cannot
+    /// `start_again`.
+    ///
+    /// It fails soon after `timeout`. The engine keeps the deadline too, but on threads that
+    /// queries keep busy, where its timer can be seconds late.
+    pub async fn query_within<T: Send + 'static, F>(
+        &self,
+        principal: &Principal,
+        timeout: Duration,
+        start_again: impl Fn() -> bool,
+        query: impl FnOnce(Queries) -> F + Clone,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        self.query_cut_off_after(principal, timeout + DEADLINE_GRACE, start_again, query)
+            .await
+    }
+
+    /// As [`Self::query_within`], with no grace.
+    pub async fn query_cut_off_after<T: Send + 'static, F>(
+        &self,
+        principal: &Principal,
+        time: Duration,
+        start_again: impl Fn() -> bool,
+        query: impl FnOnce(Queries) -> F + Clone,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let deadline = Instant::now() + time;
+        // A node that is starting says so, whatever its roles.
+        self.catalog()?;
+        let queries = self.own_queries().ok_or_else(|| lacks_role("query"))?;
+        let owner = principal.owner();
+        let attempt = move |meter: Meter| {
+            let mut for_person = Queries {
+                engine: queries
+                    .engine
+                    .for_request(principal.person.clone(), principal.services.row_filter()),
+                tenant: principal.tenant.clone(),
+                ..queries.clone()
+            };
+            for_person.replies.deadline = Some(deadline);
+            for_person.replies.owner = principal.owner();
+            // Aborting the task would not reach work that never yields, or that has a thread of its own.
+            let stop = meter.stop_on_drop();
+            let work = meter.scope(Box::pin(query.clone()(for_person).in_current_span()));
+            let task = AbortOnDropHandle::new(queries.runtime.spawn(work));
+            async move {
+                let _stop = stop;
+                task.await
+                    .map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?
+                    .map_err(QueryError::from)?
+            }
+        };
+        let attempts = queries.reruns.run(&owner, deadline, start_again, attempt);
+        tokio::time::timeout_at(deadline, attempts)
+            .await
+            .map_err(|_| QueryError::Deadline)?
+    }
+}
