@@ -7,7 +7,7 @@ use std::{
     error::Error,
     ops::Range,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -60,8 +60,10 @@ pub struct Client {
     url: String,
     key: Option<String>,
     /// The token of `stratum login`, which counts if there is no key.
-    session: Option<String>,
+    session: Arc<Mutex<Option<String>>>,
     tenant: Option<String>,
+    /// See [`Self::as_forwarder`].
+    is_forwarder: bool,
     /// Whether the last answer was stale, so that a run of them gets one warning.
     was_stale: Arc<AtomicBool>,
     has_told_reach: Arc<AtomicBool>,
@@ -129,7 +131,8 @@ impl Connection {
         let url = format!("{scheme}{}", self.url.trim_end_matches('/'));
         Ok(Client {
             http,
-            session: login::saved_token(&url),
+            session: Arc::new(login::saved_token(&url).into()),
+            is_forwarder: false,
             tenant: self.tenant.clone(),
             url,
             key: self.key.clone(),
@@ -140,15 +143,29 @@ impl Connection {
 }
 
 impl Client {
+    /// For a sender that could only drop what a node refuses. A log from a clock that is over a day ahead then
+    /// gets the time of its arrival.
+    #[must_use]
+    pub fn as_forwarder(&self) -> Self {
+        Self {
+            is_forwarder: true,
+            ..self.clone()
+        }
+    }
+
+    fn session(&self) -> MutexGuard<'_, Option<String>> {
+        self.session.lock().expect("no holder panics")
+    }
+
+    fn credential(&self) -> Option<String> {
+        self.key.clone().or_else(|| self.session().clone())
+    }
+
     /// The same for all clients that write to one tenant of one store through one address. It does not give
     /// the key away.
     pub(crate) fn destination(&self) -> String {
-        let credential = self
-            .key
-            .as_deref()
-            .or(self.session.as_deref())
-            .unwrap_or_default();
-        let text = [&*self.url, credential]
+        let credential = self.credential().unwrap_or_default();
+        let text = [&*self.url, &credential]
             .into_iter()
             .chain(self.tenant.as_deref())
             .join(" ");
@@ -319,6 +336,7 @@ impl Client {
             .header("content-type", "application/x-protobuf")
             .header("content-encoding", "zstd")
             .header("stratum-parse", "off")
+            .header("stratum-acknowledged", self.is_forwarder.to_string())
             .header("idempotency-key", key.unwrap_or_default());
         self.start(request.body(compressed)).await
     }
@@ -381,8 +399,7 @@ impl Client {
             .tenant
             .iter()
             .fold(request, |it, tenant| it.header("stratum-tenant", tenant));
-        let credential = self.key.as_ref().or(self.session.as_ref());
-        credential
+        self.credential()
             .into_iter()
             .fold(request, RequestBuilder::bearer_auth)
     }
@@ -401,6 +418,10 @@ impl Client {
     /// The body of a success. A 404 can be stale too: the trace may have come since.
     async fn read(&self, response: Response, query: &str) -> Result<Bytes> {
         let status = response.status();
+        // A command that runs for long goes on with the next `stratum login`, once its own session has ended.
+        if status == StatusCode::UNAUTHORIZED {
+            *self.session() = login::saved_token(&self.url);
+        }
         // Jaeger's formats have no field for it.
         let has_stale_header = response.headers().contains_key("stratum-stale");
         let body = response

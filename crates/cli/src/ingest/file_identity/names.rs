@@ -4,7 +4,6 @@
 
 use std::{path::Path, sync::LazyLock};
 
-use itertools::Itertools;
 use regex::{Captures, Regex};
 
 /// What packing or a backup adds to a name, any number of times.
@@ -154,28 +153,6 @@ pub fn logs_rotated_to(name: &str) -> impl Iterator<Item = &str> {
     (ends.filter(move |end| has_number && *end >= shortest)).map(|end| &plain[..end])
 }
 
-pub fn is_archive(name: &str) -> bool {
-    SUFFIXES[0].is_match(name)
-}
-
-/// Whether `name` is what rotation made of `log` another time, given that it once made `rotated` of it. They then
-/// differ only in their packing, and in the numbers that rotation added.
-pub fn are_rotated_alike(name: &str, rotated: &str, log: &str) -> bool {
-    fn runs(name: &str) -> impl Iterator<Item = &[u8]> {
-        (without_copy_suffixes(name).as_bytes())
-            .chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit())
-    }
-    let is_digits = |run: &[u8]| run[0].is_ascii_digit();
-    let mut own_numbers = runs(log).filter(|it| is_digits(it)).peekable();
-    let are_alike = runs(name).zip_longest(runs(rotated)).all(|pair| {
-        pair.both().is_some_and(|(run, other)| {
-            let is_own = own_numbers.next_if_eq(&other).is_some();
-            run == other || (!is_own && is_digits(run) && is_digits(other))
-        })
-    });
-    are_alike && own_numbers.next().is_none() && rotated != log
-}
-
 /// As `app.1.log` has, which rotation may have made of `app.log`, or a first replica may write.
 pub fn has_inner_counter(name: &str) -> bool {
     let original = original_name(name);
@@ -205,28 +182,6 @@ fn without_copy_suffixes(name: &str) -> &str {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn generations_differ_only_in_the_numbers_that_rotation_added() {
-        for (log, rotated, name, expected) in [
-            ("app.log", "app.2.log", "app.10.log.gz", true),
-            (
-                "app.log",
-                "app-2027-01-04.0.log",
-                "app-2027-01-05.3.log",
-                true,
-            ),
-            ("osd.1.log", "osd.1.1.log", "osd.1.2.log", true),
-            ("osd.1.log", "osd.1.1.log", "osd.2.1.log", false),
-            ("web1.log", "web1-20270104.log", "web10-20270104.log", false),
-            ("app.log", "app.1.log", "app-2.log", false),
-            ("app.log", "app.1.log", "app.1.log.lock", false),
-            ("app.1.log", "app.2.log", "app.3.log", false),
-            ("app.log", "app.log", "app.log.bak", false),
-        ] {
-            assert_eq!(are_rotated_alike(name, rotated, log), expected, "{name}");
-        }
-    }
 
     #[test]
     fn only_what_rotation_adds_is_taken_off() {

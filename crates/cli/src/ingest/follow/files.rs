@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, HashSet, VecDeque},
     fs::File,
     io::{self, ErrorKind},
+    mem,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -13,13 +14,13 @@ use std::{
 use super::{
     listing::{Inode, Listed, Patterns, inode_of},
     log_name,
-    moved::find_moved,
+    moved::{Warnings, find_moved, latest_of, log_of, may_have_been_rotated},
     progress::{Progress, tell_missing_files, unsent_lines},
     spool::Spool,
     tail::{LINGER, Tail},
 };
 use crate::ingest::{
-    file_identity::{self, Context, LoadState, Verdict},
+    file_identity::{self, Context, FileId, KnownFile, LoadState, Transaction, Verdict},
     setup::raise_open_files_limit,
     source::Source,
 };
@@ -31,6 +32,8 @@ const SETTLING: Duration = Duration::from_secs(10);
 const SETTLING_PAUSE: Duration = Duration::from_secs(1);
 /// Positions are saved no more often. A restart sends what came since again.
 const SAVING_PAUSE: Duration = Duration::from_secs(1);
+
+const MOVED_OUT: &str = "a file that was being followed has moved out of the patterns";
 
 pub struct Files {
     patterns: Patterns,
@@ -47,6 +50,9 @@ pub struct Files {
     unsaved: Vec<Progress>,
     saved_at: Instant,
     has_told_missing_files: bool,
+    /// Until the first files are identified: the latest of each log, as the last follower left it.
+    expected: Vec<KnownFile>,
+    warnings: Warnings,
     pub complaints: Complaints,
 }
 
@@ -117,21 +123,31 @@ impl Files {
         mut state: LoadState,
         destination: String,
     ) -> io::Result<Self> {
-        let spool = Spool(state.folder().join(format!("spool-{}", patterns.hash())));
+        let spool = Spool::new(state.folder(), &patterns);
         let transaction = state.begin()?;
         patterns.resume(&transaction, &destination)?;
+        let known = transaction.files().values();
+        let own = Vec::from_iter(known.filter({
+            let is_own = patterns.owner_test();
+            move |it| is_own(it)
+        }));
+        for file in &own {
+            if file.sent_lines.keys().all(|it| *it == destination) {
+                spool.take_over(file)?;
+            }
+        }
         let gone = transaction.files().values().filter(|it| it.is_gone());
         let copies = spool.restore(gone)?.into_iter();
         let tails = copies
             .map(|(known, copy)| Tail::of_copy(known, copy, &destination))
             .collect();
         // One that is in its place may lie outside the patterns, if the last follower found it in this way.
-        let unfinished = transaction.files().values().filter(|it| {
-            it.followed_by == Some(patterns.hash())
-                && !it.is_emptied
+        let unfinished = own.iter().copied().filter(|it| {
+            !it.is_emptied
                 && (unsent_lines(it, &destination) > 0 || (it.left_at.is_none() && it.is_gone()))
         });
         let moved = find_moved(unfinished);
+        let expected = latest_of(own.into_iter()).cloned().collect();
         transaction.commit(true)?;
         let mut files = Self {
             spool,
@@ -144,9 +160,15 @@ impl Files {
             unsaved: Vec::new(),
             saved_at: Instant::now(),
             has_told_missing_files: false,
+            expected,
+            warnings: Warnings::default(),
             complaints: Complaints::default(),
         };
+        let listed = files.patterns.list(|_| true, |_, _| {});
         for (inode, file) in moved {
+            if !listed.contains_key(&inode) {
+                files.warnings.tell(file.log.clone(), MOVED_OUT);
+            }
             if let Err(error) = files.hold(inode, &file, false) {
                 files.complaints.tell(&file.path, &error);
             }
@@ -197,6 +219,9 @@ impl Files {
             match tail.look(given.map(|it| it.path.as_path())) {
                 Ok(has_left) => has_any_left |= has_left,
                 Err(error) => self.complaints.tell(&tail.source.path, &error),
+            }
+            if let Some(log) = tail.take_log_if_moved_out() {
+                self.warnings.tell(log, MOVED_OUT);
             }
             if tail.known.is_emptied {
                 let Source { file, path, .. } = &tail.source;
@@ -335,10 +360,14 @@ impl Files {
                 .save(&mut state, &self.destination);
             }
         }
+        for file in not_found(mem::take(&mut self.expected), &state, &context.watched) {
+            let what = "the file that was last followed has not been found";
+            self.warnings.tell(log_of(&file), what);
+        }
         let is_settled = |it: &(_, _)| !matches!(it.1, Ok(Verdict::Unsettled));
         if !self.has_told_missing_files && outcomes.iter().all(is_settled) {
             self.has_told_missing_files = true;
-            tell_missing_files(&mut state, &self.destination, &context.watched);
+            tell_missing_files(&mut state, &self.destination, &context.watched, &self.spool);
         }
         let committed = state.commit(!newcomers.is_empty());
         // On a full disk a file may yet be sent, and so be closed, if no later follower needs this commit
@@ -385,6 +414,24 @@ impl Files {
             self.newcomers.insert(inode, newcomer);
         }
     }
+}
+
+/// Those of the `expected` files that have left their paths, and of which no archive or copy is `open`.
+fn not_found(
+    mut expected: Vec<KnownFile>,
+    state: &Transaction,
+    open: &HashSet<FileId>,
+) -> Vec<KnownFile> {
+    if !expected.is_empty() {
+        let open = open.iter().filter_map(|it| state.files().get(it));
+        let marks = HashSet::<_>::from_iter(open.map(|it| &it.label.mark));
+        expected.retain(|it| {
+            !marks.contains(&it.label.mark)
+                && state.files().get(&it.id).is_none_or(KnownFile::is_gone)
+                && may_have_been_rotated(it)
+        });
+    }
+    expected
 }
 
 #[cfg(test)]

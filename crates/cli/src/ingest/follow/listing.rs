@@ -18,7 +18,7 @@ use super::pattern::Pattern;
 use crate::{
     failure::{Failure, Result},
     ingest::{
-        file_identity::{Transaction, names::logs_rotated_to, written_at},
+        file_identity::{KnownFile, Transaction, names::logs_rotated_to, written_at},
         links,
     },
 };
@@ -30,8 +30,8 @@ pub struct Patterns {
     patterns: Vec<Pattern>,
     /// Of them all.
     text: String,
-    /// Of where they lead: `*.log` in another folder is another follower's.
-    hash: String,
+    /// Where they lead: `*.log` in another folder is another follower's.
+    pub absolute: Vec<String>,
     /// A rotated file that matches no pattern is left alone if it was last written before this,
     first_start: Nanos,
     /// and before any file that was followed at its log's path,
@@ -59,13 +59,18 @@ pub fn inode_of(file: &Metadata) -> Inode {
     (file.dev(), file.ino())
 }
 
+/// None if it cannot be listed.
+pub fn paths_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.map(|it| it.path())
+}
+
 impl Patterns {
     pub fn new(patterns: &[PathBuf]) -> Result<Self> {
         let parse = |it: &PathBuf| Pattern::new(it).map_err(Failure::Mistake);
         let absolute = |it: &PathBuf| std::path::absolute(it).unwrap_or_else(|_| it.clone());
-        let places = (patterns.iter().map(|it| absolute(it).display().to_string())).join("\0");
         Ok(Self {
-            hash: blake3::hash(places.as_bytes()).to_hex()[..16].to_owned(),
+            absolute: Vec::from_iter(patterns.iter().map(|it| absolute(it).display().to_string())),
             patterns: patterns.iter().map(parse).collect::<Result<_>>()?,
             text: patterns.iter().map(|it| it.display()).join("\0"),
             first_start: 0,
@@ -75,7 +80,18 @@ impl Patterns {
     }
 
     pub fn hash(&self) -> String {
-        self.hash.clone()
+        blake3::hash(self.absolute.join("\0").as_bytes()).to_hex()[..16].to_owned()
+    }
+
+    /// A test of whether a file was followed under these patterns, or at a path that they match.
+    pub fn owner_test(&self) -> impl Fn(&KnownFile) -> bool {
+        let matchers = self.patterns.iter().map(Pattern::matcher).collect_vec();
+        let hash = Some(self.hash());
+        move |file| {
+            let (folder, name) = (Path::new(&file.seen.folder), &file.seen.name);
+            file.followed_by == hash
+                || (file.was_followed() && matchers.iter().any(|it| it(folder, name)))
+        }
     }
 
     /// Learns what earlier followers were responsible for, whatever their addresses and keys.

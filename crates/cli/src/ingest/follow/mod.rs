@@ -136,7 +136,7 @@ impl Follower {
         let address = blake3::hash(client.url().as_bytes()).to_hex();
         let source = format!("{}-{}", patterns.hash(), &address[..16]);
         let set_aside = SetAside::new(state.folder(), &client.destination(), source);
-        let outbox = Outbox::new(client.clone(), runtime, outage, set_aside);
+        let outbox = Outbox::new(client.as_forwarder(), runtime, outage, set_aside);
         let files = Files::new(patterns, state, client.destination());
         Ok(Self {
             host: setup.owner.host.clone().or_else(machine_name),

@@ -1,12 +1,11 @@
-//! Finds what rotation has taken out of the patterns while no follower ran, as to `app.1.log` or an `olddir`.
+//! Files that rotation takes out of the patterns, as to `app.1.log` or an `olddir`.
 //!
-//! Such a name alone shows nothing, since it may be another program's. So this takes two steps:
-//!
-//! 1. It looks for the file that was being followed, in its folder and in those below.
-//! 2. That file's new name shows how its log is rotated. Later files beside it that are named in the same way
-//!    are the generations that came after it.
+//! Such a name shows nothing, since it may be another program's. So only the file that was being followed is
+//! read there, found by its inode. Later generations need a pattern, and the follower asks for one as soon as
+//! it sees that a log is rotated in this way.
 
 use std::{
+    collections::HashSet,
     fs::{self, Metadata},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -16,68 +15,80 @@ use itertools::Itertools;
 
 use super::listing::{Inode, Listed, inode_of};
 use crate::ingest::{
-    file_identity::{KnownFile, name_of, names, written_at},
+    file_identity::{KnownFile, name_of},
     source::Source,
 };
 
-struct Entry {
-    path: PathBuf,
-    name: String,
-    metadata: Metadata,
-}
+/// Each may be a job's, with a name of its own.
+const WARNED_LOGS_MAX: usize = 10_000;
 
+/// Looks for each file in its folder, and in those just below.
 pub fn find_moved<'f>(files: impl Iterator<Item = &'f KnownFile>) -> Vec<(Inode, Listed)> {
     let mut found = Vec::new();
     for (folder, files) in files.into_group_map_by(|it| &it.seen.folder) {
         let (folders, mut entries): (Vec<_>, Vec<_>) =
-            entries_of(Path::new(folder)).partition(|it| it.metadata.is_dir());
-        entries.extend(folders.iter().flat_map(|it| entries_of(&it.path)));
-        entries.retain(|it| it.metadata.is_file());
-        for known in files {
-            for moved in entries.iter().filter(|it| it.is_made_of(known)) {
-                let is_later = |it: &Entry| {
-                    written_at(&it.metadata) >= known.seen.written
-                        && it.path.parent() == moved.path.parent()
-                        && names::are_rotated_alike(&it.name, &moved.name, &known.seen.name)
-                };
-                for entry in entries.iter().filter(|it| is_later(it)).chain([moved]) {
-                    let (path, log) = (entry.path.clone(), known.seen.path());
-                    found.push((inode_of(&entry.metadata), Listed { path, log }));
-                }
+            entries_of(Path::new(folder)).partition(|it| it.1.is_dir());
+        entries.extend(folders.iter().flat_map(|it| entries_of(&it.0)));
+        for (known, (path, metadata)) in files.into_iter().cartesian_product(&entries) {
+            if metadata.is_file() && has_inode_of(known, path, metadata) {
+                let (path, log) = (path.clone(), log_of(known));
+                found.push((inode_of(metadata), Listed { path, log }));
             }
         }
     }
     found
 }
 
-fn entries_of(folder: &Path) -> impl Iterator<Item = Entry> + use<> {
+fn entries_of(folder: &Path) -> impl Iterator<Item = (PathBuf, Metadata)> + use<> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter_map(|it| {
-        let (path, metadata) = (it.path(), it.metadata().ok()?);
-        let name = name_of(&path);
-        Some(Entry {
-            path,
-            name,
-            metadata,
-        })
-    })
+    entries.filter_map(|it| Some((it.path(), it.metadata().ok()?)))
 }
 
-impl Entry {
-    /// Where the file system keeps no births, an inode's number may have been used again, and an archive has
-    /// another inode anyway. The text must then show it.
-    fn is_made_of(&self, known: &KnownFile) -> bool {
-        let seen = &known.seen;
-        let has_its_number = seen.born.is_none() && self.metadata.ino() == seen.inode;
-        let may_be_its_archive = || {
-            known.text.timed_lines.is_some()
-                && written_at(&self.metadata) >= seen.written
-                && names::is_archive(&self.name)
-                && names::extends(&self.name, &seen.name)
-                && known.is_gone()
-        };
-        let has_its_text = || Source::open(&self.path).and_then(|it| known.text.is_start_of(&it));
-        seen.is_inode_of(&self.name, &self.metadata)
-            || ((has_its_number || may_be_its_archive()) && has_its_text().unwrap_or(false))
+/// Where the file system keeps no births, the number may have been used again. The text must then show it.
+fn has_inode_of(known: &KnownFile, path: &Path, metadata: &Metadata) -> bool {
+    let has_its_text = || Source::open(path).and_then(|it| known.text.is_start_of(&it));
+    metadata.ino() == known.seen.inode
+        && (known.seen.is_inode_of(&name_of(path), metadata)
+            || (known.seen.born.is_none() && has_its_text().unwrap_or(false)))
+}
+
+/// The path that all generations of a file's log have had.
+pub fn log_of(file: &KnownFile) -> PathBuf {
+    Path::new(&file.seen.folder).join(file.log_name.as_ref().unwrap_or(&file.label.name))
+}
+
+/// The latest file of each log. Older ones are deleted in the ordinary course of rotation.
+pub fn latest_of<'f>(
+    files: impl Iterator<Item = &'f KnownFile>,
+) -> impl Iterator<Item = &'f KnownFile> {
+    let logs = files.into_grouping_map_by(|it| log_of(it));
+    logs.max_by_key(|_, it| it.seen.written).into_values()
+}
+
+/// Whether rotation may have taken a file that is not found. A pod's folder goes with its logs, and a file that
+/// was seen to go had no successor unless its path has one now.
+pub fn may_have_been_rotated(file: &KnownFile) -> bool {
+    match file.left_at {
+        Some(_) => file.seen.path().exists(),
+        None => Path::new(&file.seen.folder).exists(),
+    }
+}
+
+/// Asks for a pattern, once for each log.
+#[derive(Default)]
+pub struct Warnings(HashSet<PathBuf>);
+
+impl Warnings {
+    pub fn tell(&mut self, log: PathBuf, what_happened: &str) {
+        if self.0.len() >= WARNED_LOGS_MAX {
+            self.0.clear();
+        }
+        if self.0.insert(log.clone()) {
+            say!(
+                "{}: {what_happened}. Add a pattern for the names that rotation gives this log. \
+                 Without one, what it rotates while the follower is down is not shipped",
+                log.display()
+            );
+        }
     }
 }

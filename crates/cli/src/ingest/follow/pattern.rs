@@ -3,6 +3,7 @@
 //! The `glob` crate's own walk panics at a name that is no UTF-8, and its `**` goes round links.
 
 use std::{
+    collections::HashSet,
     ffi::OsString,
     fs, io,
     path::{Path, PathBuf},
@@ -60,8 +61,28 @@ impl Pattern {
     /// In a steady order. Some may not exist, such as a log of which only rotated files are left.
     /// `complain` is told of folders that cannot be listed.
     pub fn expand(&self, complain: &mut impl FnMut(&Path, &io::Error)) -> Vec<PathBuf> {
+        self.expand_to(self.0.len(), complain)
+    }
+
+    /// A test of whether it would match a file of some name in some folder, which has no links.
+    pub fn matcher(&self) -> impl Fn(&Path, &str) -> bool {
+        let folders = self.expand_to(self.0.len().saturating_sub(1), &mut |_, _| {});
+        let folders = folders.iter().map(|it| Path::new(".").join(it));
+        let folders = HashSet::<_>::from_iter(folders.flat_map(|it| it.canonicalize()));
+        move |folder, name| {
+            let mut names = [name].into_iter().chain(logs_rotated_to(name));
+            folders.contains(folder)
+                && names.any(|name| match self.0.last() {
+                    Some(Part::Name(own)) => own == name,
+                    Some(Part::Names(own)) => own.matches_with(name, OPTIONS),
+                    _ => false,
+                })
+        }
+    }
+
+    fn expand_to(&self, parts: usize, complain: &mut impl FnMut(&Path, &io::Error)) -> Vec<PathBuf> {
         let mut paths = vec![PathBuf::new()];
-        for (part, depth) in self.0.iter().zip(1..) {
+        for (part, depth) in self.0.iter().zip(1..=parts) {
             paths = match part {
                 Part::Name(name) => paths.iter().map(|it| it.join(name)).collect(),
                 Part::Names(names) => {

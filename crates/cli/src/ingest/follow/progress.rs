@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use super::spool::Spool;
 use crate::{
     ingest::file_identity::{FileId, KnownFile, Transaction},
     output::counted,
@@ -43,7 +44,7 @@ pub fn unsent_lines(file: &KnownFile, destination: &str) -> u64 {
 }
 
 /// Those that went while no follower ran, with lines that the last one had seen and not had acknowledged.
-pub fn tell_missing_files(state: &mut Transaction, destination: &str, open: &HashSet<FileId>) {
+pub fn tell_missing_files(state: &mut Transaction, destination: &str, open: &HashSet<FileId>, spool: &Spool) {
     let unsent = |it: &KnownFile| unsent_lines(it, destination);
     // A copy with its label has its lines.
     let present = state.files().values().filter(|it| !it.is_gone());
@@ -52,6 +53,9 @@ pub fn tell_missing_files(state: &mut Transaction, destination: &str, open: &Has
         unsent(it) > 0 && !open.contains(&it.id) && !marks.contains(&it.label.mark)
     };
     for mut file in Vec::from_iter(state.files().values().filter(is_missing).cloned()) {
+        if spool.tell_copy_of_others(&file) {
+            continue;
+        }
         say!(
             "{} has gone or was emptied, and at least {} of it may not have been stored",
             file.seen.path().display(),

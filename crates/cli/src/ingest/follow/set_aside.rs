@@ -24,6 +24,7 @@ use nix::sys::statvfs::fstatvfs;
 use opentelemetry_proto::tonic::collector::logs::v1::ExportLogsServiceRequest as Request;
 use prost::Message;
 
+use super::listing::paths_in;
 use crate::ingest::{
     file_identity::{now, uid::identity_of},
     upload::compress,
@@ -131,11 +132,6 @@ impl SetAside {
         }
         self.has_any |= is_needed;
     }
-}
-
-fn paths_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.map(|it| it.path())
 }
 
 fn is_named(path: &Path, prefix: &str) -> bool {

@@ -1,5 +1,8 @@
 //! Copies of deleted files whose lines cannot be sent yet, which would otherwise go with this process.
 //!
+//! Each list of patterns has a folder, which also has a note of those patterns. A follower takes over another
+//! list's copy of a file that its own patterns match, unless that is owed to another store or key.
+//!
 //! Invariant: a copy has its name only once it has had all of its file, so it ends where a write did.
 
 use std::{
@@ -7,21 +10,80 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, OpenOptionsExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
+use itertools::Itertools;
 use nix::sys::statvfs::fstatvfs;
 
-use crate::ingest::{file_identity::KnownFile, source::Source};
+use super::listing::{Patterns, paths_in};
+use crate::ingest::{
+    file_identity::{KnownFile, name_of},
+    source::Source,
+};
 
 /// One call copies no more, so that a large file does not hold up the polls.
 const STEP_BYTES: u64 = 16 << 20;
 
+const FOLDER_PREFIX: &str = "spool-";
+/// The patterns, as a shell takes them.
+const NOTE: &str = "patterns";
+
 /// Of the followers with one list of patterns.
-pub struct Spool(pub PathBuf);
+pub struct Spool {
+    folder: PathBuf,
+    note: String,
+    /// The folders of other lists.
+    others: Vec<PathBuf>,
+}
 
 impl Spool {
+    pub fn new(state_folder: &Path, patterns: &Patterns) -> Self {
+        let folder = state_folder.join(format!("{FOLDER_PREFIX}{}", patterns.hash()));
+        let quoted = |it: &String| format!("'{}'", it.replace('\'', r"'\''"));
+        let is_other = |it: &PathBuf| name_of(it).starts_with(FOLDER_PREFIX) && *it != folder;
+        Self {
+            note: patterns.absolute.iter().map(quoted).join(" "),
+            others: paths_in(state_folder).filter(is_other).collect(),
+            folder,
+        }
+    }
+
+    fn create_folder(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        fs::write(self.folder.join(NOTE), &self.note)
+    }
+
+    fn copy_of_others(&self, known: &KnownFile) -> Option<PathBuf> {
+        let mut paths = self.others.iter().map(|it| it.join(name_of_copy(known)));
+        paths.find(|it| it.exists())
+    }
+
+    /// Moves another list's copy of the file here, if there is one.
+    pub fn take_over(&self, known: &KnownFile) -> io::Result<()> {
+        self.copy_of_others(known).map_or(Ok(()), |copy| {
+            self.create_folder()?;
+            fs::rename(copy, self.path_of(known))
+        })
+    }
+
+    /// Says how to send the file, if another list has a copy of it. Returns whether one has.
+    pub fn tell_copy_of_others(&self, known: &KnownFile) -> bool {
+        let Some(copy) = self.copy_of_others(known) else {
+            return false;
+        };
+        let patterns = fs::read_to_string(copy.with_file_name(NOTE));
+        say!(
+            "{} was deleted with unsent lines, and a follower with other patterns has kept it as {}. \
+             To send it, give that follower's flags to: stratum ingest --follow {}",
+            known.seen.path().display(),
+            copy.display(),
+            patterns.as_deref().unwrap_or("ITS PATTERNS")
+        );
+        true
+    }
+
     /// Copies the next part of `source`, and returns whether any is left.
     pub fn keep(&self, known: &KnownFile, source: &Source) -> io::Result<bool> {
         let whole = self.path_of(known);
@@ -30,7 +92,7 @@ impl Spool {
             Ok(_) => whole.clone(),
             Err(_) => whole.with_extension("part"),
         };
-        fs::create_dir_all(&self.0)?;
+        self.create_folder()?;
         let mut options = File::options();
         let copy = options
             .create(true)
@@ -68,8 +130,7 @@ impl Spool {
         &self,
         files: impl Iterator<Item = &'k KnownFile>,
     ) -> io::Result<Vec<(KnownFile, Source)>> {
-        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
-        let mut paths = HashSet::<_>::from_iter(entries.map(|it| it.path()));
+        let mut paths: HashSet<_> = (paths_in(&self.folder).filter(|it| !it.ends_with(NOTE))).collect();
         let open = |known: &KnownFile| {
             let copy = Arc::new(File::open(self.path_of(known))?);
             Ok((
@@ -83,8 +144,12 @@ impl Spool {
         Ok(copies)
     }
 
-    /// A successor takes over the id, but has another inode.
     fn path_of(&self, known: &KnownFile) -> PathBuf {
-        self.0.join(format!("{}-{}", known.id, known.seen.inode))
+        self.folder.join(name_of_copy(known))
     }
+}
+
+/// A successor takes over the id, but has another inode.
+fn name_of_copy(known: &KnownFile) -> String {
+    format!("{}-{}", known.id, known.seen.inode)
 }

@@ -38,12 +38,18 @@ const WRITING_MAX: Duration = Duration::from_millis(100);
 const REPLAYED_LINES_MIN: u64 = 512;
 const REPLAY_GROWTH: u64 = 32;
 
+/// A listing that races with rotation can miss a file, and logrotate's `renamecopy` hides one for a moment.
+const UNLISTED_LOOKS_MAX: u32 = 5;
+
 pub struct Tail {
     pub known: KnownFile,
     /// As it was at the last look.
     pub source: Source,
     /// By which it was last listed. `None` once it has left.
     given: Option<PathBuf>,
+    /// The path of its log, for a warning. `None` after that, and for a copy in the spool.
+    log: Option<PathBuf>,
+    unlisted_looks: u32,
     pub container: Option<Container>,
     reader: Option<Reader>,
     replayed_lines: u64,
@@ -71,7 +77,11 @@ impl Tail {
         let acknowledged = known.sent_lines.get(destination).copied().unwrap_or(0);
         let is_finished = acknowledged >= known.text.whole.lines;
         known.has_unread_text = acknowledged < known.text.whole_lines();
+        let folder = Path::new(".").join(&listed.log).with_file_name("");
+        let name = known.log_name.as_ref().unwrap_or(&known.label.name);
         Self {
+            log: Some(folder.canonicalize().unwrap_or(folder).join(name)),
+            unlisted_looks: 0,
             is_finished,
             known,
             source,
@@ -96,6 +106,7 @@ impl Tail {
         let listed = Listed::at(known.seen.path());
         Self {
             given: None,
+            log: None,
             is_finished: false,
             ..Self::new(known, copy, listed, destination)
         }
@@ -132,6 +143,7 @@ impl Tail {
         if has_moved {
             self.move_to(listed);
         }
+        self.unlisted_looks = listed.map_or(self.unlisted_looks.saturating_add(1), |_| 0);
         let has_left = listed.is_none() && (has_moved || self.is_deleted != was_deleted);
         let is_emptied = match self.look_at_text(&metadata) {
             Err(error) if Source::is_change(&error) => true,
@@ -143,6 +155,12 @@ impl Tail {
         }
         self.look_for_writer();
         Ok(has_left || is_emptied)
+    }
+
+    /// Its log's path, the first time that the file is known to lie where no pattern reaches.
+    pub fn take_log_if_moved_out(&mut self) -> Option<PathBuf> {
+        let is_outside = self.unlisted_looks > UNLISTED_LOOKS_MAX && !self.is_deleted;
+        self.log.take_if(|_| is_outside)
     }
 
     fn look_for_writer(&mut self) {

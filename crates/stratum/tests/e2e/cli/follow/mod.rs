@@ -64,6 +64,15 @@ fn text_of(lines: &[String]) -> String {
     lines.join("\n") + "\n"
 }
 
+/// The name of the log in each such warning that a follower has `said`, sorted.
+fn logs_that_need_a_pattern(said: &str) -> Vec<String> {
+    let warnings = said.lines().filter(|it| it.contains("Add a pattern"));
+    let paths = warnings.filter_map(|it| it.split(": ").next()?.rsplit('/').next());
+    let mut names = Vec::from_iter(paths.map(str::to_owned));
+    names.sort();
+    names
+}
+
 /// Asks it to stop, which it does once what it has found is stored.
 async fn terminate(mut follower: Child) {
     kill(
@@ -136,6 +145,10 @@ impl Rig {
 
     fn said(&self) -> String {
         fs::read_to_string(self.shell.path("said")).unwrap()
+    }
+
+    fn logs_that_need_a_pattern(&self) -> Vec<String> {
+        logs_that_need_a_pattern(&self.said())
     }
 
     async fn wait_until_said(&self, words: &str) {
@@ -285,9 +298,22 @@ async fn what_cannot_be_followed_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the number is stored")]
-async fn known_issue_nothing_masks_a_card_number_that_the_follower_ships() {
-    let rig = Rig::following("paid by 4111111111111111\n").await;
-    let stored = rig.shell.bodies("service = 'app'").await;
-    assert!(!stored[0].contains("4111"), "the number is stored");
+async fn the_follower_masks_nothing() {
+    let mut rig = Rig::following("paid by 4111111111111111\n").await;
+    rig.expect(&["paid by 4111111111111111"]).await;
+}
+
+#[tokio::test]
+async fn a_line_from_a_clock_that_is_days_ahead_is_stored_once_with_its_stated_time() {
+    let ahead = (chrono::Utc::now() + chrono::TimeDelta::days(3)).format("%FT%T");
+    let line = format!("{ahead}Z INFO up");
+    let mut rig = Rig::following(&format!("{line}\n")).await;
+    rig.terminate().await;
+    // Another key has no position, so all is sent again.
+    rig.patterns.push("--key=new".into());
+    rig.start();
+    rig.expect(&[line]).await;
+    let sql = "SELECT attributes['stratum.stated_time'] FROM logs WHERE service = 'app' AND time <= now()";
+    let stated = json!([[format!("{ahead}.000000000Z")]]);
+    assert_eq!(rig.shell.bed.rows(sql).await, stated);
 }

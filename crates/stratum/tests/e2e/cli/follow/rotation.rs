@@ -151,3 +151,21 @@ async fn a_containers_log_is_followed_through_its_link_and_the_kubelets_rotation
     );
     eventually("each line is stored once", rows, |it| *it == all).await;
 }
+
+#[tokio::test]
+async fn a_pattern_is_asked_for_once_at_the_first_rotation_that_leaves_them() {
+    let mut rig = Rig::of(&["app.log", "job.log"]).await;
+    rig.start();
+    for generation in 1..=2 {
+        rig.append("app.log", "app\n");
+        rig.append("job.log", "job\n");
+        rig.settle().await;
+        rig.rename("app.log", &format!("old/app.{generation}.log"));
+        rig.rename("job.log", &format!("job.log.{generation}"));
+        rig.wait_until_said("has moved out of the patterns").await;
+    }
+    for _ in 0..4 {
+        rig.expect(&["app", "app", "job", "job"]).await;
+    }
+    assert_eq!(rig.logs_that_need_a_pattern(), ["app.log"]);
+}

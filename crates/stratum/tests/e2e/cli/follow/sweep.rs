@@ -2,8 +2,9 @@
 //! and the node is too. `STRATUM_TEST_HISTORIES` says how many there are. Each scheme of rotation gets each
 //! kind of text in turn.
 //!
-//! No line may be lost. None may be doubled either, unless it states no time and rotation has given it
-//! another inode.
+//! No line may be lost, unless its rotated files have no pattern and the follower has asked for one. None may be
+//! doubled, unless it states no time and rotation has given it another inode. A neighbour's file, whose name
+//! differs from a rotated one's only in its number, is never shipped.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::PermissionsExt;
@@ -15,6 +16,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use super::*;
 
 const STEPS: usize = 24;
+const NEIGHBOURS_LINE: &str = "another program's";
 /// Those of one node.
 const HISTORIES_AT_ONCE: u64 = 40;
 /// The first keeps every inode. `#` is the generation, since several are rotated in one second.
@@ -27,6 +29,13 @@ const SCHEMES: [&str; 8] = [
     "create;compress;dateext;dateformat -%Y%m%d-#",
     "copytruncate;dateext;dateformat -%Y%m%d-#",
     "renamecopy",
+];
+/// These give names that only a pattern of their own matches. Each has a neighbour's file, and such patterns.
+const SCHEMES_WITH_OTHER_NAMES: [[&str; 3]; 4] = [
+    ["create;extension .log", "app.99.log", "app.?.log* app.[12]?.log*"],
+    ["create;olddir old", "old/app.log.99", "old/app.log.? old/app.log.[12]?"],
+    ["create;extension .log;compress;delaycompress", "app.99.log", "app.?.log* app.[12]?.log*"],
+    ["copytruncate;olddir old", "old/app.log.99", "old/app.log.? old/app.log.[12]?"],
 ];
 const KINDS: [Kind; 5] = [
     Kind::Seconds,
@@ -50,6 +59,9 @@ enum Kind {
 struct History {
     name: String,
     scheme: &'static str,
+    patterns: Vec<&'static str>,
+    /// If the scheme gives other names than the log's with a suffix.
+    neighbour: Option<&'static str>,
     kind: Kind,
     dice: SmallRng,
     began: DateTime<Utc>,
@@ -66,6 +78,8 @@ impl History {
         Self {
             name: format!("h{seed}"),
             scheme: SCHEMES[seed as usize % SCHEMES.len()],
+            patterns: vec!["app.log*"],
+            neighbour: None,
             kind: KINDS[seed as usize % KINDS.len()],
             dice: SmallRng::seed_from_u64(seed),
             began: Utc::now() - TimeDelta::hours(12),
@@ -77,12 +91,26 @@ impl History {
         }
     }
 
+    /// Each such scheme comes without its patterns, and then with them.
+    fn with_other_names(seed: u64) -> Self {
+        let schemes = SCHEMES_WITH_OTHER_NAMES;
+        let [scheme, neighbour, patterns] = schemes[seed as usize / 2 % schemes.len()];
+        let patterns = patterns.split(' ').filter(|_| seed % 2 == 1);
+        Self {
+            scheme,
+            patterns: patterns.chain(["app.log"]).collect(),
+            neighbour: Some(neighbour),
+            ..Self::new(seed)
+        }
+    }
+
     fn file(&self, name: &str) -> String {
         format!("{}/{name}", self.name)
     }
 
     fn start(&mut self, shell: &Shell) {
-        let arguments = [&self.file("app.log*"), "--service", &self.name];
+        let patterns = self.patterns.iter().map(|it| self.file(it));
+        let arguments = Vec::from_iter(patterns.chain([format!("--service={}", self.name)]));
         self.follower = Some(shell.follow(&arguments, &self.file("said")));
     }
 
@@ -129,6 +157,20 @@ impl History {
         let run = finish(shell.command(logrotate.unwrap_or("logrotate"), &arguments)).await;
         assert_eq!(run.code, 0, "{run:?}");
         self.is_empty = true;
+        if let Some(neighbour) = self.neighbour {
+            shell.append(&self.file(neighbour), format!("{NEIGHBOURS_LINE}\n"));
+        }
+    }
+
+    /// A follower can miss only a log that it has seen.
+    async fn begin(&mut self, shell: &Shell) {
+        self.start(shell);
+        if self.neighbour.is_some() {
+            shell.path(&self.file("old/it"));
+            self.write(shell);
+            self.flush(shell);
+            eventually("it has begun", async || self.compare(shell).await, |it| it.0 == 0).await;
+        }
     }
 
     async fn step(&mut self, shell: &Shell) {
@@ -164,21 +206,31 @@ impl History {
         shell.append(&self.file("app.log"), "the end\n");
         self.written.push("the end".into());
         let what = format!("{}, {:?}, {}", self.name, self.kind, self.scheme);
-        let compare = async || self.compare(shell).await;
-        eventually(&format!("{what} has lost nothing"), compare, |it| it.0 == 0).await;
+        let said = || fs::read_to_string(shell.path(&self.file("said"))).unwrap();
+        let lacks_pattern = self.neighbour.is_some() && self.patterns.len() == 1;
+        let stored = async || shell.bodies(&format!("service = '{}'", self.name)).await;
+        eventually("the end is stored", stored, |it| it.contains(&"the end".into())).await;
+        let is_whole = async || {
+            self.compare(shell).await.0 == 0
+                || (lacks_pattern && logs_that_need_a_pattern(&said()).contains(&"app.log".into()))
+        };
+        eventually(&format!("{what} has lost nothing"), is_whole, |it| *it).await;
+        let said = said();
         terminate(self.follower.take().unwrap()).await;
+        let stored = shell.bodies(&format!("service = '{}'", self.name)).await;
+        if stored.contains(&NEIGHBOURS_LINE.into()) {
+            return Some(format!("{what}: a neighbour's file is shipped\n{said}"));
+        }
         let (_, doubled) = self.compare(shell).await;
-        let is_in_doubt =
-            matches!(self.kind, Kind::Plain | Kind::Monotone) && self.scheme != SCHEMES[0];
-        let said = fs::read_to_string(shell.path(&self.file("said"))).unwrap();
+        let keeps_inodes = self.scheme.starts_with("create") && !self.scheme.contains("compress");
+        let is_in_doubt = matches!(self.kind, Kind::Plain | Kind::Monotone) && !keeps_inodes;
         (doubled > 0 && !is_in_doubt).then(|| format!("{what}: {doubled} doubled\n{said}"))
     }
 }
 
-async fn sweep(seeds: std::ops::Range<u64>) -> Vec<String> {
+async fn sweep(mut histories: Vec<History>) -> Vec<String> {
     let mut shell = Shell::new().await;
-    let mut histories = Vec::from_iter(seeds.map(History::new));
-    histories.iter_mut().for_each(|it| it.start(&shell));
+    futures::future::join_all(histories.iter_mut().map(|it| it.begin(&shell))).await;
     // The node is up, down for a third of the steps, and then starting.
     for third in 0..3 {
         let shell_now = &shell;
@@ -204,10 +256,20 @@ async fn sweep(seeds: std::ops::Range<u64>) -> Vec<String> {
 
 #[tokio::test]
 async fn no_history_of_logrotate_and_kills_loses_a_line() {
+    check(History::new).await;
+}
+
+#[tokio::test]
+async fn rotation_to_other_names_loses_no_line_in_silence_and_ships_no_neighbour() {
+    check(History::with_other_names).await;
+}
+
+async fn check(history_of: fn(u64) -> History) {
     let count = std::env::var("STRATUM_TEST_HISTORIES").map_or(16, |it| it.parse().unwrap());
     let mut faults = Vec::new();
     for first in (0..count).step_by(HISTORIES_AT_ONCE as usize) {
-        faults.extend(sweep(first..count.min(first + HISTORIES_AT_ONCE)).await);
+        let seeds = first..count.min(first + HISTORIES_AT_ONCE);
+        faults.extend(sweep(seeds.map(history_of).collect()).await);
     }
     assert!(faults.is_empty(), "{}", faults.join("\n"));
 }
