@@ -11,7 +11,9 @@ use std::{borrow::Cow, collections::HashMap, time::Duration};
 use chrono::{DateTime, SecondsFormat};
 use http::HeaderMap;
 use stratum_ingest::{Additions, Intake, Sent, Verdict, WriteError, bytes_as_text};
-use stratum_logparse::{Calendar, Message, Record, TimeZone, rename_taken_keys, value_of};
+use stratum_logparse::{
+    Calendar, Message, Record, TimeZone, TraceIds, rename_taken_keys, value_of,
+};
 use stratum_model::{Attributes, Log, MINUTE, Nanos, Origin, Value};
 
 use super::export::header;
@@ -39,6 +41,18 @@ pub fn keep_stated_time(stated: Nanos, attributes: &mut Attributes) {
     let time = DateTime::UNIX_EPOCH + Duration::from_nanos(stated as u64);
     let text = Value::Text(time.to_rfc3339_opts(SecondsFormat::Nanos, true).into());
     attributes.insert(0, ("stratum.stated_time".into(), text));
+}
+
+/// Marks a `message` whose time states no zone, and was read in this one. Its sender cannot be told.
+pub fn mark_assumed_zone(message: &mut Message, zone: TimeZone) {
+    if let Some(time) = message.time.filter(|_| message.is_time_local) {
+        let offset = zone.offset_at(DateTime::from_timestamp_nanos(time));
+        let name = match offset.local_minus_utc() {
+            0 => "UTC".to_owned(),
+            _ => offset.to_string(),
+        };
+        (message.content.attributes).push(("stratum.assumed_zone".into(), name.into()));
+    }
 }
 
 /// What a sender states around its lines, such as its resource, as texts by their keys.
@@ -70,12 +84,56 @@ impl Stated {
     }
 }
 
-/// A log that states no level comes from a shipper that has not read it.
+/// The trace that a log's attributes name, if it states none. It takes no time worth counting.
+pub fn trace_of_attributes(log: &Log) -> Additions<'static> {
+    let mut ids = TraceIds::default();
+    if log.trace_id.is_none() {
+        ids.offer_attributes(&log.attributes);
+    }
+    additions_of(&ids)
+}
+
+fn additions_of(ids: &TraceIds) -> Additions<'static> {
+    Additions {
+        trace_id: ids.trace_id(),
+        span_id: ids.span_id(),
+        ..Additions::default()
+    }
+}
+
+/// Such a log comes from a shipper that has not read it.
+pub fn states_no_level(log: &Log) -> bool {
+    log.severity_number == 0 && log.severity_text.is_empty()
+}
+
+/// Any log gets the trace that it names, and one without a level all that its body says.
 pub fn additions<'r>(log: &Log, resource: impl FnOnce() -> &'r Stated) -> Additions<'static> {
+    let named = trace_of_attributes(log);
+    let of_body = match states_no_level(log) {
+        true => read_body(log, resource),
+        false if log.trace_id.or(named.trace_id).is_some() => return named,
+        false => trace_of_body(&log.body),
+    };
+    Additions {
+        trace_id: named.trace_id.or(of_body.trace_id),
+        span_id: named.span_id.or(of_body.span_id),
+        ..of_body
+    }
+}
+
+fn trace_of_body(body: &Value) -> Additions<'static> {
+    let mut ids = TraceIds::default();
+    match body {
+        Value::Text(text) => ids.offer_text(text),
+        Value::Bytes(bytes) => ids.offer_text(bytes_as_text(bytes).unwrap_or_default()),
+        Value::Map(members) => ids.offer_attributes(members),
+        _ => {}
+    }
+    additions_of(&ids)
+}
+
+fn read_body<'r>(log: &Log, resource: impl FnOnce() -> &'r Stated) -> Additions<'static> {
     let text: Cow<str> = match &log.body {
-        _ if log.severity_number != 0 || !log.severity_text.is_empty() => {
-            return Additions::default();
-        }
         Value::Text(text) => text.as_ref().into(),
         Value::Bytes(bytes) => bytes_as_text(bytes).unwrap_or_default().into(),
         Value::Map(_) => log.body.to_text().into(),

@@ -383,7 +383,8 @@ impl Header {
         let is_loose = before & (before::CELL | before::INDENT) != 0 || stamp.may_be_a_number();
         Some(TimeOffer {
             time: stamp.time?,
-            local: stamp.local,
+            is_local: stamp.is_local,
+            again: stamp.again,
             zone: match stamp.zone {
                 Zone::Likely(_) | Zone::Unlikely(_) if has_level => Zone::Certain,
                 zone => zone,

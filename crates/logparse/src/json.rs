@@ -9,6 +9,7 @@
 use std::{borrow::Cow, cell::Cell, cmp::Reverse, sync::LazyLock};
 
 use ahash::{HashMap, HashSet};
+use itertools::Itertools;
 use serde_json::Value;
 use stratum_model::{Level, Nanos, SECOND, SpanId, TraceId};
 
@@ -19,6 +20,7 @@ use super::{
     layout::{Layout, LevelOffer, Needs, Offer, TimeOffer},
     level,
     stamp::{Calendar, Stamp, UNIX, Zone},
+    trace_ids::TraceIds,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,18 +118,17 @@ const MESSAGES: &[&str] = &[
 const HOSTS: &[&str] = &["host.name", "hostname", "host"];
 #[rustfmt::skip]
 const SERVICES: &[&str] = &[
-    "service.name", "service", "service_name", "resource.attributes.service.name",
+    "service.name", "service", "service_name", "resource.attributes.service.name", "dd.service",
 ];
-pub const TRACES: &[&str] = &["trace_id", "traceId", "traceID", "trace.id"];
-pub const SPANS: &[&str] = &["span_id", "spanId", "spanID", "span.id"];
-
-/// Zipkin's and Jaeger's libraries may write only the last 16 digits.
-pub fn trace_id_of(text: &str) -> Option<TraceId> {
-    match text.len() {
-        16 => TraceId::from_hex(&format!("{text:0>32}")),
-        _ => TraceId::from_hex(text),
-    }
-}
+/// Beside one of these, `status` is the level. Elsewhere it is as often an order's or a request's.
+const DATADOG_KEYS: [&str; 6] = [
+    "dd.service",
+    "dd.trace_id",
+    "dd.env",
+    "dd.version",
+    "ddsource",
+    "ddtags",
+];
 
 /// What a line has beside its time and its level.
 #[derive(Debug, Default, PartialEq)]
@@ -263,12 +264,11 @@ impl Objects {
         let message = find(&flat, names(Message, MESSAGES), text);
         let host = find(&flat, names(Host, HOSTS), name);
         let service = find(&flat, SERVICES.iter().copied(), name);
-        let trace = [TraceId::from_hex, trace_id_of]
-            .iter()
-            .find_map(|read| find(&flat, TRACES.iter().copied(), |_, id| read(id.as_str()?)));
-        let span = find(&flat, SPANS.iter().copied(), |_, id| {
-            SpanId::from_hex(id.as_str()?)
-        });
+        let mut ids = TraceIds::default();
+        ids.offer_members(&flat.0);
+        if let (None, Some((_, text))) = (ids.trace_id(), &message) {
+            ids.offer_text(text);
+        }
 
         let mut offer = Offer {
             time: time
@@ -276,7 +276,15 @@ impl Objects {
             seems_timed: time.is_some() || seems_timed(&flat, calendar),
             ..Offer::default()
         };
-        offer.levels[0] = offered.map(|(_, (level, needs))| LevelOffer {
+        let of_datadog = || {
+            DATADOG_KEYS.iter().find_map(|it| flat.get(it))?;
+            Some((
+                level_in_words("status", flat.get("status")?.1)?,
+                Needs::Nothing,
+            ))
+        };
+        let offered = offered.map(|it| it.1).or_else(of_datadog);
+        offer.levels[0] = offered.map(|(level, needs)| LevelOffer {
             level,
             place: u8::from(needs != Needs::Nothing),
             needs,
@@ -288,16 +296,12 @@ impl Objects {
             let text = flat.0[place].1.as_str()?;
             (Level::from_text(text) == Some(level)).then(|| (place, text.to_owned()))
         });
-        let is_id = |place: &usize, digits| {
-            let text = flat.0[*place].1.as_str().unwrap_or_default();
-            text.len() == digits && !text.contains(char::is_uppercase)
-        };
         let taken = [&message, &host, &service, &level_text].map(|it| it.as_ref().map(|it| it.0));
-        let ids = [
-            trace.map(|it| it.0).filter(|it| is_id(it, 32)),
-            span.map(|it| it.0).filter(|it| is_id(it, 16)),
-        ];
-        let taken = Vec::from_iter(taken.into_iter().chain(ids).flatten());
+        let of_ids = flat
+            .0
+            .iter()
+            .positions(|(key, value)| value.as_str().is_some_and(|it| ids.has_column_for(key, it)));
+        let taken = Vec::from_iter(taken.into_iter().flatten().chain(of_ids));
         let exact_time = time.and_then(|(place, (_, stamp))| {
             let place = place - taken.iter().filter(|it| **it < place).count();
             Some((place, stamp.time.filter(|_| stamp.is_exact)?))
@@ -311,8 +315,8 @@ impl Objects {
             message: message.map(|it| it.1),
             service: service.map(|it| it.1),
             host: host.map(|it| it.1),
-            trace_id: trace.map(|it| it.1),
-            span_id: span.map(|it| it.1),
+            trace_id: ids.trace_id(),
+            span_id: ids.span_id(),
             level_text: level_text.map(|it| it.1),
             attributes: with_distinct_keys(others.map(|it| it.1).collect()),
             exact_time,
@@ -432,7 +436,8 @@ fn time_offer(name: &'static str, stamp: Stamp, has_level: bool, flat: &Flat) ->
     let is_guess = (["Time", "t"].contains(&name) && !is_grafanas) || (is_weak && !has_level);
     Some(TimeOffer {
         time: stamp.time?,
-        local: stamp.local,
+        is_local: stamp.is_local,
+        again: stamp.again,
         zone: Zone::None,
         layout: Layout {
             form: name,

@@ -26,7 +26,7 @@ use chrono::{DateTime, Utc};
 use itertools::Itertools;
 use stratum_model::{DAY, Level, Nanos, SECOND};
 
-use super::stamp::{LocalTime, Zone};
+use super::stamp::Zone;
 
 /// Counts are halved after so many lines, so that they follow a file that changes.
 const MEMORY_LINES: u32 = 2048;
@@ -91,7 +91,8 @@ impl Offer {
 #[derive(Clone, Copy, Debug)]
 pub struct TimeOffer {
     pub time: Nanos,
-    pub local: Option<LocalTime>,
+    pub is_local: bool,
+    pub again: Option<Nanos>,
     pub zone: Zone,
     pub layout: Layout,
     pub is_guess: bool,
@@ -106,7 +107,7 @@ impl TimeOffer {
     /// In the hour that the end of summer time repeats, the second pass has begun once the clock has gone back.
     fn in_order_after(self, last: Option<Nanos>) -> Self {
         let has_gone_back = last.is_some_and(|last| self.time < last - DISORDER_MAX);
-        match self.local.and_then(|it| it.again) {
+        match self.again {
             Some(time) if has_gone_back => Self { time, ..self },
             _ => self,
         }
@@ -200,6 +201,8 @@ pub struct Layouts {
     has_paused: bool,
     /// The clock went back before the first time that is yet to come.
     pub begins_in_second_pass: bool,
+    /// Whether the first time that was used has two meanings.
+    pub began_in_repeated_hour: Option<bool>,
     /// So many lines were counted, and are not yet settled.
     pub waiting_lines: usize,
     /// Lines that seem to state a time which was not used.
@@ -221,6 +224,7 @@ impl Layouts {
             lender: None,
             has_paused: false,
             begins_in_second_pass: false,
+            began_in_repeated_hour: None,
             waiting_lines: 0,
             unread_times: 0,
             last_local_time: None,
@@ -273,7 +277,9 @@ impl Layouts {
             self.unread_times += u64::from(time.is_none() && seems_timed);
             if let Some(time) = time {
                 (self.last_time, self.begins_in_second_pass) = (Some(time), false);
-                if offer.time.is_some_and(|it| it.local.is_some()) {
+                let is_repeated = offer.time.is_some_and(|it| it.again.is_some());
+                self.began_in_repeated_hour.get_or_insert(is_repeated);
+                if offer.time.is_some_and(|it| it.is_local) {
                     self.last_local_time = Some(time);
                 }
                 self.lender = offer.time.filter(|_| accepted.contains(&time));

@@ -37,11 +37,12 @@ mod syslog;
 mod tests;
 mod text;
 mod time_zone;
+mod trace_ids;
 mod zone;
 
 pub use self::{
     flat::{rename_taken_keys, scalar as json_scalar},
-    json::{Content, trace_id_of},
+    json::Content,
     layout::Sequel,
     limits::LINE_BYTES_MAX,
     line::{Message, certain_time, value_of},
@@ -52,5 +53,6 @@ pub use self::{
     stamp::{Calendar, DateOrder},
     text::{is_control, of_bytes as text_of_bytes},
     time_zone::TimeZone,
+    trace_ids::TraceIds,
     zone::of_name as zone_of_name,
 };

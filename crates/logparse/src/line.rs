@@ -45,10 +45,13 @@ impl LineReader {
             let mut content = pairs::read(&line[..line.len() - text.len()], &offer, calendar);
             let (inner_offer, inner, _) = self.read_inner(text, calendar);
             // A program's output has one priority, whatever it says.
-            if inner_offer.certain_level().is_some() {
-                offer.levels = inner_offer.levels;
-                offer.prefers_second_level = inner_offer.prefers_second_level;
-            }
+            // The name of a host or of a program is no level, though it may be `info`.
+            let stated = match inner_offer.certain_level() {
+                Some(_) => &inner_offer,
+                None => &header::read(&line[..=line.find('>').unwrap_or(0)], calendar),
+            };
+            offer.levels = stated.levels;
+            offer.prefers_second_level = stated.prefers_second_level;
             offer.time = offer.time.or(inner_offer.time);
             content.add(inner);
             return (offer, content);
@@ -98,6 +101,8 @@ impl LineReader {
 #[derive(Debug, Default)]
 pub struct Message {
     pub time: Option<Nanos>,
+    /// That time states no zone, and was read in the calendar's.
+    pub is_time_local: bool,
     /// What it has in place of a `time`, and would count if the lines around it had one there too.
     pub doubtful_time: Option<Nanos>,
     pub level: Option<Level>,
@@ -147,7 +152,9 @@ impl Message {
             && (document.level.is_none() || document.time.is_none())
         {
             let line = Self::read(text, calendar);
-            document.time = document.time.or(line.time);
+            if document.time.is_none() {
+                (document.time, document.is_time_local) = (line.time, line.is_time_local);
+            }
             if document.level.is_none() {
                 document.level = line.level;
                 document.content.add(line.content);
@@ -175,6 +182,7 @@ impl Message {
     fn of((offer, content): (Offer, Content)) -> Self {
         Self {
             time: offer.time.filter(|it| !it.is_guess).map(|it| it.time),
+            is_time_local: offer.time.is_some_and(|it| !it.is_guess && it.is_local),
             doubtful_time: (offer.time.filter(|it| it.is_guess && !offer.is_indented))
                 .map(|it| it.time),
             level: offer.certain_level(),

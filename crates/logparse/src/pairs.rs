@@ -1,14 +1,10 @@
 //! The fields of a line of text: those of its format, and its `key=value` pairs, with the values that
 //! `| parse logfmt` gives them.
 
-use stratum_model::{SpanId, token::uncoloured};
+use stratum_model::token::uncoloured;
 
 use crate::{
-    fields, grammars,
-    json::{Content, SPANS, TRACES, trace_id_of},
-    layout::Offer,
-    level,
-    stamp::Calendar,
+    fields, grammars, json::Content, layout::Offer, level, stamp::Calendar, trace_ids::TraceIds,
 };
 
 /// A line that dumps a structure may have thousands. The others are still in its text.
@@ -28,7 +24,7 @@ pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
     }
     let plain = line.contains('\x1b').then(|| uncoloured(line));
     let (mut own_time, mut seeks_level) = (offer.time.map(|it| it.time), !offer.has_bare_level);
-    let mut whole_trace_id = None;
+    let mut ids = TraceIds::default();
     for (key, value) in stratum_extract::logfmt_fields(plain.as_deref().unwrap_or(line)) {
         // Base64 ends with what looks like a pair without a value.
         let is_a_field = key.len() <= KEY_BYTES_MAX
@@ -38,14 +34,8 @@ pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
         if !is_a_field || IDENTITY_KEYS.contains(&key) {
             continue;
         }
-        let trace_id = TRACES.contains(&key).then(|| trace_id_of(&value)).flatten();
-        let span_id = (SPANS.contains(&key).then(|| SpanId::from_hex(&value))).flatten();
-        whole_trace_id = whole_trace_id.or(trace_id.filter(|_| value.len() == 32));
-        content.trace_id = whole_trace_id.or(content.trace_id).or(trace_id);
-        content.span_id = content.span_id.or(span_id);
-        let has_a_column =
-            (value.len() == 32 && trace_id.is_some() && trace_id == content.trace_id)
-                || (span_id.is_some() && span_id == content.span_id);
+        ids.offer(key, &value);
+        let has_a_column = ids.has_column_for(key, &value);
         let is_own_time = |time| calendar.stamp(&value).and_then(|it| it.time) == Some(time);
         if fields::is_time_key(key) && own_time.is_some_and(is_own_time) {
             own_time = None;
@@ -60,5 +50,6 @@ pub fn read(line: &str, offer: &Offer, calendar: Calendar) -> Content {
             }
         }
     }
+    (content.trace_id, content.span_id) = (ids.trace_id(), ids.span_id());
     content
 }

@@ -111,6 +111,16 @@ impl<T> Parser<T> {
         self.layouts.unread_times
     }
 
+    /// Whether the first time that was read is in the hour that the end of summer time repeats.
+    pub fn began_in_repeated_hour(&self) -> bool {
+        self.layouts.began_in_repeated_hour == Some(true)
+    }
+
+    /// Keeps this parser to its share of the memory that so many `sources` have together.
+    pub fn share_memory_among(&mut self, sources: usize) {
+        self.order.share_among(sources);
+    }
+
     /// The latest time that was read in the calendar's zone, since its line states none.
     pub fn last_local_time(&self) -> Option<Nanos> {
         self.layouts.last_local_time

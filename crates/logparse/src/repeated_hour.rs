@@ -27,7 +27,7 @@ pub fn begins_in_second_pass(
         let (offer, _) = reader.read(text.trim_start_matches('\0').trim_end(), calendar);
         offer.time.filter(|it| !it.is_guess)
     });
-    let in_second_pass = |offer: TimeOffer| offer.local?.again;
+    let in_second_pass = |offer: TimeOffer| offer.again;
     let Some(first) = times.by_ref().take(OPENING_LINES_MAX).flatten().next() else {
         return false;
     };

@@ -100,20 +100,15 @@ pub struct Stamp {
     /// `None` without a date, or if there is no such time.
     pub time: Option<Nanos>,
     pub zone: Zone,
-    /// If `time` is in the calendar's zone, for want of another.
-    pub local: Option<LocalTime>,
+    /// Whether `time` is in the calendar's zone, for want of another.
+    pub is_local: bool,
+    /// Its second meaning, in the hour that the end of summer time repeats.
+    pub again: Option<Nanos>,
     pub form: &'static str,
     pub has_fraction: bool,
     /// It is in UTC and has its year, so that `time` says all that it does.
     pub is_exact: bool,
     pub bytes: usize,
-}
-
-/// Of a time that states no zone.
-#[derive(Clone, Copy, Debug)]
-pub struct LocalTime {
-    /// Its second meaning, in the hour that the end of summer time repeats.
-    pub again: Option<Nanos>,
 }
 
 /// What a time states as its zone may begin the message. Then it has the time that is given here.
@@ -191,7 +186,7 @@ impl Calendar {
             if form.ends_with(['t', 'u', 'p', 'c', 'h']) {
                 parts.read_zone(self.zone, parts.year.is_some());
             }
-            let instants = self.instants(&parts, parts.zone.map_or(self.zone, TimeZone::Offset));
+            let instants = self.instants(&parts, parts.zone.unwrap_or(self.zone));
             let without_zone = || nanos_of(self.instants(&parts, self.zone)?.first);
             let stated = match parts.zone {
                 None if !parts.has_ambiguous_zone => Some(Zone::None),
@@ -202,15 +197,15 @@ impl Calendar {
             Some(Stamp {
                 time: instants.and_then(|it| nanos_of(it.first)),
                 zone: stated.unwrap_or(Zone::Certain),
-                local: parts.zone.is_none().then(|| LocalTime {
-                    again: instants.and_then(|it| nanos_of(it.again?)),
-                }),
+                is_local: parts.zone.is_none(),
+                again: instants.and_then(|it| nanos_of(it.again?)),
                 form,
                 has_fraction: !parts.fraction.is_empty(),
                 is_exact: instants.is_some_and(|it| it.first.offset().local_minus_utc() == 0)
                     && parts.year.is_some()
                     && parts.fraction.len() <= 9
                     && parts.clock[2] < 60
+                    && !matches!(parts.zone, Some(TimeZone::Place(_)))
                     && !(parts.has_ambiguous_zone || parts.has_unknown_zone),
                 bytes: text.len() - parts.rest.len(),
             })
@@ -248,7 +243,7 @@ struct Parts<'t> {
     day: u32,
     clock: [u32; 3],
     fraction: &'t str,
-    zone: Option<FixedOffset>,
+    zone: Option<TimeZone>,
     /// It is a name that several zones have, so `zone` is `None`.
     has_ambiguous_zone: bool,
     may_be_a_number: bool,
@@ -296,7 +291,7 @@ impl Parts<'_> {
                 if self.zone.is_none()
                     && let Some((minutes, rest)) = zone::offset(self.rest.trim_start(), 2)
                 {
-                    (self.zone, self.rest) = (FixedOffset::east_opt(minutes * 60), rest);
+                    (self.zone, self.rest) = (TimeZone::east(minutes), rest);
                 }
                 (self.may_be_a_number, self.may_be_a_word) = (false, false);
                 if self.zone.is_none() && !self.has_ambiguous_zone {
@@ -353,10 +348,10 @@ impl Parts<'_> {
             NaiveDate::from_ymd_opt(year as i32, self.month, self.day)?.and_hms_opt(hour, minute, 0)
         });
         if let Some(stated) = zone::read(self.rest, default, may_be_words, reading) {
-            (self.zone, self.rest) = (stated.offset, stated.rest);
+            (self.zone, self.rest) = (stated.zone, stated.rest);
             self.may_be_a_number = stated.may_be_a_number;
             self.may_be_a_word = stated.may_be_a_word;
-            self.has_ambiguous_zone = stated.offset.is_none();
+            self.has_ambiguous_zone = stated.zone.is_none();
         }
     }
 }
@@ -401,7 +396,8 @@ fn unix(text: &str) -> Option<Stamp> {
     (is_time && is_whole_field).then(|| Stamp {
         time: padded(&[whole, fraction].concat(), 19),
         zone: Zone::None,
-        local: None,
+        is_local: false,
+        again: None,
         form: UNIX,
         has_fraction: !fraction.is_empty(),
         is_exact: whole.len() + fraction.len() <= 19,

@@ -1,10 +1,15 @@
 //! A zone, and the instant that a clock's reading means in it.
 
-use std::str::FromStr;
+use std::{env, str::FromStr, sync::LazyLock};
 
 use chrono::{DateTime, FixedOffset, Local, NaiveDateTime, TimeDelta, Utc};
 use chrono_tz::{OffsetName, Tz};
-use stratum_model::Nanos;
+
+/// The name of a place, or a rule of POSIX such as `PST-8`.
+static MACHINE: LazyLock<String> = LazyLock::new(|| match env::var("TZ") {
+    Ok(name) => name.trim_start_matches(':').to_owned(),
+    Err(_) => iana_time_zone::get_timezone().unwrap_or_default(),
+});
 
 /// Where a clock is.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,6 +32,10 @@ pub(crate) struct Instants {
 impl TimeZone {
     pub const UTC: Self = Self::Offset(FixedOffset::east_opt(0).expect("it is within a day"));
 
+    pub(crate) fn east(minutes: i32) -> Option<Self> {
+        FixedOffset::east_opt(minutes * 60).map(Self::Offset)
+    }
+
     pub fn offset_at(self, instant: DateTime<Utc>) -> FixedOffset {
         match self {
             Self::Offset(offset) => offset,
@@ -35,19 +44,23 @@ impl TimeZone {
         }
     }
 
-    /// Whether it is a place whose time has that `name`, such as `PST`, on about the day of this `reading`.
+    /// Whether its time has that `name`, such as `PST`, on about the day of this `reading`.
     pub(crate) fn is_called(self, name: &str, reading: NaiveDateTime) -> bool {
-        matches!(self, Self::Place(place)
-            if reading.and_utc().with_timezone(&place).offset().abbreviation() == Some(name))
-    }
-
-    /// Whether a clock reads twice as it does at this time, since it is set back from summer time.
-    pub fn repeats(self, time: Nanos) -> bool {
-        let instant = DateTime::from_timestamp_nanos(time);
-        let reading = instant
-            .with_timezone(&self.offset_at(instant))
-            .naive_local();
-        self.instants(reading).is_some_and(|it| it.again.is_some())
+        match self {
+            Self::Offset(_) => false,
+            Self::Place(place) => {
+                reading
+                    .and_utc()
+                    .with_timezone(&place)
+                    .offset()
+                    .abbreviation()
+                    == Some(name)
+            }
+            Self::Machine => match MACHINE.parse() {
+                Ok(place) => Self::Place(place).is_called(name, reading),
+                Err(_) => MACHINE.contains(name),
+            },
+        }
     }
 
     /// A reading that summer time skipped is from a clock that has not been set forward yet.

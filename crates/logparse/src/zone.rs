@@ -1,6 +1,6 @@
 //! The zone that a line states after its time.
 
-use chrono::{FixedOffset, NaiveDateTime};
+use chrono::NaiveDateTime;
 
 use super::{text::digits, time_zone::TimeZone};
 
@@ -35,8 +35,8 @@ const NAMES: [(&[&str], &[i32]); 23] = [
 const AMBIGUOUS: [&str; 2] = ["CST", "IST"];
 
 pub struct Stated<'t> {
-    /// `None` for a name that several zones have, or a place whose clocks agree with the default's.
-    pub offset: Option<FixedOffset>,
+    /// `None` for a name that several zones have.
+    pub zone: Option<TimeZone>,
     pub rest: &'t str,
     /// As in `11:00:00 +1000 points`.
     pub may_be_a_number: bool,
@@ -56,7 +56,7 @@ pub fn read(
     let is_apart = word.len() < text.len();
     let stated = |minutes: i32, rest| {
         Some(Stated {
-            offset: Some(FixedOffset::east_opt(minutes * 60)?),
+            zone: Some(TimeZone::east(minutes)?),
             rest,
             may_be_a_number: false,
             may_be_a_word: is_apart,
@@ -84,13 +84,10 @@ pub fn read(
     let minutes_in =
         |zone: TimeZone| Some(zone.instants(reading?)?.first.offset().local_minus_utc() / 60);
     if let Some((place, rest)) = place(word).filter(|_| is_apart && reading.is_some()) {
-        // The default's own times stay local, so that the lines' order tells the passes of a repeated hour apart.
-        let instants_in = |zone: TimeZone| zone.instants(reading?).map(|it| (it.first, it.again));
-        let mut stated = stated(minutes_in(place)?, rest)?;
-        stated
-            .offset
-            .take_if(|_| instants_in(place) == instants_in(default));
-        return Some(stated);
+        return Some(Stated {
+            zone: Some(place),
+            ..stated(0, rest)?
+        });
     }
     let rest = after_any_name(text).filter(|_| may_be_named)?;
     let name = &word[..word.len() - rest.len()];
@@ -104,13 +101,13 @@ pub fn read(
     }
     if AMBIGUOUS.contains(&name) {
         return Some(Stated {
-            offset: None,
+            zone: None,
             ..stated(0, rest)?
         });
     }
     let (_, minutes) = NAMES.iter().find(|(names, _)| names.contains(&name))?;
     let is_default = |minutes: &&i32| {
-        FixedOffset::east_opt(**minutes * 60).map(TimeZone::Offset) == Some(default)
+        TimeZone::east(**minutes) == Some(default)
             || (reading.is_some_and(|it| default.is_called(name, it))
                 && minutes_in(default) == Some(**minutes))
     };
@@ -133,7 +130,7 @@ fn place(text: &str) -> Option<(TimeZone, &str)> {
 /// Its first meaning, if it has one that is much likelier than any other.
 pub fn of_name(name: &str) -> Option<TimeZone> {
     let (_, minutes) = NAMES.iter().find(|(names, _)| names.contains(&name))?;
-    FixedOffset::east_opt(minutes[0] * 60).map(TimeZone::Offset)
+    TimeZone::east(minutes[0])
 }
 
 /// Minutes east of UTC, if some place has them.

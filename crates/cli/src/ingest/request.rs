@@ -72,9 +72,14 @@ impl Encoder {
         parsing::look_ahead(&mut self.parser, source);
     }
 
-    /// Whether the lines state no zone, and the clock read as it did at `time` twice.
-    pub fn is_in_repeated_hour(&self, time: Nanos) -> bool {
-        self.parser.last_local_time().is_some() && self.calendar.zone.repeats(time)
+    /// See [`Parser::began_in_repeated_hour`].
+    pub fn began_in_repeated_hour(&self) -> bool {
+        self.parser.began_in_repeated_hour()
+    }
+
+    /// See [`Parser::share_memory_among`].
+    pub fn share_memory_among(&mut self, files: usize) {
+        self.parser.share_memory_among(files);
     }
 
     /// See [`Parser::forget_refused_time`].

@@ -20,7 +20,7 @@ use stratum_model::{Log, Nanos, Rejection, Value};
 use crate::{
     RECORD_BYTES_MAX, json_bytes,
     names::{self, LineNames},
-    parsing::{IN_UTC, Writer},
+    parsing::{IN_UTC, Writer, mark_assumed_zone},
 };
 
 /// Of one request, so that its reply has some tens of megabytes at most.
@@ -251,14 +251,18 @@ fn store(
 
 /// A time without a zone is in that of `event.timezone`, as in Elastic's schema, or else in UTC.
 fn read_document(text: &str) -> Option<Message> {
-    let message = Message::read_document(text, IN_UTC)?;
+    let mut message = Message::read_document(text, IN_UTC)?;
     let member = (message.content.attributes.iter()).find(|it| it.0 == "event.timezone");
     let name = member.and_then(|it| it.1.as_str());
     match name.and_then(|it| it.parse().ok().or_else(|| zone_of_name(it))) {
         Some(zone) if zone != IN_UTC.zone => {
             Message::read_document(text, Calendar { zone, ..IN_UTC })
         }
-        _ => Some(message),
+        Some(_) => Some(message),
+        None => {
+            mark_assumed_zone(&mut message, IN_UTC.zone);
+            Some(message)
+        }
     }
 }
 

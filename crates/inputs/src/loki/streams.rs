@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 
 use stratum_ingest::{Intake, Sent, WriteError};
-use stratum_logparse::{Message, rename_taken_keys};
-use stratum_model::{Attributes, Level, Log, Nanos, Rejection, SpanId, Value, attribute};
+use stratum_logparse::{Message, TraceIds, rename_taken_keys};
+use stratum_model::{Attributes, Level, Log, Nanos, Rejection, TraceId, Value, attribute};
 
 use crate::{
     EXPANDED_BYTES_MAX, RECORD_BYTES_MAX,
-    parsing::{IN_UTC, Stated, Writer},
+    parsing::{IN_UTC, Stated, Writer, mark_assumed_zone},
 };
 
 /// Without a `service_name`, Loki takes the first of these.
@@ -39,6 +39,7 @@ pub struct Streams<'i> {
     likely_service: Option<String>,
     host: Option<String>,
     level: Option<String>,
+    ids: TraceIds,
     label_bytes: usize,
     expanded_bytes: usize,
 }
@@ -52,6 +53,7 @@ impl<'i> Streams<'i> {
             likely_service: None,
             host: None,
             level: None,
+            ids: TraceIds::default(),
             label_bytes: 0,
             expanded_bytes: 0,
         }
@@ -73,6 +75,8 @@ impl<'i> Streams<'i> {
         self.likely_service = first_of(&labels, &SERVICE_LABELS);
         self.host = first_of(&labels, &HOST_LABELS);
         self.level = level_of(&labels);
+        self.ids = TraceIds::default();
+        self.ids.offer_attributes(&labels);
         self.labels = Stated::of(&labels);
         self.writer.begin_source(labels);
         Ok(())
@@ -111,14 +115,22 @@ impl<'i> Streams<'i> {
             line,
             metadata,
         } = entry;
-        let mut record =
-            Message::read(&line, IN_UTC).into_record(&line, Some(time).filter(|it| *it != 0));
-        let content = &mut record.content;
-        let id = |keys: &[&str]| first_of(&metadata, keys);
-        let trace_id = id(&["trace_id", "traceID"])
-            .filter(|it| it.len() == 32 || content.trace_id.is_none())
-            .and_then(|it| stratum_logparse::trace_id_of(&it));
-        let span_id = id(&["span_id", "spanID"]).and_then(|it| SpanId::from_hex(&it));
+        let mut message = Message::read(&line, IN_UTC);
+        if time == 0 {
+            mark_assumed_zone(&mut message, IN_UTC.zone);
+        }
+        let mut record = message.into_record(&line, Some(time).filter(|it| *it != 0));
+        let (content, mut ids) = (&mut record.content, TraceIds::default());
+        ids.offer_attributes(&metadata);
+        let is_whole = |it: &TraceId| it.0[..8] != [0; 8];
+        let trace_id = (ids.trace_id()).filter(|it| is_whole(it) || content.trace_id.is_none());
+        let span_id = ids.span_id();
+        content.trace_id = content
+            .trace_id
+            .or(self.ids.trace_id().filter(|_| trace_id.is_none()));
+        content.span_id = content
+            .span_id
+            .or(self.ids.span_id().filter(|_| span_id.is_none()));
         for (key, own) in [
             (
                 "service",

@@ -9,7 +9,7 @@ use stratum_logparse::{Calendar, Content, Message, Record, TimeZone, text_of_byt
 use super::frames::Frame;
 use crate::{
     names::LineNames,
-    parsing::{IN_UTC, Writer},
+    parsing::{IN_UTC, Writer, mark_assumed_zone},
 };
 
 /// For a message that names no program.
@@ -47,5 +47,6 @@ fn record_of(frame: &Frame) -> Record<()> {
     if frame.is_truncated {
         content.attributes.push((TRUNCATED_KEY.into(), true.into()));
     }
+    mark_assumed_zone(&mut message, CALENDAR.zone);
     message.into_record(&text, None)
 }

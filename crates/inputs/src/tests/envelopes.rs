@@ -123,3 +123,36 @@ async fn a_reply_says_if_the_zone_of_its_lines_was_assumed() {
         assert_eq!(reply.json()["assumed_zone"], assumed, "{query} {zone}");
     }
 }
+
+/// Its sender may be five hours behind UTC, or it may have waited in a queue for so long.
+#[tokio::test]
+async fn a_time_without_a_zone_is_marked_where_no_reply_can_say_so() {
+    let node = ready_node().await;
+    let time = now(&node) - 5 * HOUR;
+    let local = &stamp(time)[..19];
+    for document in [
+        json!({ "@timestamp": local, "message": "a" }),
+        json!({ "message": format!("{local} b") }),
+        json!({ "@timestamp": stamp(time), "message": format!("{local} c") }),
+        json!({ "@timestamp": local, "event.timezone": "UTC", "message": "d" }),
+    ] {
+        create(&node, document).await;
+    }
+    let values = json!([
+        ["0", format!("{local} e")],
+        [time.to_string(), format!("{local} f")]
+    ]);
+    let push = json!({ "streams": [{ "stream": {}, "values": values }] });
+    send(&node, LOKI, &[JSON], push.to_string()).await;
+    let zoned = stamp(time);
+    let messages = format!("<13>{local} web-1 shop: g\n<13>1 {zoned} web-1 shop - - - h\n");
+    super::syslog::deliver(&node, &messages).await;
+
+    let marked = "SELECT right(body, 1) FROM logs WHERE attributes['stratum.assumed_zone'] IS NOT NULL ORDER BY 1";
+    assert_eq!(
+        rows(&node, marked).await,
+        json!([["a"], ["b"], ["e"], ["g"]])
+    );
+    let first = "SELECT time, attributes['stratum.assumed_zone'] FROM logs WHERE body = 'a'";
+    assert_eq!(rows(&node, first).await, json!([[zoned, "UTC"]]));
+}

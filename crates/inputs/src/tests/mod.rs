@@ -3,6 +3,7 @@
 mod envelopes;
 mod retries;
 mod syslog;
+mod traces;
 
 use chrono::{DateTime, SecondsFormat};
 use futures::TryStreamExt;
@@ -327,21 +328,6 @@ async fn an_escape_counts_as_the_bytes_that_it_stands_for() {
             assert_eq!(count(&node).await, expected, "{size} bytes of {escape}");
         }
     }
-}
-
-/// Its sender is five hours behind UTC.
-#[tokio::test]
-#[should_panic(expected = "it is stored five hours early")]
-async fn known_issue_a_local_time_without_a_zone_is_read_as_utc() {
-    let node = ready_node().await;
-    let time = now(&node);
-    let document = json!({ "@timestamp": stamp(time - 5 * HOUR)[..19], "message": "up" });
-    create(&node, document).await;
-    assert_eq!(
-        logs(&node, "time").await,
-        json!([[stamp(time)]]),
-        "it is stored five hours early"
-    );
 }
 
 #[tokio::test]

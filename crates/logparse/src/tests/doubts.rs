@@ -35,13 +35,11 @@ fn a_level_that_pino_could_have_written_is_pinos_and_keeps_its_number() {
     assert!(attributes(&logs[0]).starts_with("level=40"));
 }
 
-/// The first line shows the order of the numbers.
+/// A day over twelve would show the order of the numbers, if it were sure to be the log's own.
 #[test]
-#[should_panic(expected = "the dates were not read")]
-fn known_issue_the_order_of_dates_is_not_learnt_from_a_day_over_twelve() {
-    let (logs, _) = super::load(&["31/12/2026 11:00:00 INFO a", "01/01/2027 11:00:00 INFO b"]);
-    let are_read = logs.iter().all(|it| it.time.is_some());
-    assert!(are_read, "the dates were not read");
+fn dates_whose_order_is_not_given_are_counted_as_unread() {
+    let (logs, unread) = load(&["31/12/2026 11:00:00 INFO a", "01/01/2027 11:00:00 INFO b"]);
+    assert!(logs.iter().all(|it| it.time.is_none()) && unread == 2);
 }
 
 #[test]

@@ -120,13 +120,37 @@ fn a_sentence_after_rsyslogs_form_of_time_names_no_service() {
 }
 
 #[test]
-#[should_panic(expected = "its words are fields")]
-fn known_issue_a_sentence_after_rsyslogs_form_of_time_gets_fields() {
-    assert_eq!(
-        attributes(&load(&[SENTENCE]).0[0]),
-        "",
-        "its words are fields"
-    );
+fn a_sentence_after_rsyslogs_form_of_time_is_read_as_a_header_and_stays_whole() {
+    let log = load(&[SENTENCE]).0.remove(0);
+    let fields = "syslog.hostname=Connection syslog.appname=failed";
+    assert_eq!((&*attributes(&log), &*log.body), (fields, SENTENCE));
+}
+
+#[test]
+fn a_host_or_a_program_with_the_name_of_a_level_does_not_outrank_the_priority() {
+    for (rest, level) in [
+        (
+            "1 2027-01-01T04:00:00Z info shop - - - no bank",
+            Level::Error,
+        ),
+        (
+            "1 2027-01-01T04:00:00Z web-1 info - - - no bank",
+            Level::Error,
+        ),
+        ("1 2027-01-01T04:00:00Z - INFO - - - no bank", Level::Error),
+        (
+            "1 2027-01-01T04:00:00Z web-1 shop - DEBUG - no bank",
+            Level::Error,
+        ),
+        ("Jan  1 04:00:00 web-1 debug[7]: no bank", Level::Error),
+        (
+            "1 2027-01-01T04:00:00Z web-1 info - - - WARN no bank",
+            Level::Warn,
+        ),
+    ] {
+        let message = Message::read_syslog(&format!("<11>{rest}"), UTC);
+        assert_eq!(message.level, Some(level), "{rest}");
+    }
 }
 
 #[test]

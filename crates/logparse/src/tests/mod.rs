@@ -5,6 +5,7 @@ mod doubts;
 mod fields;
 mod mixtures;
 mod objects;
+mod traces;
 mod zones;
 
 use std::time::Duration;

@@ -52,14 +52,10 @@ const REPEATED_HOUR: [(&str, &str); 5] = [
 ];
 
 #[test]
-fn lines_that_name_the_default_place_have_both_passes_of_its_repeated_hour() {
-    check_in("America/New_York", &REPEATED_HOUR);
-}
-
-#[test]
-#[should_panic(expected = "2026-11-01 05:50:00\", \"2026-11-01 05:10:00")]
-fn known_issue_another_places_repeated_hour_has_one_pass() {
-    check_in("+00:00", &REPEATED_HOUR);
+fn lines_that_name_their_place_have_both_passes_of_its_repeated_hour() {
+    for zone in ["America/New_York", "+00:00", "Europe/Paris"] {
+        check_in(zone, &REPEATED_HOUR);
+    }
 }
 
 #[test]

@@ -227,7 +227,8 @@ impl Follower {
             encoder
         };
         let (mut batch, mut shares) = (Batch::default(), Vec::new());
-        for _ in 0..tails.len() {
+        let files = tails.len();
+        for _ in 0..files {
             if batch.is_full() {
                 break;
             }
@@ -239,6 +240,7 @@ impl Follower {
                 if let Err(error) = tail.read(&mut batch, is_stopping, encoder) {
                     complaints.tell(&tail.source.path, &error);
                 }
+                tail.share_memory_among(files);
                 shares.push(Share {
                     answered: tail.answered.clone(),
                     position: tail.position,

@@ -80,7 +80,11 @@ impl Pattern {
         }
     }
 
-    fn expand_to(&self, parts: usize, complain: &mut impl FnMut(&Path, &io::Error)) -> Vec<PathBuf> {
+    fn expand_to(
+        &self,
+        parts: usize,
+        complain: &mut impl FnMut(&Path, &io::Error),
+    ) -> Vec<PathBuf> {
         let mut paths = vec![PathBuf::new()];
         for (part, depth) in self.0.iter().zip(1..=parts) {
             paths = match part {

@@ -44,7 +44,12 @@ pub fn unsent_lines(file: &KnownFile, destination: &str) -> u64 {
 }
 
 /// Those that went while no follower ran, with lines that the last one had seen and not had acknowledged.
-pub fn tell_missing_files(state: &mut Transaction, destination: &str, open: &HashSet<FileId>, spool: &Spool) {
+pub fn tell_missing_files(
+    state: &mut Transaction,
+    destination: &str,
+    open: &HashSet<FileId>,
+    spool: &Spool,
+) {
     let unsent = |it: &KnownFile| unsent_lines(it, destination);
     // A copy with its label has its lines.
     let present = state.files().values().filter(|it| !it.is_gone());

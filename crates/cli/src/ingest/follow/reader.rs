@@ -91,6 +91,10 @@ impl Reader {
         (self.pieces, self.has_failed) = (Some(source.pieces_from(self.offset)), false);
     }
 
+    pub fn share_memory_among(&mut self, files: usize) {
+        self.encoder.share_memory_among(files);
+    }
+
     pub fn has_more(&self) -> bool {
         self.pieces.is_some()
     }
@@ -165,7 +169,7 @@ impl Reader {
         }
         self.encoder.forget_refused_time();
         let is_too_short = |(first, last): (Nanos, Nanos)| {
-            (last - first).abs() < SECOND || self.encoder.is_in_repeated_hour(first)
+            (last - first).abs() < SECOND || self.encoder.began_in_repeated_hour()
         };
         self.needs_longer_replay =
             self.replayed_lines < self.position && self.replayed_times.is_some_and(is_too_short);

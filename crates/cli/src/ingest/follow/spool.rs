@@ -130,7 +130,8 @@ impl Spool {
         &self,
         files: impl Iterator<Item = &'k KnownFile>,
     ) -> io::Result<Vec<(KnownFile, Source)>> {
-        let mut paths: HashSet<_> = (paths_in(&self.folder).filter(|it| !it.ends_with(NOTE))).collect();
+        let mut paths: HashSet<_> =
+            (paths_in(&self.folder).filter(|it| !it.ends_with(NOTE))).collect();
         let open = |known: &KnownFile| {
             let copy = Arc::new(File::open(self.path_of(known))?);
             Ok((

@@ -245,6 +245,11 @@ impl Tail {
         })
     }
 
+    /// So many `files` are open.
+    pub fn share_memory_among(&mut self, files: usize) {
+        (self.reader.iter_mut()).for_each(|it| it.share_memory_among(files));
+    }
+
     /// Whether [`Self::read`] has work to do.
     pub fn is_due(&self, is_stopping: bool) -> bool {
         let waits = |it: &Reader| !it.has_failed || self.known.is_emptied;

@@ -225,12 +225,17 @@ async fn stop_a_pipe(signals: &[Signal]) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is read as California's")]
-async fn known_issue_the_machines_zone_does_not_choose_a_names_meaning() {
+async fn the_machines_zone_chooses_a_names_meaning() {
     let shell = Shell::new().await;
     shell.append("app.log", "2027-01-01 09:00:00 PST INFO up\n");
-    let mut command = shell.command(BINARY, &["ingest", "--dry-run", "app.log"]);
-    command.env("TZ", "PST-8");
-    let out = finish(command).await.out;
-    assert!(!out.contains("T17:00:00"), "it is read as California's");
+    for (zone, hour) in [
+        ("PST-8", "01"),
+        ("Asia/Manila", "01"),
+        ("Asia/Singapore", "17"),
+    ] {
+        let mut command = shell.command(BINARY, &["ingest", "--dry-run", "app.log"]);
+        command.env("TZ", zone);
+        let out = finish(command).await.out;
+        assert!(out.contains(&format!("T{hour}:00:00")), "{zone}: {out}");
+    }
 }

@@ -225,3 +225,36 @@ async fn forbidden_lines_outlive_another_tenants_follower_and_a_change_of_patter
     .await;
     terminate(follower).await;
 }
+
+/// A key stands for a session's token, since a node takes either in the same way.
+#[tokio::test]
+async fn a_follower_whose_session_has_ended_goes_on_with_the_next_login() {
+    let keys = KeyFile::new();
+    let first = keys.add("shop", "write");
+    let with_first = fs::read_to_string(keys.path()).unwrap();
+    let next = keys.add("shop", "read,write");
+    let shell = Shell {
+        bed: crate::bed::Bed::start([keys.node("all")]).await,
+        folder: tempfile::TempDir::new().unwrap(),
+    };
+    let address = blake3::hash(shell.bed.client(0).url().as_bytes()).to_hex();
+    let session = shell.path(&format!(".config/stratum/sessions/{}", &address[..32]));
+    fs::write(&session, first).unwrap();
+    let stored = async || shell.run(&["search", "--key", &next]).await.out;
+    shell.append("app.log", "1\n");
+    let follower = shell.follow(&["app.log"], "said");
+    eventually("the first is stored", stored, |it| it.lines().count() == 1).await;
+
+    let draft = keys.path().with_extension("new");
+    let all = fs::read_to_string(keys.path()).unwrap();
+    fs::write(&draft, all.replace(&with_first, "")).unwrap();
+    fs::rename(draft, keys.path()).unwrap();
+    let status = async || shell.run(&["status"]).await.err;
+    eventually("it has ended", status, |it| !it.contains("scope")).await;
+    shell.append("app.log", "2\n");
+    let said = async || fs::read_to_string(shell.path("said")).unwrap();
+    eventually("it is refused", said, |it| it.contains("Trying again")).await;
+    fs::write(&session, &next).unwrap();
+    eventually("the next is stored", stored, |it| it.lines().count() == 2).await;
+    terminate(follower).await;
+}

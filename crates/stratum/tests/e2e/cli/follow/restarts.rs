@@ -360,7 +360,10 @@ async fn a_copy_that_other_patterns_have_kept_is_named_with_the_command_that_sen
     rig.terminate().await;
     let said = rig.said();
     let (_, patterns) = said.split_once("stratum ingest --follow ").unwrap();
-    let script = format!(r#"exec "$0" ingest --follow {}"#, patterns.lines().next().unwrap());
+    let script = format!(
+        r#"exec "$0" ingest --follow {}"#,
+        patterns.lines().next().unwrap()
+    );
     let follower = rig.shell.command("sh", &["-c", &script, BINARY]).spawn();
     rig.follower = Some(follower.unwrap());
     rig.expect(&["1", "2"]).await;
@@ -387,7 +390,10 @@ async fn a_moved_file_is_finished_though_the_state_does_not_say_who_followed_it(
     rig.expect(&["1"]).await;
     rig.terminate().await;
     let script = r#"sed -i 's/"followed_by"/"unknown"/' .local/state/stratum/files/*/journal"#;
-    assert_eq!(finish(rig.shell.command("sh", &["-c", script])).await.code, 0);
+    assert_eq!(
+        finish(rig.shell.command("sh", &["-c", script])).await.code,
+        0
+    );
     rig.append("app.log", "2\n");
     rig.rename("app.log", "app.1.log");
     rig.start();
@@ -409,7 +415,10 @@ async fn a_file_that_is_renumbered_and_packed_outside_the_patterns_is_read_once_
     rig.terminate().await;
     assert_eq!(rig.logs_that_need_a_pattern(), ["app.log"]);
     let script = "mv app.1.log app.2.log && gzip app.2.log";
-    assert_eq!(finish(rig.shell.command("sh", &["-c", script])).await.code, 0);
+    assert_eq!(
+        finish(rig.shell.command("sh", &["-c", script])).await.code,
+        0
+    );
     rig.patterns.push("app.*.log*".into());
     rig.shell.bed.cluster.nodes[0].start().unwrap();
     rig.shell.bed.cluster.nodes[0].wait_ready().await.unwrap();

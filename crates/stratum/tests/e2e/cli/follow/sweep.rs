@@ -32,10 +32,26 @@ const SCHEMES: [&str; 8] = [
 ];
 /// These give names that only a pattern of their own matches. Each has a neighbour's file, and such patterns.
 const SCHEMES_WITH_OTHER_NAMES: [[&str; 3]; 4] = [
-    ["create;extension .log", "app.99.log", "app.?.log* app.[12]?.log*"],
-    ["create;olddir old", "old/app.log.99", "old/app.log.? old/app.log.[12]?"],
-    ["create;extension .log;compress;delaycompress", "app.99.log", "app.?.log* app.[12]?.log*"],
-    ["copytruncate;olddir old", "old/app.log.99", "old/app.log.? old/app.log.[12]?"],
+    [
+        "create;extension .log",
+        "app.99.log",
+        "app.?.log* app.[12]?.log*",
+    ],
+    [
+        "create;olddir old",
+        "old/app.log.99",
+        "old/app.log.? old/app.log.[12]?",
+    ],
+    [
+        "create;extension .log;compress;delaycompress",
+        "app.99.log",
+        "app.?.log* app.[12]?.log*",
+    ],
+    [
+        "copytruncate;olddir old",
+        "old/app.log.99",
+        "old/app.log.? old/app.log.[12]?",
+    ],
 ];
 const KINDS: [Kind; 5] = [
     Kind::Seconds,
@@ -169,7 +185,12 @@ impl History {
             shell.path(&self.file("old/it"));
             self.write(shell);
             self.flush(shell);
-            eventually("it has begun", async || self.compare(shell).await, |it| it.0 == 0).await;
+            eventually(
+                "it has begun",
+                async || self.compare(shell).await,
+                |it| it.0 == 0,
+            )
+            .await;
         }
     }
 
@@ -209,7 +230,10 @@ impl History {
         let said = || fs::read_to_string(shell.path(&self.file("said"))).unwrap();
         let lacks_pattern = self.neighbour.is_some() && self.patterns.len() == 1;
         let stored = async || shell.bodies(&format!("service = '{}'", self.name)).await;
-        eventually("the end is stored", stored, |it| it.contains(&"the end".into())).await;
+        eventually("the end is stored", stored, |it| {
+            it.contains(&"the end".into())
+        })
+        .await;
         let is_whole = async || {
             self.compare(shell).await.0 == 0
                 || (lacks_pattern && logs_that_need_a_pattern(&said()).contains(&"app.log".into()))

@@ -1,0 +1,84 @@
+//! The names and the spellings of a trace's id.
+
+use super::*;
+
+const TRACE: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
+const SPAN: &str = "00f067aa0ba902b7";
+
+/// `$T` and `$S` in the line stand for the two ids.
+fn ids_of(line: &str) -> [Option<String>; 2] {
+    let line = line.replace("$T", TRACE).replace("$S", SPAN);
+    let content = load(&[line]).0.remove(0).content;
+    [
+        content.trace_id.map(|it| it.to_string()),
+        content.span_id.map(|it| it.to_string()),
+    ]
+}
+
+#[test]
+fn the_names_of_common_loggers_are_understood() {
+    for line in [
+        r#"{"TraceId":"$T","SpanId":"$S"}"#,
+        r#"{"@tr":"$T","@sp":"$S"}"#,
+        r#"{"otelTraceID":"$T","otelSpanID":"$S"}"#,
+        r#"{"contextMap":{"trace_id":"$T","span_id":"$S"}}"#,
+        r#"{"mdc":{"X-B3-TraceId":"$T","X-B3-SpanId":"$S"}}"#,
+        r#"{"_trace_id":"$T","_span_id":"$S"}"#,
+        r#"{"trace":"$T","span":"$S"}"#,
+        r#"{"req":{"headers":{"traceparent":"00-$T-$S-01"}}}"#,
+        r#"{"logging.googleapis.com/trace":"projects/shop/traces/$T","logging.googleapis.com/spanId":"$S"}"#,
+        r#"{"AWS-XRAY-TRACE-ID":"1-4bf92f35-77b34da6a3ce929d0e0e4736@$S"}"#,
+        r#"{"dd":{"trace_id":"$T","span_id":67667974448284343}}"#,
+        r#"{"level":"info","msg":"paid trace_id=$T span_id=$S"}"#,
+        r#"{"job":{"trace_id":"ab0123456789abcdef0123456789abcd"},"TraceId":"$T","spanid":"$S"}"#,
+        "INFO [shop] [trace_id=$T span_id=$S resource.service.name=shop] - paid",
+        "INFO [dd.service=shop dd.trace_id=$T dd.span_id=67667974448284343] paid",
+        "paid trace-id=$T span-id=f067aa0ba902b7",
+    ] {
+        assert_eq!(
+            ids_of(line),
+            [TRACE, SPAN].map(|it| Some(it.into())),
+            "{line}"
+        );
+    }
+}
+
+#[test]
+fn what_names_another_trace_or_none_links_nothing() {
+    for line in [
+        r#"{"parent_trace_id":"$T","parentSpanId":"$S","stacktrace":"$T"}"#,
+        r#"{"parent":{"span_id":"$S"},"link":{"trace_id":"$T"}}"#,
+        r#"{"trace":"$S","span":"123456789012","trace_id":"4711"}"#,
+        r#"{"dd.trace_id":"0","dd.span_id":"0","otelTraceID":"00000000000000000000000000000000"}"#,
+        "trace_id=$Tff span_id=$T",
+    ] {
+        assert_eq!(ids_of(line), [None, None], "{line}");
+    }
+}
+
+#[test]
+fn an_id_may_lack_its_leading_zeros() {
+    for digits in [31, 30, 27, 16, 15, 12] {
+        let id = &TRACE[..digits];
+        for line in [format!("trace_id={id}"), format!(r#"{{"traceID":"{id}"}}"#)] {
+            assert_eq!(ids_of(&line)[0], Some(format!("{id:0>32}")));
+        }
+    }
+}
+
+#[test]
+fn datadogs_fields_are_read_and_any_other_status_is_no_level() {
+    let line =
+        r#"{"status":"error","message":"no","dd.service":"shop","dd.trace_id":"1234567890123456"}"#;
+    let (logs, _) = load(&[line, r#"{"status":"error","message":"job ended"}"#]);
+    assert_eq!([level(&logs[0]), level(&logs[1])], ["ERROR", ""]);
+    assert_eq!(logs[0].content.service.as_deref(), Some("shop"));
+    assert_eq!(
+        attributes(&logs[0]),
+        "status=error dd.trace_id=1234567890123456"
+    );
+    assert_eq!(
+        ids_of(line)[0],
+        Some(format!("{:032x}", 1234567890123456u64))
+    );
+}
