@@ -1,7 +1,7 @@
 # CV17: Times without a zone are read as UTC on a node's routes, with no notice
 
-- **State:** fixed as far as is possible; the rest is proved impossible
-- **Test:** `shippers::a_time_without_a_zone_is_in_that_of_rsyslogs_machine`, `inputs::tests::envelopes::a_reply_says_if_the_zone_of_its_lines_was_assumed`, `known_issue_a_local_time_without_a_zone_is_read_as_utc`
+- **State:** undecidable; the reading is marked
+- **Test:** `inputs::tests::envelopes::a_time_without_a_zone_is_marked_where_no_reply_can_say_so`
 
 Found by reading the manual. With the manual's configuration for rsyslog, the logs of a machine in New York were stored five hours early.
 
@@ -16,3 +16,5 @@ Found by reading the manual. With the manual's configuration for rsyslog, the lo
 The tests were written with the fix, and were not seen to fail.
 
 **No fix exists for the rest.** A document that is written at 11:00 in New York and sent at once has the bytes and the arrival of one that is written at 11:00 UTC and waits five hours in a queue.
+
+**Outcome.** A document, a message of syslog and a Loki entry now get `stratum.assumed_zone`, so a search finds the senders that need a zone. Lines do not, since their reply says it.

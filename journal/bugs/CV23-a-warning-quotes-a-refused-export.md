@@ -1,7 +1,7 @@
 # CV23: The warning about a refused export quotes a value
 
-- **State:** partly fixed
-- **Test:** `access::keys::the_warning_about_a_refused_export_quotes_nothing_of_it`, `cli::follow::known_issue_nothing_masks_a_card_number_that_the_follower_ships`
+- **State:** partly fixed; the rest is no bug
+- **Test:** `access::keys::the_warning_about_a_refused_export_quotes_nothing_of_it`, `cli::follow::the_follower_masks_nothing`
 
 ## How it showed
 Independent testing read it in the manual. A card number where OTLP or Loki expects a list went into the node's log, where no purge reaches.
@@ -16,3 +16,5 @@ For a 400, the log has Stratum's own two clauses, and not the parser's error tha
 Only the supplied Collector masks values, so nothing masks what `stratum ingest --follow` ships. Masking in the node would be a new feature.
 
 The first test fails without the fix.
+
+**Outcome.** Masking was never promised for the follower. The manual states that reading, and `cli::follow::the_follower_masks_nothing` now asserts it.

@@ -1,7 +1,7 @@
 # CV8: The follower loses files that only it held, or that were moved out of its patterns
 
-- **State:** partly fixed
-- **Test:** `cli::follow::restarts::a_file_that_is_deleted_in_an_outage_outlives_the_follower`, `generations_outside_the_patterns_are_read_if_they_are_named_as_the_followed_one`, `known_issue_a_generation_outside_the_patterns_that_it_never_opened_is_missed`
+- **State:** fixed by a redesign; a file that is deleted while no follower runs is beyond any shipper
+- **Test:** `cli::follow::sweep::rotation_to_other_names_loses_no_line_in_silence_and_ships_no_neighbour`, `cli::follow::restarts::a_file_that_was_moved_out_of_the_patterns_while_it_was_down_is_read_to_its_end`
 
 Found by reading the manual's caveats. A file that was deleted during an outage lived only in the follower's descriptor, and went with the process. A file that was renamed to `app.1.log` or into an `olddir` while the follower was down was not read to its end.
 
@@ -24,3 +24,5 @@ A followed file that was packed, as Logback and Log4j do, is found by its text, 
 The tests of a deleted and of a moved file fail with the command of 040acfe7, and pass now.
 
 **No fix exists for a deleted file,** which leaves nothing. And once the followed file has gone, an `app.1.log` that no follower opened has the same name, inode and times whether rotation made it or a program that the patterns leave out.
+
+**Outcome.** The search for later generations and archives is deleted: [the follower ships what its patterns name](../following-by-patterns.md), and asks for a pattern at the first rotation that leaves them. The neighbour's `app.2.log` is back in its test.

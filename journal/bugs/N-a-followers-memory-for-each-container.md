@@ -1,7 +1,7 @@
 # N: A follower keeps megabytes for each busy container
 
-- **State:** partly fixed
-- **Test:** `order::tests::few_times_to_the_nanosecond_are_remembered`, `known_issue_a_busy_files_milliseconds_take_megabytes`
+- **State:** fixed
+- **Test:** `order::tests::each_of_hundreds_of_busy_files_keeps_its_latest_times_in_kilobytes`
 
 Independent testing saw a follower grow by about 3 MB for each file of 70,000 CRI lines, which would pass the chart's limit of 1 GiB at some 330 files.
 
@@ -12,3 +12,5 @@ Independent testing saw a follower grow by about 3 MB for each file of 70,000 CR
 The test was not run without the fix.
 
 A smaller table would put lines whose time returns out of order. Nothing more was tried.
+
+**Outcome.** A follower's files share one budget of 262,144 times, with at least 1,024 each. The cost: among hundreds of files, a time that returns after 1,024 others counts from its start again, so two such lines may be out of order. No line is lost by that.

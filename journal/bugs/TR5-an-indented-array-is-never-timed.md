@@ -1,7 +1,7 @@
 # TR5: An indented JSON array never counts as timed or unique
 
-- **State:** partly fixed
-- **Test:** `ingest::file_identity::times::tests::an_indented_array_is_timed_by_the_times_of_its_own_objects`, `a_copy_of_an_indented_array_is_known_if_its_times_have_fractions`, `known_issue_an_indented_array_never_becomes_unique`
+- **State:** partly fixed; the rest is no bug
+- **Test:** `ingest::file_identity::times::tests::an_indented_array_is_timed_by_the_times_of_its_own_objects`, `a_copy_of_an_indented_array_is_known_if_its_times_have_fractions`, `an_indented_array_is_known_only_by_the_load_state`
 
 Found by independent testing. An export as `jq .` writes it was stored twice after `zcat`, and after a copy to another folder. Release 0.2 does the same.
 
@@ -14,3 +14,5 @@ A copy in another folder is known by the load state, which has where the array's
 **Still open.** A copy on another machine is stored again, and so is one of a file that release 0.2 loaded and that has not changed since. Uids that need no load state would differ from those that 0.2 gave, so each such file would be stored again by its next load. That would trade this double for a commoner one.
 
 The first two tests were written with their fixes. The script that first showed the bug now holds.
+
+**Outcome.** A file is new unless it is shown to be known. The manual states that reading, and `an_indented_array_is_known_only_by_the_load_state` now asserts it.

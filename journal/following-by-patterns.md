@@ -1,0 +1,50 @@
+# The follower ships what its patterns name
+
+This replaces a guess in [the follower](following.md). [docs/cli.md](../docs/cli.md#following-files) has the rule for users.
+
+## The problem
+
+Release 0.3 tried to ship rotated files that no pattern named. If the followed `app.log` had become `app.2.log`, it took every later file whose name differed only in its numbers, and it knew an archive by its text. Three bugs were left, or came of that:
+
+- Another program's `app.2.log` was shipped ([CV8](bugs/CV8-what-the-follower-loses.md)). The test that had shown this was changed to other names.
+- A generation that was renumbered and packed was lost, or stored again ([TZ6](bugs/TZ6-a-moved-generation-that-is-renumbered-and-packed.md)).
+- Whenever the followed file was not found, whole generations were lost, and nothing said so.
+
+The last cannot be cured by a better guess: an `app.1.log` that no follower opened looks the same whoever wrote it.
+
+## Options
+
+| | neighbour's file | generations outside the patterns | verdict |
+|---|---|---|---|
+| Keep the search, and compare with the log's own name | shipped | TZ6's case is found; the others are lost in silence | One more guess |
+| Know files by a fingerprint of their first bytes, as Filebeat and Vector do | not shipped | not read either | It changes every uid, and skips files that begin alike |
+| **Patterns say what is shipped, and the follower asks for a missing one** | not shipped | read once they have a pattern | Chosen |
+
+The file that was open is still read to its end, since its inode proves whose it is.
+
+## When it asks
+
+A warning is of use only if it comes before an outage, and only if it is rare.
+
+- **While it runs,** when a followed file has been outside the patterns for over five polls. One poll is too few: a listing that races with rotation misses a file, and logrotate's `renamecopy` hides one as `app.log.tmp`. A deleted file gets no warning, since that is how every old generation and every pod ends.
+- **At a start,** when it finds the file outside the patterns, or does not find a log's *latest* file. Older files are deleted in the ordinary course of rotation. A log whose folder has gone, as a pod's has, gets none.
+
+The first plan warned only for a file that had the log's own name. That misses `app-20270104.log`, which Logback packs to `app-20270104.log.gz`. The latest file is also noted before any is identified: after `copytruncate`, the new text at the same inode would be the latest, and is found.
+
+A log that was empty whenever a follower ran has no known file, so nothing can be missed for it, and no warning comes.
+
+## Whose file it is
+
+A follower knew its files by a hash of its absolute patterns. So another working folder ([TZ1](bugs/TZ1-a-relative-pattern-in-another-working-folder.md)), one more pattern, or a state from 0.2, which has no such hash, made it forget them. That matters more now, since the warning asks users to change their patterns.
+
+A file is now also its own if a pattern matches the file's last path. The hash stays for files that are reached through links, and for those already outside the patterns.
+A deleted file's copy is taken over on the same test, unless another store or key has a position in that file: the copy is deleted once it is sent, and the other follower would lose it. Every copy that is left is named at each start, with the command that sends it.
+
+## Small fixes beside it
+
+- **A clock that is a day ahead.** The follower sends `Stratum-Acknowledged`, as the Collector does. A load does not, since a person reads its exit code and can run it again.
+- **A new login.** The client reads its saved session again after a 401. To read it for each request would move a running follower to another tenant as soon as someone else signed in.
+
+## The model test
+
+`cli::follow::sweep` has four more schemes of the real logrotate, with `extension .log` and `olddir`, each without and with its patterns, and with a neighbour's `app.99.log`. Each line is stored or its log was named in a warning; with the patterns no line is lost and no timed one doubled; and no line of the neighbour's is stored.
