@@ -1,7 +1,7 @@
 # CV22: A purged value stays in the revisions of a deleted saved search
 
-- **State:** partly fixed
-- **Test:** `removal::purges::it_empties_the_earlier_revisions_that_quote_its_value`, `library::tests::a_document_that_is_edited_during_or_after_a_purge_loses_its_value`; open: `known_issue_a_word_beside_other_terms_stays_where_it_is_quoted_alone`
+- **State:** fixed
+- **Test:** `removal::sweeps::it_empties_the_revisions_that_quote_all_its_values_and_lists_the_others`, `alerts::tests::purges::each_value_that_stays_is_reported_and_nothing_that_lacks_one_changes`
 
 Independent testing deleted a saved search that quoted a card number, as the manual says, and found the number in its first revision after `erased`.
 
@@ -23,3 +23,7 @@ An alert keeps its labels until it has ended, since receivers know it by them. A
 The test fails on 0.2.0. The outside script failed before and holds now.
 
 The second test was seen to fail without its fix.
+
+## Outcome
+
+[A purge now sweeps once](../purge-sweeps.md), and lists each revision, alert and group in which any of its values is left.

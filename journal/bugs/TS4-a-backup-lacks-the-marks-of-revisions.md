@@ -1,7 +1,7 @@
 # TS4: A backup lacks the marks of revisions that quote a purged value
 
-- **State:** partly fixed
-- **Test:** `backup::side_objects::tests::the_mark_of_a_revision_that_quotes_a_purged_value_is_restored`; open: `known_issue_an_edit_that_keeps_a_purged_value_is_not_marked`
+- **State:** fixed
+- **Test:** `saved::erasure::tests::a_value_that_an_edit_keeps_is_reported_until_a_sweep_has_emptied_it`
 
 Independent testing purged a card number that a saved search quoted, backed up the store, restored it, and edited the search. The earlier revision kept the number. That was a gap in [CV22](CV22-a-purged-value-stays-in-old-revisions.md)'s fix.
 
@@ -14,3 +14,7 @@ Independent testing purged a card number that a saved search quoted, backed up t
 **What is left.** Such an edit keeps the value until the purge is sent again. A node of 0.2 that takes the edit does not heed the mark, so the value stays until the next save or purge. No test shows that, since tests do not run that release.
 
 The first test was not run without the fix. The script that first showed the bug now holds for a backup, and still breaks for a node of 0.2. Its cases must run in turn, since in threads they can get one another's program.
+
+## Outcome
+
+The marks are deleted. [A purge now sweeps once](../purge-sweeps.md), and lists the current document. After the edit, the same purge empties every earlier revision.

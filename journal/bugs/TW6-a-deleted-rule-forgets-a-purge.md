@@ -1,7 +1,7 @@
 # TW6: Deleting a rule forgets a purge's marks, and its alert is sent with the value
 
-- **State:** partly fixed
-- **Test:** `tests::delivery::a_rule_that_is_deleted_keeps_the_marks_of_a_purge`, and `known_issue_a_purge_misses_an_alert_that_has_yet_to_be_written` beside it
+- **State:** fixed
+- **Test:** `alerts::tests::purges::a_rule_that_is_deleted_keeps_the_marks_of_a_purge`, `the_second_sweep_reaches_an_alert_that_had_yet_to_be_written`
 
 ## How it showed
 Independent testing purged a user for whom an alert fired while its webhook was down, and deleted the rule. The webhook later got the name. So it did if the purge came within a second of the alert's start.
@@ -17,3 +17,7 @@ An alert that is written after the purge was asked for keeps the value. Rules re
 
 ## Checks
 The test fails on 9b607ce3.
+
+## Outcome
+
+The command and the web UI [sweep again](../purge-sweeps.md) once the purge is `removed`, and show what is left.

@@ -1,7 +1,7 @@
 # UB2: A host's name that only narrows a purge is erased from alerts and revisions
 
-- **State:** partly fixed
-- **Test:** `removal::tests::the_name_of_a_host_is_no_id`, `removal::purges::a_term_that_only_narrows_it_is_not_erased`; open: `known_issue_the_name_of_a_pod_passes_for_an_id`
+- **State:** fixed
+- **Test:** `search::purged_values::tests::the_shape_of_a_value_does_not_matter`
 - **Caused by a fix:** that of [TS6](TS6-a-purge-reads-other-services-files.md)
 
 Independent testing purged one log with `user:alice node:web-101`. An unrelated alert for that node left the history, and a revision of `node:web-101 level:error` was emptied. So it went with `10.0.0.5` and `production2`. That is [TO2](TO2-a-narrower-purge-erases-more-history.md) again.
@@ -17,3 +17,7 @@ Independent testing purged one log with `user:alice node:web-101`. An unrelated 
 The fix of TS6 had also dropped most cases of TO2's two tests. All eleven are back. `nor_is_it_beside_a_term_without_a_value_or_where_nothing_matches` asserts that no other word goes, and `known_issue_a_narrowed_purge_does_not_tell_which_word_it_is_after` that the sought one does, which fails for eight.
 
 The test was not run without the fix. The outside script failed before and holds now.
+
+## Outcome
+
+`is_id` is deleted. [A purge now sweeps once](../purge-sweeps.md), and erases only what quotes all its values.

@@ -56,7 +56,7 @@ mod windows;
 mod writer;
 
 pub use self::{
-    erasure::erase,
+    erasure::sweep,
     loss::Purged,
     node::{Arrivals, Node, Question, Row, SearchError, Stamps, StateCopy, Table},
     notifier::{Notifier, Receiver, ReceiverKind},

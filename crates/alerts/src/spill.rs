@@ -101,8 +101,8 @@ pub async fn keep_erasing(context: &Context, shard: &Shard) {
         };
         for path in backlogs.into_iter().filter(|_| !marks.is_empty()) {
             if !done.contains(&path) {
-                match erase_in(context.library.objects(), &path, &mark, now).await {
-                    Ok(()) => _ = done.insert(path),
+                match erase_in(context.library.objects(), &path, &mark, now, false).await {
+                    Ok(_) => _ = done.insert(path),
                     Err(Unavailable) => break,
                 }
             }

@@ -1,4 +1,4 @@
-//! `stratum purge`: shows what a search finds, asks, removes it, and waits.
+//! `stratum purge`: shows what a search finds, asks, removes it, waits, and tells what still quotes it.
 
 use std::{
     io::{IsTerminal, Write},
@@ -9,9 +9,11 @@ use chrono::{DateTime, SecondsFormat, TimeDelta, Utc};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use console::Alignment::{Left, Right};
 use itertools::Itertools;
-use serde_json::json;
+use serde_json::{Value, json};
 use stratum_model::{Signal, SnapshotNumber};
-use stratum_search::purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated};
+use stratum_search::purge_answers::{
+    Begun, List, Place, Progress, Purge, Sampled, Sweep, Unstated,
+};
 
 use crate::{
     client::{Client, Connection},
@@ -43,6 +45,13 @@ pub struct Args {
     /// Purges spans. With --logs it purges both
     #[arg(long)]
     spans: bool,
+    /// Also finds the terms without a field within any text of a record: in a longer word, a status message, an
+    /// event, a link or an attribute's name
+    #[arg(long)]
+    anywhere: bool,
+    /// Takes a regular expression that says as little as /^\d+$/
+    #[arg(long)]
+    allow_vague: bool,
     /// Only shows what would be removed
     #[arg(long, conflicts_with = "yes")]
     dry_run: bool,
@@ -85,12 +94,13 @@ pub async fn run(mut args: Args) -> Result<()> {
         (true, true) => Signal::ALL.map(Some).into(),
     };
     let (mut all, range) = (Vec::new(), (&*args.since, args.until.as_deref()));
-    for signal in signals {
+    let mut sweep = Sweep::default();
+    for &signal in &signals {
         let selection = Selection {
             signal,
             snapshot: None,
         };
-        let found = ask(&client, &args, selection, range, true).await?;
+        let mut found = ask(&client, &args, selection, range, true).await?;
         if found.must_state.contains(&Unstated::Signal) {
             if !args.dry_run {
                 return Err(Failure::Mistake(format!(
@@ -99,12 +109,22 @@ pub async fn run(mut args: Args) -> Result<()> {
             }
             output::warn(SPANS_TOO);
         }
+        warn_of_rows_elsewhere(&found, signal);
+        sweep = std::mem::take(&mut found.sweep);
         if found.purge.rows > 0 {
             show(&found, signal.unwrap_or(Signal::Logs), !args.yes)?;
             all.push((selection, found));
         }
     }
-    if all.is_empty() {
+    if sweep.swept > 0 {
+        let swept = counted(sweep.swept, "item");
+        say!("Found {swept} among earlier revisions and finished alerts.");
+    }
+    let has_nothing = all.is_empty() && sweep.swept == 0;
+    if has_nothing || args.dry_run {
+        show_what_is_left(&sweep)?;
+    }
+    if has_nothing {
         return Err(Failure::NothingFound(
             "no record matches, so nothing was purged".into(),
         ));
@@ -135,14 +155,21 @@ pub async fn run(mut args: Args) -> Result<()> {
             .await?,
         );
     }
-    for id in ids {
-        wait(&client, &id, args.wait).await?;
+    for id in &ids {
+        wait(&client, id, args.wait.min(Progress::Removed)).await?;
+    }
+    // Until the records were removed, they could raise new alerts.
+    let (route, request) = (format!("{ROUTE}/sweep"), request_of(&args, signals[0]));
+    show_what_is_left(&client.post(&route, &request, *args.timeout).await?)?;
+    for id in &ids {
+        wait(&client, id, args.wait).await?;
     }
     let mut out = output::stdout();
     writeln!(
         out,
         "{}",
         match args.wait {
+            _ if ids.is_empty() => "They are erased.",
             Progress::DryRun | Progress::Running => "They are being removed.",
             Progress::Removed =>
                 "They are removed. `stratum purge` shows when they have been erased from the bucket too.",
@@ -161,6 +188,19 @@ fn read_query() -> Result<String> {
     Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
 }
 
+/// What a purge and its sweep have in common.
+fn request_of(args: &Args, signal: Option<Signal>) -> Value {
+    let mut request = json!({ "query": args.query, "signal": signal.map(Signal::name) });
+    let flags = [
+        ("anywhere", args.anywhere),
+        ("allow_vague", args.allow_vague),
+    ];
+    for (name, _) in flags.into_iter().filter(|it| it.1) {
+        request[name] = json!(true);
+    }
+    request
+}
+
 async fn ask(
     client: &Client,
     args: &Args,
@@ -168,14 +208,10 @@ async fn ask(
     (from, to): (&str, Option<&str>),
     dry_run: bool,
 ) -> Result<Begun> {
-    let mut request = json!({
-        "query": args.query,
-        "signal": selection.signal.map(Signal::name),
-        "from": from,
-        "to": to,
-        "dry_run": dry_run,
-        "timeout_ms": args.timeout.as_millis() as u64,
-    });
+    let mut request = request_of(args, selection.signal);
+    (request["from"], request["to"]) = (json!(from), json!(to));
+    request["dry_run"] = json!(dry_run);
+    request["timeout_ms"] = json!(args.timeout.as_millis() as u64);
     if let Some(snapshot) = selection.snapshot {
         request["snapshot"] = json!(snapshot);
     }
@@ -203,6 +239,56 @@ fn show(found: &Begun, signal: Signal, with_sample: bool) -> Result<()> {
         signal.name(),
         output::size(found.bytes)
     )?;
+    Ok(out.flush()?)
+}
+
+fn warn_of_rows_elsewhere(found: &Begun, signal: Option<Signal>) {
+    let rows = match found.rows_elsewhere {
+        Some(0) => return,
+        Some(rows) => format!("is also in {}", counted(rows, "record")),
+        None => "may also be in records".into(),
+    };
+    let among = signal.map_or(String::new(), |it| format!(" of {}", it.name()));
+    output::warn(format!(
+        "the text {rows}{among} that the search does not match, as within a longer word, a status message, an \
+         event, a link or an attribute's name. Add --anywhere to find those too"
+    ));
+}
+
+fn show_what_is_left(sweep: &Sweep) -> Result<()> {
+    if sweep.regex_not_applied {
+        output::warn(
+            "regular expressions are not applied to documents and alerts: look through those yourself",
+        );
+    }
+    if sweep.still_quoted.is_empty() {
+        return Ok(());
+    }
+    let rows = sweep.still_quoted.iter().map(|it| {
+        let place = match it.place {
+            Place::Document => "document",
+            Place::Revision => "earlier revision",
+            Place::FiringAlert => "firing alert",
+            Place::FinishedAlert => "finished alert",
+            Place::Group => "watched group",
+        };
+        let name = it.name.as_deref().unwrap_or("(needs the scope read)");
+        [&it.kind, name, place, &it.count.to_string()]
+            .map(inert)
+            .into()
+    });
+    let mut out = output::stdout();
+    writeln!(
+        out,
+        "These still quote a value. Edit the documents, and then purge that value by itself:"
+    )?;
+    let columns = [
+        ("among", Left),
+        ("name", Left),
+        ("in", Left),
+        ("count", Right),
+    ];
+    output::table(&mut out, &columns, &rows.collect_vec())?;
     Ok(out.flush()?)
 }
 

@@ -44,4 +44,4 @@ pub use stratum_extract::{
     as_duration, as_number, for_each_leaf, lot_of, members_of_line, members_of_value, union_of,
     unit_of,
 };
-pub use stratum_format::{AttributeMap, Column, Fixed, SERVICE_BYTES_MAX};
+pub use stratum_format::{AttributeMap, Column, Fixed, SERVICE_BYTES_MAX, Storage};

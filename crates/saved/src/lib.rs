@@ -16,7 +16,6 @@ pub use self::{
     alert_rule::{AlertRule, Labels, label_names, labels_of},
     dashboard::Dashboard,
     document::{Document, Invalid, Kind, Length},
-    erasure::quotes,
     library::{Error, Expected, Library, Saved},
     revisions::id_of,
     search::SavedSearch,

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use stratum_model::{Nanos, Tenant};
-use stratum_search::Search;
+use stratum_search::{Search, purge_answers::Sweep};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -170,10 +170,14 @@ impl Library {
         Ok(revision)
     }
 
-    /// Empties the tenant's earlier revisions that give away the secret of a `purge`, and current ones as they are
-    /// replaced.
-    pub async fn erase(&self, tenant: &Tenant, purge: &Search) -> Result<(), Error> {
-        Ok(crate::erasure::erase(&*self.objects, tenant, purge).await?)
+    /// Empties the tenant's replaced revisions that quote the `purge`, and tells what else has one of its values.
+    pub async fn sweep(
+        &self,
+        tenant: &Tenant,
+        purge: &Search,
+        is_dry_run: bool,
+    ) -> Result<Sweep, Error> {
+        Ok(crate::erasure::sweep(&*self.objects, tenant, purge, is_dry_run).await?)
     }
 
     /// Returns whether it was there.
@@ -252,12 +256,7 @@ impl Library {
             Err(error) => return Err(error.into()),
         }
         // A writer that was paused may have found its number free only because it was long outdated.
-        let (mut all, marked) = revisions::list_with_marks(&*self.objects, folder).await?;
-        if !marked.is_empty()
-            && let Err(error) = crate::erasure::empty_marked(&*self.objects, folder).await
-        {
-            tracing::warn!(%error, folder, "could not empty a revision that quotes a purged value: send the purge again");
-        }
+        let mut all = revisions::list(&*self.objects, folder).await?;
         let is_recent = all
             .iter()
             .rev()
@@ -516,110 +515,15 @@ mod tests {
         }
     }
 
-    fn purge_of(query: &str) -> Search {
-        Search::for_removal(stratum_model::Signal::Logs, query).unwrap()
-    }
-
-    /// Of all the revisions that are not empty.
-    async fn stored_values(library: &Library) -> Vec<String> {
-        let mut values = Vec::new();
-        for it in revisions::list(&*library.objects, "saved").await.unwrap() {
-            values.extend(library.read(&it).await.map(|it| it.json.to_string()));
-        }
-        values
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_document_that_is_edited_during_or_after_a_purge_loses_its_value() {
-        for (repeats, delay) in itertools::iproduct!(0..3, 0..12) {
-            let (bucket, tenant) = (Arc::default(), Tenant::default());
-            let (editor, purger) = (node(&bucket, 1), node(&bucket, 3));
-            for value in [7, 4111] {
-                put(&editor, "a", value, Expected::Anything).await.unwrap();
-            }
-            let edit = async {
-                tokio::time::sleep(Duration::from_millis(500 * delay)).await;
-                for value in std::iter::repeat_n(4111, repeats).chain([0]) {
-                    put(&editor, "a", value, Expected::Anything).await.unwrap();
-                }
-            };
-            let purge = purge_of("4111");
-            tokio::join!(purger.erase(&tenant, &purge), edit).0.unwrap();
-            assert_eq!(
-                stored_values(&node(&bucket, 0)).await,
-                ["7", "0"],
-                "{repeats} {delay}"
-            );
-        }
-    }
-
-    /// The revisions that are left, if the `purges` are sent together after the first.
-    async fn left_of(revisions: &[&str], purges: &[&str]) -> Vec<String> {
-        let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
-        let mut purges = Vec::from_iter(purges.iter().map(|it| purge_of(it)));
-        for json in revisions {
-            let json = RawValue::from_string((*json).into()).unwrap();
-            let put = library.put(Searches, &tenant, "a", &json, Expected::Anything);
-            put.await.unwrap();
-            let erased = purges.iter().map(|it| library.erase(&tenant, it));
-            futures::future::try_join_all(erased).await.unwrap();
-            purges.clear();
-        }
-        stored_values(&library).await
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_purge_takes_no_revision_for_its_keys_and_none_that_is_written_later() {
-        let revisions = [0, 1, 2].map(|it| format!(r#"{{"query":"a {it}","live":true}}"#));
-        let revisions = revisions.each_ref().map(String::as_str);
-        for purge in ["log_type:query", "field:name", "synthetic:true"] {
-            assert_eq!(left_of(&revisions, &[purge]).await, revisions, "{purge}");
-        }
-        assert_eq!(left_of(&revisions, &["retries:0"]).await, revisions[1..]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_purge_finds_its_value_however_that_is_escaped() {
-        for (json, purge) in [
-            (r#"{"query":"Jos\u00e9"}"#, "José"),
-            (r#"{"panels":[{"sql":"a\tcus_123"}]}"#, "cus_123"),
-            (r#""a\u0026b\/c""#, r#""a&b/c""#),
-            (r#""a\\b""#, r#""a\\b""#),
-        ] {
-            assert_eq!(left_of(&[json, "0"], &[purge]).await, ["0"], "{json}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the value is still stored")]
-    async fn known_issue_an_edit_that_keeps_a_purged_value_is_not_marked() {
-        let left = left_of(&[r#""ann""#, r#""x ann""#, "0"], &["ann"]).await;
-        assert_eq!(left, ["0"], "the value is still stored");
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the value is still stored")]
-    async fn known_issue_an_edit_that_keeps_one_alternative_is_not_marked() {
-        let revisions = [r#""shop ann bob""#, r#""shop ann""#, "0"];
-        let left = left_of(&revisions, &["service:shop (ann OR bob)"]).await;
-        assert_eq!(left, ["0"], "the value is still stored");
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the value is still stored")]
-    async fn known_issue_an_edit_that_keeps_the_value_of_one_of_two_purges_is_not_marked() {
-        let left = left_of(&[r#""ann bob""#, r#""ann""#, "0"], &["ann", "bob"]).await;
-        assert_eq!(left, ["0"], "the value is still stored");
-    }
-
     #[tokio::test(start_paused = true)]
     async fn a_revision_that_is_emptied_after_its_listing_gives_way_to_the_next() {
         let (library, tenant) = (node(&Arc::default(), 1), Tenant::default());
         put(&library, "a", 4111, Expected::Anything).await.unwrap();
-        library.erase(&tenant, &purge_of("4111")).await.unwrap();
         let listed = revisions::list(&*library.objects, "saved").await.unwrap();
         let read = async || library.read_newest(listed[0].clone()).await.unwrap();
         put(&library, "a", 0, Expected::Anything).await.unwrap();
+        let purge = Search::compile(stratum_model::Signal::Logs, "4111").unwrap();
+        library.sweep(&tenant, &purge, false).await.unwrap();
         assert_eq!(read().await.unwrap().revision, 2);
         library
             .delete(Searches, &tenant, "a", Expected::Anything)

@@ -12,7 +12,6 @@ use stratum_model::Tenant;
 use crate::Kind;
 
 pub const ROOT: &str = "saved";
-const MARK_SUFFIX: &str = ".purged";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Revision {
@@ -62,32 +61,11 @@ pub fn path(folder: &str, number: u64) -> Path {
     format!("{folder}/{number:010}.json").into()
 }
 
-/// That of the mark of a revision which is to be emptied once it is replaced.
-pub fn mark_path(folder: &str, number: u64) -> Path {
-    format!("{folder}/{number:010}{MARK_SUFFIX}").into()
-}
-
 /// All that lie under `folder`, the lowest numbers first.
 pub async fn list(objects: &dyn ObjectStore, folder: &str) -> Result<Vec<Revision>> {
-    Ok(list_with_marks(objects, folder).await?.0)
-}
-
-/// The same, and the numbers of those that are marked.
-pub async fn list_with_marks(
-    objects: &dyn ObjectStore,
-    folder: &str,
-) -> Result<(Vec<Revision>, Vec<u64>)> {
     let listed: Vec<_> = objects.list(Some(&folder.into())).try_collect().await?;
-    let marked = |it: &ObjectMeta| {
-        it.location
-            .filename()?
-            .strip_suffix(MARK_SUFFIX)?
-            .parse()
-            .ok()
-    };
-    let marked = listed.iter().filter_map(marked).collect();
     let revisions = listed.into_iter().filter_map(Revision::of);
-    Ok((revisions.sorted_by_key(|it| it.number).collect(), marked))
+    Ok(revisions.sorted_by_key(|it| it.number).collect())
 }
 
 /// The highest revision of each document under `folder`.

@@ -22,6 +22,7 @@ pub(crate) use self::{
 use crate::{
     field::Names,
     mistake::{Mistake, Result},
+    purged_values::{ANYWHERE, in_any_text},
     relation::Relation,
     syntax::Query,
 };
@@ -99,6 +100,7 @@ impl<'a> Compiler<'a> {
             }
             Query::Term(term) => match &term.field {
                 Some(name) if name == EVERY_KEY => text::in_any_value(names.signal, term)?,
+                Some(name) if name == ANYWHERE => in_any_text(names.signal, term),
                 Some(name) => {
                     if self.is_negated || self.is_counted {
                         lists::refuse_bad_subnet(term)?;

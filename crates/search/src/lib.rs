@@ -16,6 +16,7 @@ mod parser;
 mod pasted;
 mod pipeline;
 pub mod purge_answers;
+mod purged_values;
 mod quantity;
 mod relation;
 mod removal;

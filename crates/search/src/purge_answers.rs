@@ -17,7 +17,9 @@ pub struct Purge {
     pub requested_at: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize, JsonSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 #[schemars(rename = "PurgeState")]
 pub enum Progress {
@@ -67,6 +69,93 @@ pub struct Begun {
     /// Of a dry run: the fields without which the purge is refused, since their defaults would leave matches behind.
     #[serde(default)]
     pub must_state: Vec<Unstated>,
+    /// Of a dry run: the further records that `anywhere` would take, spans too if no `signal` is given. Null if they
+    /// could not be counted in time.
+    #[serde(default)]
+    pub rows_elsewhere: Option<u64>,
+    #[serde(flatten)]
+    pub sweep: Sweep,
+}
+
+/// What a purge has done to documents and alerts, or would do, and what it leaves there.
+#[derive(Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(default)]
+#[schemars(rename = "PurgeSweep")]
+pub struct Sweep {
+    /// The replaced revisions and finished alerts that were erased. A dry run only counts them.
+    pub swept: u64,
+    /// All else that has any one of the values. A name may quote the secret, so this is never stored or logged.
+    pub still_quoted: Vec<Quote>,
+    /// The search has a regular expression, which is not applied to documents and alerts.
+    pub regex_not_applied: bool,
+}
+
+/// Where a purge has left one of its values.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "PurgeQuote")]
+pub struct Quote {
+    pub place: Place,
+    /// `searches`, `dashboards` or `alerts`.
+    pub kind: String,
+    /// Of the document or the rule, or else the path of an object that cannot be read. Null without the scope `read`.
+    pub name: Option<String>,
+    pub count: u64,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "snake_case")]
+#[schemars(rename = "PurgePlace")]
+pub enum Place {
+    /// The current revision.
+    Document,
+    /// An earlier one.
+    Revision,
+    FiringAlert,
+    FinishedAlert,
+    /// One that a rule watches or remembers.
+    Group,
+}
+
+impl Sweep {
+    /// Counts one more quote.
+    pub fn note(&mut self, place: Place, kind: &str, name: &str) {
+        self.insert(Quote {
+            place,
+            kind: kind.into(),
+            name: Some(name.into()),
+            count: 1,
+        });
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.swept += other.swept;
+        other
+            .still_quoted
+            .into_iter()
+            .for_each(|it| self.insert(it));
+    }
+
+    /// Leaves only the count of each place and kind.
+    pub fn forget_names(&mut self) {
+        for quote in std::mem::take(&mut self.still_quoted) {
+            self.insert(Quote {
+                name: None,
+                ..quote
+            });
+        }
+    }
+
+    /// Keeps the list in order.
+    fn insert(&mut self, new: Quote) {
+        let order =
+            |it: &Quote| (&it.kind, &it.name, it.place).cmp(&(&new.kind, &new.name, new.place));
+        match self.still_quoted.binary_search_by(order) {
+            Ok(at) => self.still_quoted[at].count += new.count,
+            Err(at) => self.still_quoted.insert(at, new),
+        }
+    }
 }
 
 /// A field that a request for a purge has left out.

@@ -1,25 +1,30 @@
 //! Reads what people type in order to remove records: the search of a purge or a retention rule, and a
 //! retention. A slip there cannot be undone, so whatever may not mean what it seems to is refused.
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::time::Duration;
 
 use stratum_model::Signal;
-use stratum_plan::{EVERY_KEY, looks_like_id};
+use stratum_plan::EVERY_KEY;
 
 use crate::{
     Search,
     mistake::{Mistake, Result},
-    syntax::{Form, Query, Statement, StepKind, Term},
+    syntax::{Form, Query, StepKind, Term},
     vagueness::is_vague,
 };
 
 const EMPTY: &str = "this is empty or matches any text, or nearly, as an unset variable would leave it. To \
     remove every record write service:*, for any value of a field FIELD:*, and for an empty one FIELD:/^$/";
+const VAGUE: &str = "this regular expression matches any text, or nearly, as an unset variable would leave it. If \
+    a purge is meant so, give `allow_vague`, or --allow-vague to the command";
 const DAY: Duration = Duration::from_hours(24);
 
 impl Search {
     /// A search whose [predicate](Self::predicate) alone tells which rows it finds: terms, `parse` and `where`.
-    pub fn for_removal(signal: Signal, text: &str) -> Result<Self> {
+    ///
+    /// With `allow_vague`, a regular expression may say as little as `/^\d+$/` does. Nothing else tells that shape
+    /// from `/^$ID\d+$/` with its variable unset.
+    pub fn for_removal(signal: Signal, text: &str, allow_vague: bool) -> Result<Self> {
         let search = Self::compile(signal, text)?;
         let statement = &search.statement;
         let mut filters = Vec::new();
@@ -40,93 +45,31 @@ impl Search {
         if filters.is_empty() || !text.trim_start_matches([' ', '*']).starts_with('|') {
             filters.push(&statement.filter);
         }
-        let checked = filters.into_iter().try_for_each(check);
+        let checked = filters
+            .into_iter()
+            .try_for_each(|it| check(it, allow_vague));
         checked.map_err(|message| Mistake::new(0..text.chars().count(), message))?;
         match search.possible_lists()[0].first() {
             Some(list) => Err(list.mistake.clone()),
             None => Ok(search),
         }
     }
-
-    /// The values of a search for removal that a text, which `quotes` some words, gives away.
-    ///
-    /// Nothing tells the secret in `user:alice env:prod` from the term that only narrows it. So a text must quote
-    /// every term, unless it quotes an id or an email address, which is enough alone.
-    pub fn secrets_in(&self, quotes: impl Fn(&str) -> bool) -> Vec<String> {
-        let Statement { filter, steps, .. } = &self.statement;
-        let later = steps.iter().filter_map(|step| match &step.kind {
-            StepKind::Where(filter) => Some(filter),
-            _ => None,
-        });
-        let whole = Query::All([filter].into_iter().chain(later).cloned().collect());
-        let words = quoted(&whole, &quotes).unwrap_or_default();
-        let is_secret = |it: &&str| words.contains(it) || is_id(it) && quotes(it);
-        let secrets = values_of(&whole).into_iter().filter(is_secret);
-        secrets.map(Into::into).collect()
-    }
 }
 
-/// Whether a value tells of someone, and is not the name of a host or an environment, such as `web-101` or `10.0.0.5`.
-fn is_id(value: &str) -> bool {
-    /// As a card, an account or a telephone has them, however they are grouped.
-    const DIGITS_MIN: usize = 9;
-    if let Ok(address) = value.parse::<Ipv4Addr>() {
-        return !address.is_private() && !address.is_loopback();
-    }
-    let digits = value.bytes().filter(u8::is_ascii_digit).count();
-    let is_number = digits >= DIGITS_MIN && !value.contains(char::is_lowercase);
-    let is_numbered_word = |part: &str| {
-        let number = part.trim_start_matches(char::is_alphabetic);
-        number.len() <= 4 && number.bytes().all(|it| it.is_ascii_digit())
-    };
-    let is_name = digits > 0 && value.split(['-', '.']).all(is_numbered_word);
-    is_number || looks_like_id(value) && !is_name || value.trim_matches('@').contains('@')
-}
-
-/// The words by which a text has all of the `query`, if it does.
-fn quoted<'a>(query: &'a Query, quotes: &dyn Fn(&str) -> bool) -> Option<Vec<&'a str>> {
-    match query {
-        Query::All(parts) => {
-            let parts: Option<Vec<_>> = parts.iter().map(|it| quoted(it, quotes)).collect();
-            Some(parts?.concat())
-        }
-        Query::Any(parts) => {
-            let parts = Vec::from_iter(parts.iter().filter_map(|it| quoted(it, quotes)));
-            (!parts.is_empty()).then(|| parts.concat())
-        }
-        Query::Not(part) | Query::Related(_, part) => quoted(part, quotes),
-        Query::Term(term) => {
-            let word = value_of(term).or(term.field.as_deref());
-            word.filter(|it| quotes(it)).map(|it| vec![it])
-        }
-    }
-}
-
-/// Services, levels and what is ruled out are none.
-fn values_of(query: &Query) -> Vec<&str> {
-    match query {
-        Query::All(parts) | Query::Any(parts) => parts.iter().flat_map(values_of).collect(),
-        Query::Term(term) if !matches!(term.field.as_deref(), Some("service" | "level")) => {
-            Vec::from_iter(value_of(term))
-        }
-        Query::Term(_) | Query::Not(_) | Query::Related(..) => Vec::new(),
-    }
-}
-
-/// `password:*` has none.
-fn value_of(term: &Term) -> Option<&str> {
-    Some(term.value.trim_matches('*')).filter(|it| !it.is_empty())
-}
-
-fn check(query: &Query) -> std::result::Result<(), &'static str> {
+fn check(query: &Query, allow_vague: bool) -> std::result::Result<(), &'static str> {
     match query {
         Query::All(parts) | Query::Any(parts) if parts.is_empty() => Err(EMPTY),
-        Query::All(parts) | Query::Any(parts) => parts.iter().try_for_each(check),
-        Query::Not(part) => check(part),
+        Query::All(parts) | Query::Any(parts) => {
+            parts.iter().try_for_each(|it| check(it, allow_vague))
+        }
+        Query::Not(part) => check(part, allow_vague),
         Query::Term(term)
             if says_nothing(term) || term.unquoted().is_some_and(|it| says_nothing(&it)) =>
         {
             Err(EMPTY)
+        }
+        Query::Term(term) if term.form == Form::Regex && !allow_vague && is_vague(&term.value) => {
+            Err(VAGUE)
         }
         Query::Term(_) => Ok(()),
         Query::Related(..) => Err("a search that removes records takes no in_trace: or under:"),
@@ -143,7 +86,7 @@ fn says_nothing(term: &Term) -> bool {
         Form::Word if term.value == "//" || term.value.ends_with("://") => true,
         Form::Word => term.value.trim().chars().all(|it| it == '*'),
         Form::Quoted => term.value.trim().is_empty(),
-        Form::Regex => is_vague(&term.value),
+        Form::Regex => term.value.is_empty(),
     }
 }
 
@@ -197,7 +140,7 @@ mod tests {
 
     #[test]
     fn only_terms_that_say_something_may_remove_records() {
-        let is_taken = |text: &&str| Search::for_removal(Signal::Logs, text).is_ok();
+        let is_taken = |text: &&str| Search::for_removal(Signal::Logs, text, false).is_ok();
         let refused = [
             "",
             " ",
@@ -256,89 +199,31 @@ mod tests {
             itertools::iproduct!(["", "body:", "*:", "user.id:"], values.split(' '))
         {
             let [set, unset] = ["4111", ""].map(|it| format!("{field}{}", value.replace("$V", it)));
-            assert!(Search::for_removal(Signal::Logs, &set).is_ok(), "{set}");
             assert!(
-                Search::for_removal(Signal::Logs, &unset).is_err(),
+                Search::for_removal(Signal::Logs, &set, false).is_ok(),
+                "{set}"
+            );
+            assert!(
+                Search::for_removal(Signal::Logs, &unset, false).is_err(),
                 "{unset}"
             );
         }
     }
 
     #[test]
-    fn a_text_gives_a_search_away_by_every_term_or_by_an_id() {
-        let check = |query, giving: &[&str], others: &[&str]| {
-            let search = Search::for_removal(Signal::Logs, query).unwrap();
-            for text in giving.iter().chain(others) {
-                let secrets = search.secrets_in(|word| text.split(' ').any(|it| it == word));
-                assert_eq!(
-                    !secrets.is_empty(),
-                    giving.contains(text),
-                    "{query}: {text}"
-                );
-            }
-        };
-        check("user:alice", &["alice"], &["user"]);
-        check("user:(alice OR bob)", &["alice", "bob"], &["carol"]);
-        check("user:alice env:prod", &["prod alice"], &["prod", "alice"]);
-        check("service:web env:prod", &["web prod"], &["web", "prod"]);
-        check("password:* env:prod", &["password prod"], &["prod"]);
-        check("prod -bob", &["prod bob"], &["prod", "bob"]);
-        check("service:web level:error", &[], &["web error"]);
-        check("password:*", &[], &["password"]);
-        check("| parse json | where user:(a OR b)", &["a", "b"], &["c"]);
-        check("prod | where user:(a OR b)", &["prod a"], &["prod", "a b"]);
-        let ids = ["4111111111111111", "cus_123", "ann@example.com"];
-        let query = "env:prod *:4111111111111111 id:cus_123 mail:ann@example.com";
-        check(query, &ids, &["prod"]);
-        check(
-            "host:db-prod-3 region:us-east-1 status:500",
-            &[],
-            &["db-prod-3", "us-east-1", "500"],
+    fn a_vague_shape_is_taken_on_request_and_an_empty_term_never() {
+        let read = |text, allow_vague| Search::for_removal(Signal::Logs, text, allow_vague);
+        let shape = r"user.id:/^\d+$/ status:/^5/";
+        assert!(read(shape, true).is_ok());
+        assert!(
+            read(shape, false)
+                .unwrap_err()
+                .message
+                .contains("allow_vague")
         );
-        check("prod -cus_123", &[], &["cus_123"]);
-    }
-
-    fn is_enough_alone(value: &str) -> bool {
-        let search = Search::for_removal(Signal::Logs, &format!("alice key:{value:?}")).unwrap();
-        search.secrets_in(|it| it == value) == [value]
-    }
-
-    #[test]
-    fn a_number_is_an_id_however_it_is_grouped() {
-        for value in [
-            "4111 1111 1111 1111",
-            "4111-1111-1111-1111",
-            "078-05-1120",
-            "+1 415 555 0132",
-            "DE89 3704 0044 0532 0130 00",
-        ] {
-            assert!(is_enough_alone(value), "{value}");
+        for text in ["", "user.id:\"\"", "user.id://", "*:*"] {
+            assert!(read(text, true).is_err(), "{text}");
         }
-    }
-
-    #[test]
-    fn the_name_of_a_host_is_no_id() {
-        let names = "web-101 WEB-0001 production2 10.0.0.5 192.168.100.101 ip-10-100-101-23.ec2.internal 2026-01-10";
-        for name in names.split(' ') {
-            assert!(!is_enough_alone(name), "{name}");
-        }
-        let ids = "cus_123 ORD-12345 203.0.113.7 123e4567-e89b-12d3-a456-426614174000 AKIAIOSFODNN7EXAMPLE";
-        for id in ids.split(' ') {
-            assert!(is_enough_alone(id), "{id}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "it is erased")]
-    fn known_issue_the_name_of_a_pod_passes_for_an_id() {
-        assert!(!is_enough_alone("web-7d9f8c6b5-x2x4z"), "it is erased");
-    }
-
-    #[test]
-    #[should_panic(expected = "it is refused")]
-    fn known_issue_the_shape_of_a_fields_value_passes_for_vague() {
-        let search = Search::for_removal(Signal::Logs, r"user.id:/^\d+$/ status:/^5/");
-        assert!(search.is_ok(), "it is refused");
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use stratum_model::{SECOND, Tenant};
+use stratum_model::SECOND;
 
 use super::*;
 
@@ -196,41 +196,6 @@ async fn known_issue_alertmanager_ends_an_alert_while_no_query_node_runs() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_finished_alert_that_waits_for_a_receiver_loses_a_purged_value() {
-    for (bytes_max, others) in [(1 << 20, 0), (50_000, 200)] {
-        let burst = |it: i64| (&*it.to_string().leak(), 100 + 20 * it..101 + 20 * it);
-        let lines = (0..others).map(burst).chain([("secret", 60..61)]);
-        let world = World::new(&lines.collect_vec());
-        let rule = json!({ "query": "| stats count() by user", "above": 0 });
-        world.save("busy", rule).await;
-        let _node = world.start_with("a", bytes_max, &[WEBHOOK, "http://chat.test/other"]);
-        world.at(50, |it| it.webhook_is_down = true).await;
-        world.until(4300).await;
-        let (library, purge) = (world.library(), purge_of("secret"));
-        let tenant = stratum_model::Tenant::default();
-        (crate::erase(&library, &tenant, &purge, None, world.now()).await).unwrap();
-        for second in [4300, 4400] {
-            world.until(second).await;
-            for path in crate::stored::list(&world.bucket).await.unwrap().keys() {
-                let found = crate::stored::read(&world.bucket, path).await.unwrap();
-                let json = String::from_utf8(found.unwrap().1).unwrap();
-                assert!(!json.contains("secret"), "{path} at {second}");
-            }
-        }
-        world.received.lock().clear();
-        world.conditions.lock().webhook_is_down = false;
-        world.until(4500).await;
-        let notices = world.notices();
-        assert!(!json!(notices).to_string().contains("secret"));
-        let redacted = notices
-            .iter()
-            .filter(|it| it["labels"]["user"] == "(purged)");
-        let statuses = redacted.map(|it| &it["status"]).collect_vec();
-        assert_eq!(statuses, ["firing", "resolved"], "{others}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_receiver_hears_every_alert_however_large_its_backlog_grew() {
     for is_restarted in [false, true] {
         let burst = |it: i64| (&*it.to_string().leak(), 100 + 20 * it..101 + 20 * it);
@@ -297,7 +262,9 @@ async fn a_cut_off_nodes_old_end_hides_no_brief_alert_from_alertmanager() {
 const OTHER: &str = "http://chat.test/other";
 
 /// From second 100 on, a new group fires briefly every 20 s, and the first of two webhooks refuses all.
-async fn with_a_dead_webhook(more: &[(&'static str, Range<i64>)]) -> (Arc<World>, Process) {
+pub(super) async fn with_a_dead_webhook(
+    more: &[(&'static str, Range<i64>)],
+) -> (Arc<World>, Process) {
     let burst = |it: i64| (&*it.to_string().leak(), 100 + 20 * it..101 + 20 * it);
     let world = World::new(&(0..200).map(burst).chain(more.to_vec()).collect_vec());
     let rule = json!({ "query": "| stats count() by user", "above": 0 });
@@ -372,69 +339,6 @@ async fn a_backlog_waits_for_the_state_that_says_what_fires_again() {
     let last = notices.iter().rfind(|it| it["labels"]["user"] == "0");
     assert_eq!(last.unwrap()["status"], "firing");
     assert_eq!(crate::stored::list(&world.bucket).await.unwrap().len(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_purge_reaches_a_backlog_that_is_on_its_way() {
-    let (world, _node) = with_a_dead_webhook(&[("secret", 60..61)]).await;
-    world.conditions.lock().backlog_fault = Some(BacklogFault::Delayed);
-    while world.conditions.lock().backlog_fault.is_some() {
-        world.until(world.second() as u64 + 1).await;
-    }
-    let (library, purge) = (world.library(), purge_of("secret"));
-    (crate::erase(&library, &Tenant::default(), &purge, None, world.now()).await).unwrap();
-    world.until(world.second() as u64 + 15).await;
-    for path in crate::stored::list(&world.bucket).await.unwrap().keys() {
-        let found = crate::stored::read(&world.bucket, path).await.unwrap();
-        let json = String::from_utf8(found.unwrap().1).unwrap();
-        assert!(!json.contains("secret"), "{path}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_purge_reads_many_backlogs_at_once() {
-    let world = World::new(&[]);
-    for time in 0..1000 {
-        let path = format!("alerts/default/backlog-0-a-{time}.json").into();
-        let link = super::link::Link(world.clone(), None);
-        (crate::stored::write(&link, &path, "{}".into(), None).await).unwrap();
-    }
-    // Each request takes 30 ms of the paused clock.
-    let link = super::link::Link(world.clone(), Some("a".into()));
-    let (library, purge) = (
-        stratum_saved::Library::new(Arc::new(link)),
-        purge_of("secret"),
-    );
-    (crate::erase(&library, &Tenant::default(), &purge, None, world.now()).await).unwrap();
-    assert_eq!(world.second(), 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rule_that_is_deleted_keeps_the_marks_of_a_purge() {
-    purge_and_delete(85).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the value is sent")]
-async fn known_issue_a_purge_misses_an_alert_that_has_yet_to_be_written() {
-    purge_and_delete(80).await;
-}
-
-/// The alert is raised just after second 80.
-async fn purge_and_delete(second: u64) {
-    let (world, _node) = with_a_dead_webhook(&[("secret", 60..900)]).await;
-    world.until(second).await;
-    let (library, purge) = (world.library(), purge_of("secret"));
-    (crate::erase(&library, &Tenant::default(), &purge, None, world.now()).await).unwrap();
-    world.until(95).await;
-    world.delete("busy").await;
-    world.until(150).await;
-    world.received.lock().clear();
-    world.at(150, |it| it.webhook_is_down = false).await;
-    world.until(200).await;
-    let notices = world.notices();
-    let users = notices.iter().map(|it| &it["labels"]["user"]);
-    assert_eq!(users.collect_vec(), ["(purged)"; 2], "the value is sent");
 }
 
 #[tokio::test(start_paused = true)]

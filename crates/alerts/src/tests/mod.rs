@@ -6,6 +6,7 @@ mod edits;
 mod faults;
 mod judging;
 mod link;
+mod purges;
 mod simulation;
 mod upgrade;
 mod windows;

@@ -556,10 +556,6 @@ pub fn time_of(text: &Value) -> Nanos {
     parse_time(text.as_str().unwrap(), 0).unwrap()
 }
 
-pub fn purge_of(query: &str) -> stratum_search::Search {
-    stratum_search::Search::for_removal(stratum_model::Signal::Logs, query).unwrap()
-}
-
 pub fn with_defaults(rule: Value) -> Value {
     let mut whole =
         json!({ "query": "| stats count() by service", "window": "30s", "every": "10s" });

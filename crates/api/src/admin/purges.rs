@@ -1,10 +1,13 @@
 //! `/api/v1/purges`: removes for good the records that a search finds. See docs/retention.md.
 
+use std::time::Duration;
+
 use axum::{
     Json,
     body::Body,
     extract::{Path, State},
 };
+use futures::future::join_all;
 use http::{Method, StatusCode, Uri};
 use itertools::Itertools;
 use schemars::JsonSchema;
@@ -18,16 +21,21 @@ use stratum_http::{
     body::{read_json, refuse_parameters},
     failure::Failure,
 };
-use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, TimeRange};
-use stratum_plan::{Output, ScanRequest};
+use stratum_model::{HOUR, Nanos, Signal, SnapshotNumber, Tenant, TimeRange};
+use stratum_plan::{Output, Predicate, ScanRequest};
 use stratum_query::{Matches, QueryError, QueryOptions};
 use stratum_query_api::search::range::{Now, read_range};
+use stratum_saved::Library;
 use stratum_search::{
     Search, format_time, parse_time,
-    purge_answers::{Begun, List, Progress, Purge, Sampled, Unstated},
+    purge_answers::{Begun, List, Progress, Purge, Sampled, Sweep, Unstated},
 };
+use tokio::time::Instant;
 
 use crate::{AppState, state::DescribedRouter};
+
+/// No index narrows the count of `rows_elsewhere`, and a dry run must not fail for it.
+const ELSEWHERE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
     const ALL: &str = "/api/v1/purges";
@@ -44,6 +52,17 @@ pub fn routes(router: DescribedRouter) -> DescribedRouter {
                 it.summary("Removes for good the records that a search finds")
                     .takes::<Request>(example)
                     .gives::<Begun>();
+            },
+        )
+        .route(
+            Method::POST,
+            "/api/v1/purges/sweep",
+            Policy::json(Control(&[Scope::Purge])),
+            sweep,
+            |it| {
+                it.summary("Sweeps documents and alerts as a purge does, and touches no record")
+                    .takes::<SweepRequest>(json!({ "query": "*:4111111111111111" }))
+                    .gives::<Sweep>();
             },
         )
         .route(Method::GET, ALL, look, list, |it| {
@@ -76,46 +95,115 @@ struct Request {
     snapshot: Option<SnapshotNumber>,
     /// For the search. The default is the longest that the store allows.
     timeout_ms: Option<u64>,
+    /// Also finds the terms without a field within any text of a record: in a longer word, a status message, an
+    /// event, a link or an attribute's name.
+    #[serde(default)]
+    anywhere: bool,
+    /// Takes a regular expression that says as little as `/^\d+$/`.
+    #[serde(default)]
+    allow_vague: bool,
+}
+
+/// These fields of the purge.
+#[derive(Clone, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct SweepRequest {
+    query: String,
+    signal: Option<String>,
+    #[serde(default)]
+    anywhere: bool,
+    #[serde(default)]
+    allow_vague: bool,
 }
 
 impl Request {
-    fn search(&self) -> Result<Search, Failure> {
+    fn signal(&self) -> Result<Signal, Failure> {
         let signal = self.signal.as_deref();
-        let signal = signal.map_or(Ok(Signal::Logs), super::retention::signal_named)?;
-        Ok(Search::for_removal(signal, &self.query)?)
+        signal.map_or(Ok(Signal::Logs), super::retention::signal_named)
     }
 
-    /// The one service to which it is limited, found as that of an alert rule is.
-    fn service(&self, search: &Search) -> Option<String> {
-        let count =
-            Search::compile(search.signal(), &format!("{} | stats count()", self.query)).ok()?;
-        let of_service = count.of_service()?;
-        (count.predicate() == search.predicate()).then_some(of_service.service)
+    fn search(&self, signal: Signal) -> Result<Search, Failure> {
+        let search = Search::for_removal(signal, &self.query, self.allow_vague)?;
+        Ok(search
+            .anywhere()
+            .filter(|_| self.anywhere)
+            .unwrap_or(search))
+    }
+
+    /// Of spans, if it gives no `signal` and has a meaning for those.
+    fn unstated_spans(&self) -> Option<Search> {
+        self.search(Signal::Spans)
+            .ok()
+            .filter(|_| self.signal.is_none())
+    }
+
+    /// Its own `times`, with all earlier ones if it gives no `from`.
+    fn meant_times(&self, times: TimeRange) -> TimeRange {
+        let min = self.from.as_ref().map_or(0, |_| times.min);
+        TimeRange { min, ..times }
     }
 
     /// For each field that it leaves out, the records that the default spares. `times` are its own.
     fn spared(&self, search: &Search, times: TimeRange) -> Vec<(Unstated, ScanRequest)> {
-        let rows = |search: &Search, times| search.request(times, Output::Rows(Vec::new()));
-        let (mut spared, mut meant) = (Vec::new(), times);
-        if self.from.is_none() && times.min > 0 {
-            spared.push((
-                Unstated::From,
-                rows(
-                    search,
-                    TimeRange {
-                        min: 0,
-                        max: times.min - 1,
-                    },
-                ),
-            ));
-            meant.min = 0;
+        let (meant, max) = (self.meant_times(times), times.min - 1);
+        let older = (meant.min < times.min).then(|| rows_of(search, TimeRange { max, ..meant }));
+        let spans = self.unstated_spans().map(|it| rows_of(&it, meant));
+        let older = older.map(|it| (Unstated::From, it)).into_iter();
+        older
+            .chain(spans.map(|it| (Unstated::Signal, it)))
+            .collect()
+    }
+
+    /// The records that only `anywhere` would take.
+    fn elsewhere(&self, search: &Search, times: TimeRange) -> Vec<ScanRequest> {
+        let searches = [search.clone()].into_iter().chain(self.unstated_spans());
+        let only_widened = |search: Search| {
+            let unmatched = Predicate::NotTrue(search.predicate().clone().into());
+            let mut rows = rows_of(&search.anywhere()?, self.meant_times(times));
+            rows.predicate = Predicate::all([rows.predicate, unmatched]);
+            Some(rows)
+        };
+        searches
+            .filter(|_| !self.anywhere)
+            .filter_map(only_widened)
+            .collect()
+    }
+
+    /// The one service to which it is limited, found as that of an alert rule is.
+    fn service(&self, signal: Signal) -> Option<String> {
+        let count = Search::compile(signal, &format!("{} | stats count()", self.query)).ok()?;
+        let (of_service, own) = (
+            count.of_service()?,
+            Search::compile(signal, &self.query).ok()?,
+        );
+        (count.predicate() == own.predicate()).then_some(of_service.service)
+    }
+
+    /// Sweeps the alerts, and completes the sweep `of_documents`.
+    async fn sweep_alerts(
+        &self,
+        of_documents: Sweep,
+        (library, tenant): (&Library, &Tenant),
+        may_read: bool,
+        now: Nanos,
+    ) -> Result<Sweep, Failure> {
+        let search = self.search(self.signal()?)?;
+        let service = self.service(search.signal());
+        let of_alerts = stratum_alerts::sweep(
+            library,
+            tenant,
+            &search,
+            service.as_deref(),
+            now,
+            self.dry_run,
+        );
+        let mut sweep = of_alerts.await.map_err(Failure::unavailable)?;
+        sweep.add(of_documents);
+        sweep.regex_not_applied = search.has_a_regex_value();
+        if !may_read {
+            sweep.forget_names();
         }
-        if self.signal.is_none()
-            && let Ok(spans) = Search::for_removal(Signal::Spans, &self.query)
-        {
-            spared.push((Unstated::Signal, rows(&spans, meant)));
-        }
-        spared
+        Ok(sweep)
     }
 
     fn times(&self, search: &Search, now: Now) -> Result<TimeRange, Failure> {
@@ -125,6 +213,10 @@ impl Request {
             .map_or(end.unwrap_or(now.time) - HOUR, |_| 0);
         read_range(&self.from, &self.to, TimeRange::since(from.max(0)), now)
     }
+}
+
+fn rows_of(search: &Search, times: TimeRange) -> ScanRequest {
+    search.request(times, Output::Rows(Vec::new()))
 }
 
 async fn begin(
@@ -143,11 +235,13 @@ async fn begin(
     let timeout = node.timeout(request.timeout_ms.or(Some(u64::MAX)))?;
     let library = node.library()?.clone();
     let may_read = principal.may(Scope::Read);
+    let deadline = Instant::now() + timeout;
     let work = async move |queries: stratum_query_http::Queries| {
-        let (engine, tenant, search) = (&queries.engine, &queries.tenant, request.search()?);
+        let (engine, tenant) = (&queries.engine, &queries.tenant);
+        let search = request.search(request.signal()?)?;
         let now = Now::of(engine, tenant).await?;
         let times = request.times(&search, now)?;
-        let scan = search.request(times, Output::Rows(Vec::new()));
+        let scan = rows_of(&search, times);
         let add = (!request.dry_run).then_some(stratum_ingest::add_tombstones as _);
         let options = |snapshot| QueryOptions {
             timeout,
@@ -179,18 +273,61 @@ async fn begin(
             )));
         }
         begun.sample.retain(|_| request.dry_run && may_read);
-        if !request.dry_run {
-            // First, since a purge that resumes after a crash no longer knows what it sought.
-            library.erase(tenant, &search).await?;
-            let service = request.service(&search);
-            let erased =
-                stratum_alerts::erase(&library, tenant, &search, service.as_deref(), now.time)
-                    .await;
+        // First, since a purge that resumes after a crash no longer knows what it sought.
+        let of_documents = library.sweep(tenant, &search, request.dry_run).await?;
+        let sweep = request.sweep_alerts(of_documents, (&library, tenant), may_read, now.time);
+        let sweep = sweep.await;
+        if request.dry_run {
+            let count = async |scan| {
+                let timeout = ELSEWHERE_TIMEOUT.min((deadline - Instant::now()) / 2);
+                let options = QueryOptions {
+                    timeout,
+                    ..options(snapshot)
+                };
+                let found = engine.find_to_purge(tenant, scan, options, None).await;
+                found.ok().map(|it| it.value.rows)
+            };
+            let counts = request.elsewhere(&search, times).into_iter().map(count);
+            begun.rows_elsewhere = join_all(counts).await.into_iter().sum();
+        } else {
             begun.purge = Purge::from(&engine.begin_purge(tenant, matches).await?);
             tracing::warn!(%tenant, id = begun.purge.id, rows = begun.purge.rows, "began a purge");
-            erased.map_err(Failure::unavailable)?;
         }
+        begun.sweep = sweep?;
         Ok(Json(begun))
+    };
+    node.query_within(&principal, timeout, || false, work).await
+}
+
+async fn sweep(
+    State(node): State<AppState>,
+    principal: Principal,
+    uri: Uri,
+    body: Body,
+) -> Result<Json<Sweep>, Failure> {
+    refuse_parameters(&uri)?;
+    let asked: SweepRequest = read_json(body).await?;
+    let request = Request {
+        query: asked.query,
+        signal: asked.signal,
+        anywhere: asked.anywhere,
+        allow_vague: asked.allow_vague,
+        from: None,
+        to: None,
+        dry_run: false,
+        snapshot: None,
+        timeout_ms: None,
+    };
+    node.check_ready()?;
+    node.catalog()?.check_is_no_backup().await?;
+    let (library, may_read) = (node.library()?.clone(), principal.may(Scope::Read));
+    let timeout = node.timeout(Some(u64::MAX))?;
+    let work = async move |queries: stratum_query_http::Queries| {
+        let (tenant, search) = (&queries.tenant, request.search(request.signal()?)?);
+        let now = Now::of(&queries.engine, tenant).await?;
+        let of_documents = library.sweep(tenant, &search, false).await?;
+        let sweep = request.sweep_alerts(of_documents, (&library, tenant), may_read, now.time);
+        Ok(Json(sweep.await?))
     };
     node.query_within(&principal, timeout, || false, work).await
 }
@@ -216,6 +353,8 @@ fn dry_run(matches: &Matches, times: TimeRange, now: Nanos) -> Begun {
         rows_max: matches.rows_max,
         snapshot: None,
         must_state: Vec::new(),
+        rows_elsewhere: None,
+        sweep: Sweep::default(),
     }
 }
 

@@ -148,7 +148,7 @@ impl Rule {
     fn compile(&self) -> Result<RetentionRule, Failure> {
         let selector = match self.query.trim() {
             "" => Some(Selector::ALL),
-            _ => Search::for_removal(Signal::Logs, &self.query)?
+            _ => Search::for_removal(Signal::Logs, &self.query, false)?
                 .predicate()
                 .as_selector(),
         };

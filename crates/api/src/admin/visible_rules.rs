@@ -91,7 +91,7 @@ mod tests {
 
     #[track_caller]
     fn check(query: &str, seen: Option<&str>) {
-        let search = Search::for_removal(Signal::Logs, query).unwrap();
+        let search = Search::for_removal(Signal::Logs, query, false).unwrap();
         let rule = RetentionRule {
             tenant: None,
             signal: None,

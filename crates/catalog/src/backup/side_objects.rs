@@ -44,11 +44,6 @@ impl<'a> Name<'a> {
         if side == Side::States && file.starts_with("backlog-") {
             return None;
         }
-        // The mark of a revision that quotes a purged value comes and goes by itself, as a state does.
-        let side = match side {
-            Side::Revisions if file.ends_with(".purged") => Side::States,
-            side => side,
-        };
         let (key, number) = match side {
             Side::Revisions => (folder, file.strip_suffix(".json")?.parse().ok()?),
             Side::States => (path, 0),
@@ -307,26 +302,6 @@ mod tests {
         assert_eq!(fetch().await.unwrap().unwrap().content, "[2]");
         bucket.write(PATH, "".into()).await.unwrap();
         assert!(fetch().await.unwrap_err().is_retryable());
-    }
-
-    #[tokio::test]
-    async fn the_mark_of_a_revision_that_quotes_a_purged_value_is_restored() {
-        let paths = ["json", "purged"].map(|it| format!("saved/searches/shop/0a/0000000002.{it}"));
-        let [store, restored] =
-            [(); 2].map(|()| crate::system::StoreBucket::new(stratum_store::Store::in_memory()));
-        for path in &paths {
-            store.write(path, "[2]".into()).await.unwrap();
-        }
-        let back_up = async |earlier: &SideObjects| {
-            let found = SideObjects::default().read(&store, earlier).await;
-            found.unwrap().after(earlier, 0)
-        };
-        let (backup, _) = back_up(&SideObjects::default()).await;
-        backup.unpack(&restored).await.unwrap();
-        assert_eq!(restored.list("saved").await.unwrap(), paths);
-        store.remove(&paths[1]).await.unwrap();
-        let (backup, kept) = back_up(&backup).await;
-        assert_eq!((backup.0.len(), kept.len()), (1, 0));
     }
 
     #[tokio::test]

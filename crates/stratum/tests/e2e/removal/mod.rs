@@ -4,6 +4,7 @@ mod erasure;
 mod model;
 mod purges;
 mod rules;
+mod sweeps;
 mod usage;
 
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
