@@ -169,179 +169,26 @@ processors:
           # Stratum would store this time anyway. Stated, it makes the uid much quicker to look up.
           - set(log.time_unix_nano, log.observed_time_unix_nano) where log.time_unix_nano == 0
           - set(log.attributes["log.record.uid"], Concat([log.cache["name"], log.cache["place"]], "-"))
-  # A record of over 1 MiB would be dropped after its ack. So it is cut to fit, and marked: first its longest attributes, if
-  # those alone are too large, and then its body or its last events. This comes last, so that uids and masking go by the whole.
-  # The Collector cannot tell a record's size as protobuf. So each "size" here is an upper bound of it, and what may be too
-  # large is first turned into text, whose size is known.
-  transform/size:
+  # The node cuts a record of over 1 MiB to fit, and marks it. This only keeps one long string from taking a record past the
+  # exporter's max_size. It comes last, so that uids and masking go by the whole.
+  transform/strings:
     error_mode: silent
     log_statements:
+      - &long-attributes {context: resource, statements: ['truncate_all(attributes, 1048576)']}
+      - {<<: *long-attributes, context: scope}
+      - {<<: *long-attributes, context: log}
       - context: log
-        # Protobuf takes under six times what text does. A value with a NaN or an infinity has no text.
-        conditions:
-          - Len(body.string) + Len(ToKeyValueString(attributes)) > 16384
-          - (IsMap(body) or IsList(body)) and body.string == ""
-          - &may-have-a-nan 'IsMatch(ToKeyValueString(attributes), "=(?: |$$)")'
         statements:
-          - set(cache["part"], {"r":resource.attributes, "s":scope.attributes})
-          # The size of a part is at most that of its JSON, and 12 bytes for each value.
-          - &forget delete_matching_keys(cache, "^(json|values|size|text|may not fit)$$")
-          - &write set(cache["json"], String(cache["part"]))
-          - &add-text set(cache["size"], Len(cache["json"])) where cache["json"] != nil
-          - &find-values replace_pattern(cache["json"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^,[{\"]+", "") where cache["json"] != nil
-          - &count-values set(cache["values"], Len(cache["json"])) where cache["json"] != nil
-          - &add-values set(cache["size"], cache["size"] + 12 * cache["values"]) where cache["json"] != nil
-          # It is also at most that of its flattened keys and values, and 16 bytes for each. That counts no escapes, and needs
-          # no JSON. Bytes are joined as base64, so a quarter of all that is no string is taken off.
-          - &choose set(cache["text"], 0) where cache["json"] == nil or (cache["size"] > 1024 and cache["values"] <= 4096)
-          - &flatten-part flatten(cache["part"], resolveConflicts = true) where cache["text"] != nil
-          - &count-paths set(cache["values"], Len(Split(Concat(Keys(cache["part"]), "."), "."))) where cache["json"] == nil
-          - &join-text set(cache["text"], Len(Concat(Values(cache["part"]), ""))) where cache["text"] != nil
-          - &empty-strings truncate_all(cache["part"], 0) where cache["text"] != nil
-          - &take-off-base64 set(cache["text"], cache["text"] - Len(Concat(Values(cache["part"]), "")) / 4) where cache["text"] != nil
-          - &add-keys set(cache["text"], cache["text"] + Len(Concat(Keys(cache["part"]), "")) + 16 * cache["values"]) where cache["text"] != nil
-          - &take-less set(cache["size"], cache["text"]) where cache["text"] != nil and (cache["size"] == nil or cache["text"] < cache["size"])
-          # A log's other fields take up to 80 bytes, of which 39 have been counted with its origin.
-          - set(cache["free"], 1048576 - 41 - cache["size"] - Len(Concat([scope.name, scope.version, scope.schema_url, resource.schema_url, severity_text, event_name], "")))
-
-          - set(cache["part"], {})
-          - set(cache["part"]["b"], body) where IsMap(body) or IsList(body)
-          - *forget
-          - *write
-          - *add-text
-          - *find-values
-          - *count-values
-          - *add-values
-          - *choose
-          - *flatten-part
-          - *count-paths
-          - *join-text
-          - *empty-strings
-          - *take-off-base64
-          - *add-keys
-          - *take-less
-          - set(cache["size"], Len(body)) where not (IsMap(body) or IsList(body))
-          - set(cache["body size"], cache["size"])
-          - set(cache["room"], cache["free"] - 2048)
-          - set(cache["room"], cache["free"] - cache["size"]) where cache["size"] < 2048
-
-          - &take-attributes set(cache["part"], attributes)
-          - *forget
-          - *write
-          - *add-text
-          - *find-values
-          - *count-values
-          - *add-values
-          - *choose
-          - *flatten-part
-          - *count-paths
-          - *join-text
-          - *empty-strings
-          - *take-off-base64
-          - *add-keys
-          - *take-less
-          # Attributes that may pass their room become text. If that passes it, they are cut, in steps.
-          - &judge-size set(cache["may not fit"], true) where cache["size"] > cache["room"]
-          # So do those of thousands of values, if the body might otherwise be cut: their bound may be four times their size.
-          - set(cache["may not fit"], true) where cache["values"] > 4096 and cache["size"] + cache["body size"] > cache["free"]
-          - &flatten-nans flatten(attributes, resolveConflicts = true) where cache["may not fit"] == true and cache["json"] == nil
-          - &make-text stringify_all(attributes) where cache["may not fit"] == true
-          - &measure-text set(cache["size"], Len(Concat(Keys(attributes), "")) + Len(Concat(Values(attributes), "")) + 16 * Len(attributes)) where cache["may not fit"] == true
-          - &mark set(attributes["stratum.truncated"], true) where cache["size"] > cache["room"] and Len(attributes) > 0
-          - &cut-long truncate_all(attributes, 524288) where cache["size"] > cache["room"]
-          - *measure-text
-          - &cut-shorter truncate_all(attributes, 65536) where cache["size"] > cache["room"]
-          - *measure-text
-          - &cut-short truncate_all(attributes, 4096) where cache["size"] > cache["room"]
-          - *measure-text
-          - &keep-many limit(attributes, 4096, ["log.record.uid", "stratum.truncated"]) where cache["size"] > cache["room"]
-          - *measure-text
-          - &keep-few limit(attributes, 128, ["log.record.uid", "stratum.truncated"]) where cache["size"] > cache["room"]
-          - *measure-text
-          - &keep-none keep_keys(attributes, ["log.record.uid", "stratum.truncated"]) where cache["size"] > cache["room"]
-          - *measure-text
-
-          # Likewise the body.
-          - set(cache["room"], cache["free"] - cache["size"])
-          - *forget
-          - set(cache["may not fit"], true) where cache["body size"] > cache["room"]
-          - set(cache["body"]["value"], body) where cache["may not fit"] == true and (IsMap(body) or IsList(body)) and body.string == ""
-          - flatten(cache["body"], resolveConflicts = true) where cache["body"] != nil
-          - stringify_all(cache["body"]) where cache["body"] != nil
-          - set(body, cache["body"]) where cache["body"] != nil
-          # That fails for a map or a list.
-          - set(body, Decode(body, "utf-8")) where cache["may not fit"] == true
-          - set(body, body.string) where cache["may not fit"] == true
-          - set(attributes["stratum.truncated"], true) where cache["may not fit"] == true and Len(body) > cache["room"]
-          - set(body, Substring(body, 0, cache["room"] - 64, true)) where cache["may not fit"] == true and Len(body) > cache["room"]
+          - set(body, Substring(body, 0, 1048576, true)) where IsString(body) and Len(body) > 1048576
     trace_statements:
-      # A span's events are measured first. If they or its attributes are large, its attribute stratum.sizes tells the next two steps.
-      - context: spanevent
-        shared_cache: true
-        statements:
-          ['set(cache["events"], {"names":0, "attributes":0}) where cache["left"] == nil',
-           &count-events 'set(cache["left"], Len(span.events)) where cache["left"] == nil',
-           &count-down 'set(cache["left"], cache["left"] - 1)',
-           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
-           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
-           'set(cache["events"]["names"], cache["events"]["names"] + 18 + Len(name))',
-           'set(cache["events"]["attributes"], cache["events"]["attributes"] + cache["size"]) where Len(attributes) > 0',
-           'set(span.attributes["stratum.sizes"], cache["events"]) where cache["left"] == 0 and (cache["events"]["names"] + cache["events"]["attributes"] > 16384 or Len(ToKeyValueString(span.attributes)) > 16384)',
-           &end-count 'delete_key(cache, "left") where cache["left"] == 0']
-      # Its names have room first, then its own attributes, and then those of its events.
+      - *long-attributes
+      - {<<: *long-attributes, context: scope}
+      - {<<: *long-attributes, context: span}
+      - {<<: *long-attributes, context: spanevent}
       - context: span
-        conditions:
-          - attributes["stratum.sizes"] != nil
-          - Len(ToKeyValueString(attributes)) + Len(name) + Len(status.message) > 16384
-          - *may-have-a-nan
         statements:
-          ['set(cache["events"], {"names":0, "attributes":0})',
-           'set(cache["events"], attributes["stratum.sizes"]) where attributes["stratum.sizes"] != nil',
-           'delete_key(attributes, "stratum.sizes")',
-           'set(cache["part"], {"r":resource.attributes, "s":scope.attributes})',
-           *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part, *count-paths,
-           *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less,
-           # Links cannot be measured. 1 KiB is kept for each of the first 128, and 128 bytes for further ones.
-           'set(cache["links"], 1024 * Len(links))',
-           'set(cache["links"], 128 * Len(links) + 896 * 128) where Len(links) > 128',
-           'set(cache["links"], 524288) where cache["links"] > 524288',
-           # Its other fields take under 1 KiB, and events that were too small to be noted up to 16.
-           'set(cache["room"], 1048576 - 1024 - cache["size"] - cache["links"] - Len(trace_state))',
-           'set(cache["room"], cache["room"] - 16384) where cache["events"]["names"] == 0 and Len(events) > 0',
-           'set(cache["has long names"], true) where Len(name) + Len(status.message) + cache["events"]["names"] > cache["room"]',
-           'set(attributes["stratum.truncated"], true) where cache["has long names"] == true',
-           'set(name, Substring(name, 0, 65536, true)) where cache["has long names"] == true and Len(name) > 65536',
-           'set(status.message, Substring(status.message, 0, 65536, true)) where cache["has long names"] == true and Len(status.message) > 65536',
-           'set(cache["room"], cache["room"] - Len(name) - Len(status.message))',
-           # Events' names that do not fit share half of the room. Events that are too many even for that are left out.
-           'set(cache["events"]["name"], cache["room"] / 2 / Len(events) - 18) where cache["events"]["names"] > cache["room"]',
-           'set(cache["events"]["names"], cache["room"] / 2) where cache["events"]["name"] != nil',
-           'set(dropped_events_count, dropped_events_count + Len(events)) where cache["events"]["name"] != nil and cache["events"]["name"] < 1',
-           'set(events, nil) where cache["events"]["name"] != nil and cache["events"]["name"] < 1',
-           'set(cache["room"], cache["room"] - cache["events"]["names"])',
-           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
-           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size,
-           'set(cache["may not fit"], true) where cache["values"] > 4096 and cache["size"] + cache["events"]["attributes"] > cache["room"]',
-           *flatten-nans, *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
-           *measure-text, *keep-many, *measure-text, *keep-few, *measure-text, *keep-none, *measure-text,
-           'set(cache["events"]["room"], cache["room"] - cache["size"])',
-           'set(attributes["stratum.sizes"], cache["events"]) where Len(events) > 0 and (cache["events"]["name"] != nil or (cache["events"]["attributes"] > 0 and cache["events"]["attributes"] > cache["events"]["room"]))']
-      # Only for events that may not fit. Each has the room that those before it have left, and is text if that takes less.
-      - context: spanevent
-        shared_cache: true
-        conditions: ['span.attributes["stratum.sizes"] != nil']
-        statements:
-          ['set(cache["room"], span.attributes["stratum.sizes"]["room"]) where cache["left"] == nil', *count-events, *count-down,
-           'set(name, Substring(name, 0, span.attributes["stratum.sizes"]["name"], true)) where span.attributes["stratum.sizes"]["name"] != nil and Len(name) > span.attributes["stratum.sizes"]["name"]',
-           *take-attributes, *forget, *write, *add-text, *find-values, *count-values, *add-values, *choose, *flatten-part,
-           *count-paths, *join-text, *empty-strings, *take-off-base64, *add-keys, *take-less, *judge-size,
-           'set(cache["may not fit"], true) where cache["json"] != nil and Len(String(attributes)) + 16 * Len(attributes) < cache["size"]',
-           *flatten-nans, *make-text, *measure-text, *mark, *cut-long, *measure-text, *cut-shorter, *measure-text, *cut-short,
-           *measure-text, *keep-many, *measure-text, *keep-few, *measure-text, *keep-none, *measure-text,
-           'set(span.attributes["stratum.truncated"], true) where attributes["stratum.truncated"] == true',
-           'clear(attributes) where cache["size"] > cache["room"]',
-           'set(cache["room"], cache["room"] - cache["size"]) where Len(attributes) > 0',
-           'delete_key(span.attributes, "stratum.sizes") where cache["left"] == 0', *end-count]
+          - set(name, Substring(name, 0, 1048576, true)) where Len(name) > 1048576
+          - set(status.message, Substring(status.message, 0, 1048576, true)) where Len(status.message) > 1048576
 
 exporters:
   otlp_grpc:
@@ -351,7 +198,7 @@ exporters:
       insecure: true
     headers:
       authorization: Bearer ${env:STRATUM_KEY:-none}
-      # So that neither a wrong key nor a clock that is over a day ahead has records dropped after their ack.
+      # So that no wrong key, large record or clock that is over a day ahead has records dropped after their ack.
       stratum-acknowledged: "true"
     compression: zstd
     # All that is in flight must cross the link in this time. A node waits as long, while the link is busy.
@@ -371,18 +218,18 @@ exporters:
       block_on_overflow: true
       # Requests in flight. Each waits up to a second for its ack. A start deletes them from the disk and writes them back.
       num_consumers: 64
-      # Splits at just over 1 MiB, which any record that Stratum takes fits. Compressed, that is less than nginx takes by
-      # default. Never joins: that would put thousands of requests in flight.
-      batch: {sizer: bytes, min_size: 0, max_size: 1049600}
+      # Splits at 16 MiB, which the smallest node takes, and drops a record that is larger still. Never joins: that would put
+      # thousands of requests in flight.
+      batch: {sizer: bytes, min_size: 0, max_size: 16777216}
 
 service:
   extensions: [file_storage/synced]
   pipelines:
     logs:
       receivers: [otlp]
-      processors: [transform/depth, transform/programs, transform/size]
+      processors: [transform/depth, transform/programs, transform/strings]
       exporters: [otlp_grpc]
     traces:
       receivers: [otlp]
-      processors: [transform/depth, transform/size]
+      processors: [transform/depth, transform/strings]
       exporters: [otlp_grpc]

@@ -1,7 +1,7 @@
 # CV27: The supplied Collector acknowledges large and early logs that are then dropped
 
-- **State:** partly fixed
-- **Test:** `go::collector::values::a_log_that_is_too_large_or_too_early_is_stored_and_marked`, `a_span_from_the_future_is_moved_back_by_whole_days_and_stored_once`, `no_record_is_dropped_for_its_size_whatever_its_shape`, `a_span_whose_events_are_too_large_together_is_stored`, `a_large_map_with_a_nan_is_stored`, `known_issue_a_span_whose_link_is_too_large_is_dropped_after_its_ack`
+- **State:** fixed
+- **Test:** `otlp::tests::truncation`, `go::collector::sizes`, `go::collector::values::a_log_that_is_too_large_or_too_early_is_stored_and_marked`
 
 Found by independent testing. A log of 1.1 MB, and one from 25 hours ahead, each got a plain 200 and were never stored.
 
@@ -18,3 +18,7 @@ Its measure is now [an upper bound](TF1-the-collector-cuts-records-that-fit.md#f
 **Cost.** The Collector writes each record's attributes out once more, to measure them. A retry that comes just after its log has ceased to be a day ahead is stored twice.
 
 The test failed before the fix and passes after it. So does the script that first showed the bug.
+
+## Outcome
+
+`transform/size` is deleted, and [the node cuts large records](../large-records.md) by their exact size.

@@ -1,7 +1,7 @@
 # TF1: The supplied Collector cuts records that fit
 
-- **State:** partly fixed
-- **Test:** `go::collector::values::bytes_or_control_characters_that_fit_are_not_cut`, `a_log_that_is_too_large_or_too_early_is_stored_and_marked`, `known_issue_thousands_of_values_that_just_fit_are_cut`
+- **State:** fixed
+- **Test:** `otlp::tests::truncation`, `go::collector::sizes::thousands_of_values_that_just_fit_are_not_cut`
 - **Caused by a fix:** CV27
 
 ## How it showed
@@ -29,3 +29,7 @@ To let the node cut, which knows the exact size. The Collector's batcher drops a
 
 ## Cost
 Each record's attributes are written out twice, to see whether it is small. Each span's event is measured. In one run each, a log or a span took the Collector as long as before, and a span with one event 124 µs where it took 60.
+
+## Outcome
+
+`transform/size` is deleted, and [the node cuts large records](../large-records.md) by their exact size.

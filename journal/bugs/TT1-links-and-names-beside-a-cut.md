@@ -1,7 +1,7 @@
 # TT1: The supplied Collector drops a large span beside small links or names
 
-- **State:** fixed, but for links, which the Collector gives no way to measure
-- **Test:** `go::collector::values::a_span_is_cut_and_marked_whatever_its_events_and_its_names`, `known_issue_a_span_whose_link_is_too_large_is_dropped_after_its_ack`
+- **State:** fixed
+- **Test:** `otlp::tests::truncation`, `go::collector::sizes::a_span_whose_link_is_too_large_is_stored`
 
 Found by independent testing. A span of over 1 MiB was cut, and then dropped all the same, if it had 128 links or events' names of 200 bytes, or 20,000 small events. Release 0.2 dropped those too.
 
@@ -17,3 +17,7 @@ A first form used `clear(events)`, at which the Collector panics. That test caug
 **No fix exists for links.** In Collector 0.165 a statement can count a span's links, or delete them all, and no function reads one. So two spans with equally many links look the same, though one fits and one does not. To delete the links of every span would lose more.
 
 **Cost.** A span with 128 links is cut from 128 KiB below the limit.
+
+## Outcome
+
+`transform/size` is deleted, and [the node cuts large records](../large-records.md) by their exact size.

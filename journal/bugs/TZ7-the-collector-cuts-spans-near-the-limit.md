@@ -1,7 +1,7 @@
 # TZ7: The supplied Collector cuts, empties or drops three kinds of span near 1 MiB
 
-- **State:** partly fixed
-- **Test:** `go::collector::values::a_span_that_just_fits_is_not_cut_for_a_small_event`, `known_issue_tens_of_thousands_of_events_that_just_fit_are_left_out`
+- **State:** fixed
+- **Test:** `otlp::tests::truncation`, `go::collector::sizes::tens_of_thousands_of_events_that_just_fit_are_kept`
 - **Caused by a fix:** [TT1](TT1-links-and-names-beside-a-cut.md)
 
 Found by independent testing, which compared the settings with the former ones.
@@ -17,3 +17,7 @@ Found by independent testing, which compared the settings with the former ones.
 **Cost.** The attributes of a span with events are measured once more.
 
 The first test was written with the fix. The script that first showed the bug now shows only the last two.
+
+## Outcome
+
+`transform/size` is deleted, and [the node cuts large records](../large-records.md) by their exact size.

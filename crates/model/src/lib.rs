@@ -37,7 +37,7 @@ pub use record::{
 pub use rejection::{Rejection, Rejections};
 pub use retention::{Class, ClassId, Expiry, RetentionPolicy, RetentionRule};
 pub use selector::Selector;
-pub use service::kubernetes_service;
+pub use service::{KUBERNETES_SERVICE_KEYS, kubernetes_service};
 pub use span_tree::{TreeNode, tree_order};
 pub use time::{DAY, HOUR, MINUTE, Nanos, SECOND, TimeRange, TimeRanges, nanos};
 pub use value::{Attributes, Value, attribute};

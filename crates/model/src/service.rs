@@ -4,7 +4,7 @@ use crate::{Attributes, Value, attribute};
 
 /// OpenTelemetry's rule for a pod's `service.name`: the first of these. The Collector has spelt
 /// annotations and labels in both ways.
-const KUBERNETES_SERVICE_KEYS: [&str; 14] = [
+pub const KUBERNETES_SERVICE_KEYS: [&str; 14] = [
     "k8s.pod.annotation.resource.opentelemetry.io/service.name",
     "k8s.pod.annotations.resource.opentelemetry.io/service.name",
     "k8s.pod.label.app.kubernetes.io/instance",

@@ -14,7 +14,7 @@ use stratum_model::{DAY, Log, Origin, Rejection, Signal, Span};
 use super::{
     json, json_salvage,
     protobuf::{self, Decoded},
-    skipped,
+    skipped, truncation,
 };
 use crate::{
     export::{Decoder, header},
@@ -79,7 +79,15 @@ fn decode(
         };
         (request, skipped_in_json) = (converted.into(), skipped);
     }
-    intake.hold_buffers(request.len())?;
+    let warning = skipped::warning(signal, &request, skipped_in_json)?;
+    let mut held_bytes = request.len();
+    if options.is_acknowledged {
+        let hold = |bytes| intake.hold_buffers(request.len() + bytes);
+        if let Some(cut) = truncation::cut_to_fit(signal, &request, hold)? {
+            (held_bytes, request) = (cut.capacity(), cut.into());
+        }
+    }
+    intake.hold_buffers(held_bytes)?;
     let (mut logs, mut resource) = (0, OnceCell::new());
     protobuf::decode(signal, &request, |decoded| {
         match decoded {
@@ -110,8 +118,11 @@ fn decode(
         }
         Ok(())
     })?;
-    let warning = skipped::warning(signal, &request, skipped_in_json)?;
-    Ok((first_mistake.into_iter().chain(warning)).reduce(|first, second| first + "; " + &second))
+    let unparsed = (options.parses && logs > PARSED_LOGS_MAX).then(|| {
+        format!("no level or field was read from the text of the logs after the first {PARSED_LOGS_MAX}: send smaller requests")
+    });
+    let warnings = [first_mistake, warning, unparsed].into_iter().flatten();
+    Ok(warnings.reduce(|first, second| first + "; " + &second))
 }
 
 /// Leaves it its observed time, if the store takes that, and otherwise none.

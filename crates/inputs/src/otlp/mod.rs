@@ -1,4 +1,4 @@
-//! OTLP. A request passes through `http` or `grpc`, then `inputs` and `decode`, perhaps `json`, and `protobuf`.
+//! OTLP. A request passes through `http` or `grpc`, then `inputs` and `decode`, perhaps `json` and `truncation`, and `protobuf`.
 
 mod decode;
 pub mod grpc;
@@ -8,6 +8,7 @@ mod json_salvage;
 pub mod protobuf;
 mod schema;
 mod skipped;
+mod truncation;
 
 #[cfg(test)]
 mod tests;

@@ -156,7 +156,7 @@ fn unless_too_deep<T>(read: Result<T, Malformed>) -> Result<Option<T>, Malformed
 }
 
 /// Calls `visit` with each message in the field `wanted`.
-fn each_message<'a, E: From<Malformed>>(
+pub(super) fn each_message<'a, E: From<Malformed>>(
     message: &'a [u8],
     wanted: u32,
     mut visit: impl FnMut(&'a [u8]) -> Result<(), E>,

@@ -43,6 +43,14 @@ pub fn request(signal: Signal) -> &'static Schema {
     }
 }
 
+/// A resource's group, a scope's group and a record.
+pub fn nesting(signal: Signal) -> [&'static Schema; 3] {
+    match signal {
+        Signal::Logs => [&RESOURCE_LOGS, &SCOPE_LOGS, &LOG],
+        Signal::Spans => [&RESOURCE_SPANS, &SCOPE_SPANS, &SPAN],
+    }
+}
+
 static LOGS_REQUEST: Schema = Schema(&[("resourceLogs", 1, Repeated(&Message(&RESOURCE_LOGS)))]);
 
 static RESOURCE_LOGS: Schema = Schema(&[

@@ -3,6 +3,7 @@
 mod fuzz;
 mod random;
 mod reference;
+mod truncation;
 
 use std::sync::Arc;
 

@@ -1,11 +1,12 @@
 //! The OpenTelemetry Collector with the configuration that we recommend, and a program that sends it
 //! numbered lines. `defaults` runs it with other settings, `outages` fills its queues, and `values`
-//! sends it odd records.
+//! and `sizes` send it odd and large records.
 
 mod defaults;
 mod masking;
 mod outages;
 mod program;
+mod sizes;
 mod values;
 
 use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value::DoubleValue};
