@@ -1,7 +1,7 @@
 # N: Masking misses a card number after a number and a point
 
-- **State:** partly fixed
-- **Test:** `go::collector::masking::random_values::decimals_that_no_double_has_are_masked`, `known_issue_a_card_number_that_could_be_a_doubles_decimals_is_not_masked`
+- **State:** undecidable, and read as a double
+- **Test:** `go::collector::masking::random_values::decimals_that_no_double_has_are_masked`, `a_card_number_that_could_be_a_doubles_decimals_is_read_as_those`
 - **Caused by a fix:** NU2
 
 Found by a review of changed promises. `2027.4111111111111111` was stored as it came.

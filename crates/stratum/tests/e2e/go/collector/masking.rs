@@ -8,15 +8,20 @@ use super::Collector;
 use crate::bed::{Bed, eventually};
 use crate::records::{logs_of, now};
 
-const CARDS: [&str; 5] = [
+const CARDS: [&str; 9] = [
     "4111111111111111",
     "5555 5555 5555 4444",
     "6011-1111-1111-1117",
     "378282246310005",
     "3714 496353 98431",
+    "4222222222222",
+    "30569309025904",
+    "3056 930902 5904",
+    "6205500000000000004",
 ];
-/// A time in microseconds, a UUID of digits, and a number that is too long.
-const OTHERS: &str = "1799440000123456 41111111-1111-4111-8111-111111111111 41111111111111110";
+/// A time in microseconds, a UUID of digits, and three numbers with a wrong check digit.
+const OTHERS: &str = "1799440000123456 41111111-1111-4111-8111-111111111111 41111111111111110 \
+    order_id=2027011003481234 4000-1234-5678-9011";
 
 fn text(text: &str) -> Value {
     json!({ "stringValue": text })
@@ -43,7 +48,7 @@ async fn card_numbers_are_masked_wherever_they_are() {
         |uid| json!({ "body": text("twin"), "attributes": attribute("log.record.uid", text(uid)) });
     let mut logs = [
         json!({ "body": text(&format!("paid by {}.", CARDS.join(", "))) }),
-        json!({ "body": nested }),
+        json!({ "body": nested, "eventName": CARDS[0] }),
         json!({ "body": text("string"), "attributes": card }),
         json!({ "body": text("number"), "attributes": attribute("card", json!({ "intValue": CARDS[0] })) }),
         json!({ "body": text("map"), "attributes": attribute("card", nested.clone()) }),
@@ -56,7 +61,8 @@ async fn card_numbers_are_masked_wherever_they_are() {
         .for_each(|it| it["timeUnixNano"] = json!(time));
     let span = json!({
         "traceId": "01".repeat(16), "spanId": "01".repeat(8), "startTimeUnixNano": time, "endTimeUnixNano": time,
-        "attributes": card, "events": [{ "name": "charged", "attributes": card }],
+        "name": format!("GET /cards/{}", CARDS[0]), "status": { "code": 2, "message": format!("{} declined", CARDS[0]) },
+        "attributes": card, "events": [{ "name": format!("charged {}", CARDS[0]), "attributes": card }],
     });
     let requests = [
         (
@@ -88,14 +94,17 @@ async fn card_numbers_are_masked_wherever_they_are() {
             [OTHERS, OTHERS],
             ["map", map],
             ["number", "[card]"],
-            ["paid by [card], [card], [card], [card], [card].", null],
+            [
+                format!("paid by {}.", ["[card]"; CARDS.len()].join(", ")),
+                null
+            ],
             ["string", "[card]"],
             ["twin", null],
             ["twin", null],
             [map, "[card]"],
         ])
     );
-    let rest = ["* FROM spans", "resource FROM logs"].map(|it| format!("SELECT {it}"));
+    let rest = ["* FROM spans", "resource, event_name FROM logs"].map(|it| format!("SELECT {it}"));
     for sql in rest {
         let rows = bed.rows(&sql).await.to_string();
         assert!(

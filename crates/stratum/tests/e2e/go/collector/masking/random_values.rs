@@ -44,7 +44,7 @@ impl Maker {
     fn card(&mut self) -> Any {
         self.has_card = true;
         match self.random.random_range(0..6) {
-            0 => Any::IntValue(CARDS[0].parse().unwrap()),
+            0 => Any::IntValue(self.pick(&[CARDS[0], CARDS[5], CARDS[8]]).parse().unwrap()),
             1 => Any::DoubleValue(CARDS[3].parse().unwrap()),
             2 => Any::BytesValue(self.text_with_cards().into()),
             3 => Any::StringValue(format!(r#"{{"pan": {}}}"#, CARDS[0])),
@@ -78,7 +78,11 @@ impl Maker {
             }
             4 => Any::DoubleValue(self.pick(&["NaN", "inf", "-inf"]).parse().unwrap()),
             5 => Any::BoolValue(true),
-            6 => Any::IntValue(1_799_440_000_123_456),
+            6 => Any::IntValue(
+                self.pick(&["1799440000123456", "4111111111111112"])
+                    .parse()
+                    .unwrap(),
+            ),
             7 => Any::BytesValue(self.pick(&[OTHERS, "\0\x01", ""]).into()),
             8 => Any::StringValue(self.pick(&[OTHERS, "", "\"a\" \\"]).into()),
             9 => return AnyValue::default(),
@@ -193,8 +197,38 @@ async fn decimals_that_no_double_has_are_masked() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a card number is stored")]
-async fn known_issue_a_card_number_that_could_be_a_doubles_decimals_is_not_masked() {
-    let stored = masked("item 1.4111111111111111").await;
-    assert_eq!(stored, "item 1.[card]", "a card number is stored");
+async fn a_card_number_that_could_be_a_doubles_decimals_is_read_as_those() {
+    let text = "item 1.4111111111111111";
+    assert_eq!(masked(text).await, text);
+}
+
+#[tokio::test]
+async fn track_data_goes_whole_and_so_does_a_number_among_further_groups() {
+    let text = "a %B4111111111111111^DOE/JOHN^2512101? b ;4111111111111111=25121010000? \
+        c 6205 5000 0000 0000 004 d 4111 1111 1111 1111 737";
+    assert_eq!(
+        masked(text).await,
+        "a [card] b [card] c [card] 004 d [card] 737"
+    );
+}
+
+#[tokio::test]
+async fn a_number_of_any_length_is_masked_just_if_its_check_digit_is_right() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let numbers = Vec::from_iter((0..3000).map(|it| {
+        let digits = (1..13 + it % 7).map(|_| random.random_range('0'..='9'));
+        String::from_iter([['3', '4', '5', '6'][it % 4]].into_iter().chain(digits))
+    }));
+    let expected = numbers.iter().map(|number| {
+        let digits = number.bytes().rev().map(|it| usize::from(it - b'0'));
+        let weight = |(place, it): (usize, usize)| [it, it * 2 % 10 + it / 5][place % 2];
+        match digits.enumerate().map(weight).sum::<usize>() % 10 {
+            0 => "[card]",
+            _ => number,
+        }
+    });
+    assert_eq!(
+        masked(&numbers.join("_")).await,
+        Vec::from_iter(expected).join("_")
+    );
 }
