@@ -53,6 +53,7 @@ These eight, in order, explain why Stratum has its shape.
 | [logs-without-line-feeds.md](logs-without-line-feeds.md) | reading JSON arrays and lines that end in a return, without moving any other line's uid |
 | [input-speed.md](input-speed.md) | where the time of `stratum ingest`, a long `stratum search` and the parser goes |
 | [parsing-at-the-server.md](parsing-at-the-server.md), [lines-that-were-lost-or-misread.md](lines-that-were-lost-or-misread.md) | one parser for every input, without touching identity; cut lines, archives within text, and zones |
+| [large-records.md](large-records.md) | why the node cuts a forwarder's large records, and how |
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
 
 ## Files and compaction
@@ -144,6 +145,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [safe-defaults.md](safe-defaults.md) | revoked and late keys, a folder's modes, and the slow-query log |
 | [sign-on.md](sign-on.md), [node-keys.md](node-keys.md), [audit-trail.md](audit-trail.md) | one place for limits to services; a node proves that it can write the bucket; a trail that keeps no value |
+| [purge-sweeps.md](purge-sweeps.md), [card-masking.md](card-masking.md) | what a purge erases beside records, and what it reports; a check digit in regular expressions |
 | [purges.md](purges.md), [retention-rules.md](retention-rules.md), [usage.md](usage.md) | a tombstone for each row; classes that expire without a rewrite; exact counts times sampled sizes |
 
 ## Measuring speed
