@@ -53,6 +53,7 @@ These eight, in order, explain why Stratum has its shape.
 | [logs-without-line-feeds.md](logs-without-line-feeds.md) | reading JSON arrays and lines that end in a return, without moving any other line's uid |
 | [input-speed.md](input-speed.md) | where the time of `stratum ingest`, a long `stratum search` and the parser goes |
 | [parsing-at-the-server.md](parsing-at-the-server.md), [lines-that-were-lost-or-misread.md](lines-that-were-lost-or-misread.md) | one parser for every input, without touching identity; cut lines, archives within text, and zones |
+| [small-fixes-of-inputs.md](small-fixes-of-inputs.md) | Fluent Bit's endless resends, naming a throttled tenant, and the audit writer's final refusals |
 | [large-records.md](large-records.md) | why the node cuts a forwarder's large records, and how |
 | [clients.md](clients.md), [access.md](access.md) | what real clients taught; keys, tenants and TLS |
 

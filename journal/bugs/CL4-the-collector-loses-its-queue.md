@@ -2,7 +2,7 @@
 
 - **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::outages::the_script_reserves_the_room_that_the_queues_grow_into`, `the_script_lets_a_start_finish_before_it_stops_the_collector`, `through_the_script_a_start_deletes_nothing_and_so_may_be_killed`, `the_script_rewinds_over_requests_that_were_stored_since`; the limit: `without_the_script_a_kill_during_the_start_loses_requests`, `known_issue_without_the_script_a_full_disk_empties_the_queue`
+- **Test:** `go::collector::outages::the_script_reserves_the_room_that_the_queues_grow_into`, `the_script_lets_a_start_finish_before_it_stops_the_collector`, `through_the_script_a_start_deletes_nothing_and_so_may_be_killed`, `the_script_rewinds_over_requests_that_were_stored_since`; the limit: `without_the_script_a_kill_during_the_start_loses_requests`, `without_the_script_a_full_disk_empties_the_queue`
 
 ## How it showed
 Four ways. With 300 files, an outage of 70 s filled the queue, and programs' exports went unanswered. A switch to `otlp_http`, as advised, stranded the queue. A stop during a start lost 86,000 of 133,000 acknowledged spans. A full disk lost a third of the queued lines.

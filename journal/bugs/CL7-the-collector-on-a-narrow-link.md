@@ -2,7 +2,7 @@
 
 - **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
 - **Found by:** a tester of c796b1d
-- **Test:** `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once`, and in `stratum-api` `otlp::progress::tests::a_body_has_time_for_as_long_as_it_shares_a_busy_link`; the limit: `known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains`
+- **Test:** `go::collector::outages::a_backlog_is_neither_joined_nor_sent_all_at_once`, and in `stratum-api` `otlp::progress::tests::a_body_has_time_for_as_long_as_it_shares_a_busy_link`; the limit: `a_link_that_cannot_carry_what_is_in_flight_never_drains`
 
 ## How it showed
 After an outage 256 requests shared a link of 1 Mbit/s. None arrived within its 30 s, and each began again, for ever.

@@ -1,7 +1,7 @@
 # CV15: Other shippers give up at their defaults
 
 - **State:** partly fixed
-- **Test:** `shippers::rsyslog_loses_nothing_that_was_refused`, `shippers::elasticsearchs_client_loses_nothing_that_was_refused`, `shippers::known_issue_a_shipper_at_its_defaults_gives_up_in_an_outage`
+- **Test:** `shippers::rsyslog_loses_nothing_that_was_refused`, `shippers::elasticsearchs_client_loses_nothing_that_was_refused`, `shippers::a_shipper_at_its_defaults_gives_up_in_an_outage`
 
 Found by reading the manual. A stock Collector drops a batch after five minutes of refusals, Promtail after ten retries, and Fluent Bit after one.
 

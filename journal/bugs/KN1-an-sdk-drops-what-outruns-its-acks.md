@@ -1,7 +1,7 @@
 # KN1: An SDK that sends straight to a node drops what it logs faster than acks return
 
 - **State:** fixed for the README's settings; at an SDK's defaults no fix is possible
-- **Test:** `sdks::with_the_readmes_settings_a_burst_outruns_no_acks`, `known_issue_an_sdk_at_its_defaults_drops_what_outruns_its_acks`
+- **Test:** `sdks::with_the_readmes_settings_a_burst_outruns_no_acks`, `an_sdk_at_its_defaults_drops_what_outruns_its_acks`
 
 Found by bench/clients.py. It has one request of 512 records in flight and a queue of 2,048, and the README did not say so.
 

@@ -1,7 +1,7 @@
 # N: A purge misses syslog that waits on a stopped node's disk
 
-- **State:** open
-- **Test:** `shippers::syslog::known_issue_a_purge_misses_syslog_on_a_stopped_nodes_disk`
+- **State:** no bug: that disk is a queue like any sender's, and the manual lists it
+- **Test:** `shippers::syslog::syslog_on_a_stopped_nodes_disk_needs_a_purge_after_its_start`
 - **Caused by a fix:** [TK8](TK8-a-stop-is-not-shown-while-a-write-waits.md)
 
 Found by reading that fix. A node that stops while the bucket is away leaves its unstored syslog in `--cache-dir`. Other nodes can call a purge `erased` meanwhile. The value stays on that disk, and is stored at the node's next start.

@@ -1,7 +1,7 @@
 # N: Loki's shippers are not told of rejected entries
 
 - **State:** fixed, but for one client, where that is proved impossible
-- **Test:** `inputs::tests::loki_is_told_of_an_entry_that_is_not_stored`, `known_issue_winston_gets_no_400_for_a_rejected_entry`
+- **Test:** `inputs::tests::loki_is_told_of_an_entry_that_is_not_stored`, `winston_gets_a_204_whose_header_counts_a_rejected_entry`
 - **Caused by a fix:** CV28
 
 Found by a review of changed promises. A push with a rejected entry got a 204, whose header no shipper reads.

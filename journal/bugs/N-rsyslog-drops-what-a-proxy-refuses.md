@@ -1,7 +1,7 @@
 # N: rsyslog drops the lines that a proxy refuses
 
-- **State:** tried and failed
-- **Test:** `shippers::known_issue_rsyslog_drops_what_a_proxy_refuses`
+- **State:** a limit of rsyslog's own, which the manual states
+- **Test:** `shippers::rsyslog_drops_what_a_proxy_refuses`
 
 Found by independent testing. A stand-in answered rsyslog 8.2302 with 502 for 3 s, while 100 lines were written:
 

@@ -2,7 +2,7 @@
 
 - **State:** a limit of the Collector's own, which [its page](../../docs/collector.md#the-collectors-own-limits) states
 - **Found by:** a tester of 08b98cd
-- **Test:** `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; the tester's script fails on 08b98cd. The limit: `known_issue_a_deep_value_of_a_link_costs_its_batch`, `known_issue_a_value_of_the_wrong_type_costs_its_batch`
+- **Test:** `go::collector::values::a_value_that_is_nested_deep_costs_no_record`; the tester's script fails on 08b98cd. The limit: `a_deep_value_of_a_link_costs_its_batch`, `a_value_of_the_wrong_type_costs_its_batch`
 
 ## How it showed
 Node's SDK logged an object that was nested 34 deep. The Collector acknowledged the batch, and dropped all of it in silence. A batch with a NaN or `1e19` got a 400, so the SDK dropped it.

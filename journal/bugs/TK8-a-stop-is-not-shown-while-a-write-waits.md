@@ -1,7 +1,7 @@
 # TK8: A node that stops while it cannot store goes on accepting syslog
 
 - **State:** fixed, but for a node that loses its disk too, where that is proved impossible
-- **Test:** `inputs::syslog::tests::a_stop_is_shown_to_the_sender_though_a_write_cannot_end`, `a_write_that_was_left_in_the_bucket_is_stored_once_though_its_last_try_was_committed`, `shippers::syslog::syslog_that_a_node_has_read_outlasts_its_stop_without_a_leader`, `syslog_that_a_node_has_read_outlasts_its_stop_while_the_bucket_is_away`, `known_issue_a_node_that_stops_without_the_bucket_and_loses_its_disk_loses_syslog`
+- **Test:** `inputs::syslog::tests::a_stop_is_shown_to_the_sender_though_a_write_cannot_end`, `a_write_that_was_left_in_the_bucket_is_stored_once_though_its_last_try_was_committed`, `shippers::syslog::syslog_that_a_node_has_read_outlasts_its_stop_without_a_leader`, `syslog_that_a_node_has_read_outlasts_its_stop_while_the_bucket_is_away`, `a_node_that_stops_without_the_bucket_and_loses_its_disk_loses_syslog`
 
 Found by independent testing. A whole cluster was stopped at once, and 240 of rsyslog's 300 lines were lost.
 

@@ -1,5 +1,6 @@
 //! Requests through the routes of a whole node in memory.
 
+mod audit;
 mod bounds;
 mod clients;
 mod reruns;

@@ -60,6 +60,11 @@ pub struct ServiceNote {
 }
 message!(ServiceNote { 1 trouble, 2 tenant, 3 service });
 
+impl ServiceNote {
+    /// The `service` of a tenant that is refused for its own limit, before any of its services is known.
+    pub const WHOLE_TENANT: &str = "*";
+}
+
 /// What goes with one heartbeat.
 #[derive(Clone, Debug, Default)]
 pub struct StrainReport {

@@ -72,6 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
             "refused_services",
             "Refused for sending more than their share",
         ),
+        ("throttled_tenants", "Tenants at their limit of writes"),
         (
             "services_without_identity",
             "Sending logs that a retry would double",

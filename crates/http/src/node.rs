@@ -13,8 +13,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use stratum_catalog::Catalog;
+use stratum_catalog::{Catalog, ServiceNote, Trouble};
 use stratum_ingest::Ingester;
+use stratum_model::Tenant;
 use stratum_saved::Library;
 use tokio::time::Instant;
 
@@ -141,6 +142,17 @@ impl Node {
 
     pub fn catalog(&self) -> Result<&Catalog, Failure> {
         Ok(&self.parts()?.catalog)
+    }
+
+    /// Has the status name a tenant whose write was refused for its limit.
+    pub fn note_throttled(&self, tenant: &Tenant) {
+        if let Ok(catalog) = self.catalog() {
+            catalog.note_service(ServiceNote {
+                trouble: Trouble::Refused,
+                tenant: tenant.clone(),
+                service: ServiceNote::WHOLE_TENANT.into(),
+            });
+        }
     }
 
     pub fn library(&self) -> Result<&Arc<Library>, Failure> {

@@ -127,7 +127,10 @@ pub async fn export<R: Send + 'static>(
         if claimed_bytes > BODY_BYTES_MAX as u64 {
             return Err(over_the_limit().into());
         }
-        quota.admit_write(Instant::now())?;
+        if let Err(refusal) = quota.admit_write(Instant::now()) {
+            node.note_throttled(&envelope.tenant);
+            return Err(refusal);
+        }
         let mut memory = ingester.admit_body(
             &envelope.tenant,
             claimed_bytes as usize,

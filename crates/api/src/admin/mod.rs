@@ -9,7 +9,7 @@ use axum::{Json, extract::State, response::IntoResponse};
 use http::{Method, header::CONTENT_TYPE};
 use schemars::JsonSchema;
 use serde::Serialize;
-use stratum_catalog::Trouble;
+use stratum_catalog::{ServiceNote, Trouble};
 use stratum_http::{
     access::{
         Principal,
@@ -65,6 +65,9 @@ pub struct Status {
     refused_services: Vec<String>,
     /// Likewise, those that sent a request which a retry would double.
     services_without_identity: Vec<String>,
+    /// Tenants whose writes were refused within the last minute for their `write_bytes_per_second`. Without the scope
+    /// `admin`, only the key's own.
+    throttled_tenants: Vec<String>,
     /// Copies that `stratum recover` has made under `damaged/`. They go once their rows must have expired.
     damaged_files: usize,
     nodes: Vec<Member>,
@@ -117,10 +120,12 @@ async fn status(
         bytes: totals.bytes,
         rows: totals.rows,
     });
+    let (of_tenants, of_services): (Vec<_>, Vec<_>) = (status.services.iter())
+        .partition(|it| it.trouble == Trouble::Refused && it.service == ServiceNote::WHOLE_TENANT);
+    let throttled = (of_tenants.into_iter().map(|it| &it.tenant))
+        .filter(|it| principal.may(Admin) || **it == principal.tenant);
     let services_with = |trouble| {
-        let notes = status
-            .services
-            .iter()
+        let notes = (of_services.iter())
             .filter(|it| it.tenant == principal.tenant && it.trouble == trouble)
             .filter(|it| principal.services.contains(&it.service));
         notes.map(|it| it.service.clone()).collect()
@@ -142,6 +147,7 @@ async fn status(
         compaction_debt_seconds: catalog.compaction_debt().total.as_secs(),
         refused_services: services_with(Trouble::Refused),
         services_without_identity: services_with(Trouble::NoIdentity),
+        throttled_tenants: throttled.map(ToString::to_string).collect(),
         damaged_files: status.damaged_files,
         nodes: members
             .map(|node| Member {

@@ -265,6 +265,7 @@ impl Keyed {
         };
         if principal.require(scopes).is_ok() {
             principal.quota = Quota {
+                tenant: principal.tenant.clone(),
                 limits: self.keys.limits(&principal.tenant),
                 usage: self
                     .usage

@@ -13,6 +13,7 @@ use bytesize::ByteSize;
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de::Error};
+use stratum_model::Tenant;
 
 use crate::failure::Failure;
 
@@ -50,6 +51,7 @@ pub struct Usage {
 /// The default is unlimited.
 #[derive(Clone, Default)]
 pub struct Quota {
+    pub(super) tenant: Tenant,
     pub(super) limits: Limits,
     pub(super) usage: Arc<Usage>,
 }
@@ -64,7 +66,7 @@ impl Quota {
             .zip(*self.usage.paid_off_at.lock())
         {
             Some((rate, paid_off_at)) if paid_off_at > now + BURST => {
-                Err(over("write_bytes_per_second", ByteSize(rate.get())))
+                Err(self.over("write_bytes_per_second", ByteSize(rate.get())))
             }
             _ => Ok(()),
         }
@@ -89,7 +91,16 @@ impl Quota {
         });
         admitted
             .map(|_| RunningQuery(self.usage.clone()))
-            .map_err(|_| over("concurrent_queries", most))
+            .map_err(|_| self.over("concurrent_queries", most))
+    }
+
+    fn over(&self, limit: &'static str, value: impl std::fmt::Display) -> Failure {
+        let tenant = self.tenant.to_string();
+        metrics::counter!("stratum_tenant_limit_refusals_total", "limit" => limit, "tenant" => tenant).increment(1);
+        Failure::new(
+            StatusCode::TOO_MANY_REQUESTS,
+            format!("this tenant is at its limit, {limit} = {value}: try again"),
+        )
     }
 }
 
@@ -98,14 +109,6 @@ impl Usage {
     pub fn forgive_writes(&self) {
         *self.paid_off_at.lock() = None;
     }
-}
-
-fn over(limit: &'static str, value: impl std::fmt::Display) -> Failure {
-    metrics::counter!("stratum_tenant_limit_refusals_total", "limit" => limit).increment(1);
-    Failure::new(
-        StatusCode::TOO_MANY_REQUESTS,
-        format!("this tenant is at its limit, {limit} = {value}: try again"),
-    )
 }
 
 pub(super) struct RunningQuery(Arc<Usage>);

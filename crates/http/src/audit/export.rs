@@ -2,7 +2,7 @@
 
 use axum::{body::Body, extract::Request};
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::{StatusCode, header::CONTENT_TYPE};
 use opentelemetry_proto::tonic::{
     common::v1::any_value::Value::StringValue,
     logs::v1::{LogsData, ResourceLogs, ScopeLogs},
@@ -78,6 +78,8 @@ fn export_of(
     LogsData { resource_logs }.encode_to_vec().into()
 }
 
+/// Whether it is stored or refused for good, or `None` if another attempt may succeed.
+///
 /// Every other attempt goes to any node that ingests, since this one may be stopping or sick.
 pub(super) async fn store(node: &Node, export: Bytes, key: &str, attempt: u64) -> Option<bool> {
     let request = Request::post(PATH)
@@ -91,7 +93,7 @@ pub(super) async fn store(node: &Node, export: Bytes, key: &str, attempt: u64) -
             .ingest
             .clone()
             .oneshot(request.body(Body::from(export)).ok()?);
-        return Some(reply.await.ok()?.status().is_success());
+        return final_outcome(reply.await.ok()?.status());
     }
     let catalog = node.catalog().ok()?;
     let nodes = catalog.nodes().await.ok()?.into_iter();
@@ -104,5 +106,16 @@ pub(super) async fn store(node: &Node, export: Bytes, key: &str, attempt: u64) -
         .headers(request.headers_ref()?.clone())
         .body(export)
         .send();
-    Some(reply.await.ok()?.status().is_success())
+    final_outcome(reply.await.ok()?.status())
+}
+
+/// Any other refusal is one of that node or that moment, and not of the export.
+fn final_outcome(status: StatusCode) -> Option<bool> {
+    match status {
+        StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE => {
+            tracing::warn!(%status, "audit events were refused for good");
+            Some(false)
+        }
+        _ => status.is_success().then_some(true),
+    }
 }

@@ -141,7 +141,8 @@ async fn store_abandoned(node: &Node) -> Option<()> {
             let path = object.location;
             let export = objects.get(&path).await.ok()?.bytes().await.ok()?;
             // Under its name as the key, since other nodes may be doing the same.
-            if export::store(node, export, path.filename()?, 0).await? {
+            // One that is refused for good stays, for an operator to read.
+            if export::store(node, export, path.filename()?, 0).await == Some(true) {
                 objects.delete(&path).await.ok()?;
             }
         }

@@ -1,5 +1,5 @@
 //! Stores a node's events, as one export of OTLP every few seconds. A node that does not ingest sends
-//! it to one that does. It is sent until it is acknowledged, under one idempotency key. A node that is
+//! it to one that does. It is sent until it is acknowledged or refused for good, under one idempotency key. A node that is
 //! stopping leaves it in the bucket instead, if no ingester takes it soon.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
@@ -148,12 +148,14 @@ async fn store_batch(node: &Node, events: Vec<Event>, now: (Nanos, Instant)) -> 
     };
     let key = new_key();
     let storing = async {
-        for attempt in 0_u64.. {
+        let mut attempt = 0;
+        loop {
             let stored = timeout(ATTEMPT_TIMEOUT, store(node, export.clone(), &key, attempt));
-            if stored.await == Ok(Some(true)) {
-                break;
+            if let Ok(Some(is_stored)) = stored.await {
+                return is_stored;
             }
             sleep(RETRY_PAUSE * u32::from(attempt > 0)).await;
+            attempt += 1;
         }
     };
     // Under the same key, so they are stored once even if both succeed.
@@ -165,8 +167,13 @@ async fn store_batch(node: &Node, events: Vec<Event>, now: (Nanos, Instant)) -> 
         }
     };
     tokio::select! {
-        () = storing => count("stored", length),
-        () = leaving => tracing::info!(events = length, "left the last audit events in the bucket"),
+        is_stored = storing => {
+            count(if is_stored { "stored" } else { "dropped" }, length);
+            is_stored
+        }
+        () = leaving => {
+            tracing::info!(events = length, "left the last audit events in the bucket");
+            true
+        }
     }
-    true
 }

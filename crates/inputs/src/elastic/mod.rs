@@ -41,6 +41,11 @@ pub fn routes(mut router: DescribedRouter) -> DescribedRouter {
     };
     for method in [Method::POST, Method::PUT] {
         router = router.route(method.clone(), "/_bulk", write, handle, about);
+        // The web UI's `/trace/{id}` outranks `/{index}/_bulk`.
+        let of_trace = async |node, principal, request| {
+            handle(node, Ok(Some(Path("trace".into()))), principal, request).await
+        };
+        router = router.route(method.clone(), "/trace/_bulk", write, of_trace, about);
         for path in ["/{index}/_bulk", "/elasticsearch/{index}/_bulk"] {
             router = router.route(method.clone(), path, write, handle, |it| {
                 about(it.in_path("index", "shop", "For actions that name none."))
@@ -108,12 +113,17 @@ async fn handle(
 ) -> Response {
     let (head, body) = request.into_parts();
     let has_key = export::idempotency_key(&head.headers).is_some();
+    let resends_on_errors = export::header(&head.headers, "user-agent") == "Fluent-Bit";
     let input = index.map_err(Failure::invalid).and_then(|index| {
         let index = index.map(|it| it.0).unwrap_or_default();
         let decoder = move |body: bytes::Bytes, intake: &mut Intake| {
             let is_known = has_key || bulk::has_certain_times_only_once_parsed(&body);
             let names = is_known.then(|| LineNames::of(&index, &body));
-            Reply::new(bulk::decode(&body, &index, names, intake)?, intake)
+            Reply::new(
+                bulk::decode(&body, &index, names, intake)?,
+                resends_on_errors,
+                intake,
+            )
         };
         Ok((Packing::of_http(&head.headers)?, decoder))
     });

@@ -8,8 +8,9 @@ use axum::body::Body;
 use bytes::Bytes;
 use serde_json::json;
 use stratum_ingest::{Intake, Reservation, WriteError};
+use stratum_model::Rejection;
 
-use super::bulk::Item;
+use super::bulk::{Fault, Item};
 
 /// So many items are written at once.
 const ITEMS_PER_CHUNK: usize = 5000;
@@ -20,6 +21,7 @@ const CHUNKS_HELD: usize = 2;
 
 pub struct Reply {
     items: Vec<Item>,
+    errors: bool,
     _memory: Reservation,
 }
 
@@ -36,11 +38,29 @@ impl AsRef<[u8]> for Chunk {
 
 impl Reply {
     /// Fails, before anything is stored, if there is no room for it.
-    pub fn new(mut items: Vec<Item>, intake: &mut Intake) -> Result<Self, WriteError> {
+    ///
+    /// Fluent Bit `resends_on_errors` the whole batch, without end. So it gets `errors` only if that could help.
+    pub fn new(
+        mut items: Vec<Item>,
+        resends_on_errors: bool,
+        intake: &mut Intake,
+    ) -> Result<Self, WriteError> {
+        let may_pass = |it| {
+            matches!(
+                it,
+                Fault::Rejected(Rejection::TooNew | Rejection::Forbidden)
+            )
+        };
+        let mut faults = items.iter().filter_map(|it| it.fault);
+        let errors = faults.any(|it| !resends_on_errors || may_pass(it));
         items.shrink_to_fit();
         let bytes = size_of_val(&items[..]) + CHUNKS_HELD * chunk_bytes_max(&items);
         let _memory = intake.reserve_for_reply(bytes)?;
-        Ok(Self { items, _memory })
+        Ok(Self {
+            items,
+            errors,
+            _memory,
+        })
     }
 
     /// A long one is written as it is sent.
@@ -48,7 +68,7 @@ impl Reply {
         let (count, reply) = (self.items.len(), Arc::new(self));
         let chunk_from = move |start| {
             Bytes::from_owner(Chunk {
-                text: chunk(&reply.items, start..count.min(start + ITEMS_PER_CHUNK)),
+                text: chunk(&reply, start..count.min(start + ITEMS_PER_CHUNK)),
                 _reply: reply.clone(),
             })
         };
@@ -69,11 +89,10 @@ fn chunk_bytes_max(items: &[Item]) -> usize {
 }
 
 /// The part of the reply's text that has those items.
-fn chunk(items: &[Item], numbers: Range<usize>) -> String {
+fn chunk(Reply { items, errors, .. }: &Reply, numbers: Range<usize>) -> String {
     let mut reply = String::new();
     if numbers.start == 0 {
-        let has_errors = has_errors(items);
-        reply = format!(r#"{{"took":0,"errors":{has_errors},"items":["#);
+        reply = format!(r#"{{"took":0,"errors":{errors},"items":["#);
     }
     let is_last = numbers.end == items.len();
     for (number, item) in numbers.clone().zip(&items[numbers]) {

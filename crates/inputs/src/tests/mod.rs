@@ -491,10 +491,33 @@ async fn a_client_that_resends_after_a_400_is_told_in_a_header() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the status hides a rejection")]
-async fn known_issue_winston_gets_no_400_for_a_rejected_entry() {
+async fn winston_gets_a_204_whose_header_counts_a_rejected_entry() {
     let reply = push_an_expired_entry_and_another().await;
-    assert_eq!(reply.status, 400, "the status hides a rejection");
+    assert_eq!(reply.status, 204);
+    assert!(
+        reply.headers["stratum-rejected"]
+            .to_str()
+            .unwrap()
+            .contains('1')
+    );
+}
+
+#[tokio::test]
+async fn fluent_bit_is_not_made_to_resend_a_document_that_can_never_be_stored() {
+    let node = ready_node().await;
+    for (agent, days, errors) in [
+        ("Fluent-Bit", -999, false),
+        ("Fluent-Bit", 2, true),
+        ("vector", -999, true),
+    ] {
+        let document = json!({ "@timestamp": stamp(now(&node) + days * DAY) });
+        let body = ndjson(&[json!({ "create": {} }), document]);
+        let reply = send(&node, "POST /_bulk", &[("user-agent", agent)], body).await;
+        assert_eq!(
+            (statuses(&reply), &reply.json()["errors"]),
+            (vec![400], &json!(errors))
+        );
+    }
 }
 
 #[tokio::test]

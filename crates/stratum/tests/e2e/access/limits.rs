@@ -12,7 +12,7 @@ use crate::records::{CENSUS, census_of, now, numbered};
 async fn writes_beyond_the_rate_wait_for_it() {
     let keys = KeyFile::new();
     let secrets = ["acme", "globex"].map(|tenant| keys.add(tenant, "read,write"));
-    let operator = keys.add("operators", "metrics");
+    let operator = keys.add("operators", "admin");
     let unlimited = std::fs::read(keys.path()).unwrap();
     keys.append("[limits.acme]\nwrite_bytes_per_second = '100B'");
     let bed = Bed::start([keys.node("all")]).await;
@@ -42,6 +42,20 @@ async fn writes_beyond_the_rate_wait_for_it() {
     let metrics = operator.metrics().await.unwrap();
     assert!(metrics.contains("stratum_exports_refused_total{cause=\"overload\"} 2\n"));
     assert!(!metrics.contains("stratum_exports_dropped_total{status=\"429\"}"));
+    let named =
+        r#"stratum_tenant_limit_refusals_total{limit="write_bytes_per_second",tenant="acme"} 2"#;
+    assert!(metrics.contains(named), "{metrics}");
+    for (client, named) in [
+        (&operator, json!(["acme"])),
+        (&acme, json!(["acme"])),
+        (&globex, json!([])),
+    ] {
+        let throttled = async || {
+            acme.send(&second).await.unwrap_err();
+            crate::removal::call(client.get("/api/v1/status")).await.1["throttled_tenants"].take()
+        };
+        eventually("the status names it", throttled, |it| *it == named).await;
+    }
     assert_eq!(json!(acme.sql(CENSUS).await.unwrap().rows), census_of(5000));
     for export in [&first, &second] {
         globex.send(export).await.unwrap();

@@ -84,7 +84,12 @@ fn duty(method: &str, path: &str) -> Duty {
         ("post", "/v1/traces" | "/v1/lines" | "/loki/api/v1/push") => Duty::Answers,
         (
             _,
-            "/v1/logs" | "lines" | "/_bulk" | "/{index}/_bulk" | "/elasticsearch/{index}/_bulk",
+            "/v1/logs"
+            | "lines"
+            | "/_bulk"
+            | "/trace/_bulk"
+            | "/{index}/_bulk"
+            | "/elasticsearch/{index}/_bulk",
         ) => Duty::Refuses,
         ("put", "retention") | ("get", "/metrics") | ("post", "audit/fingerprints") => {
             Duty::Refuses

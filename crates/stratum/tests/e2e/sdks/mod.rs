@@ -156,8 +156,7 @@ async fn with_the_readmes_settings_a_burst_outruns_no_acks() {
 
 /// No ack comes until the program has logged them all, which the end of its span shows.
 #[tokio::test]
-#[should_panic(expected = "its queue has overflowed")]
-async fn known_issue_an_sdk_at_its_defaults_drops_what_outruns_its_acks() {
+async fn an_sdk_at_its_defaults_drops_what_outruns_its_acks() {
     let bed = Bed::single().await;
     let balancer = Balancer::start(vec![bed.cluster.nodes[0].http()]).await;
     balancer.lose_replies();
@@ -167,7 +166,8 @@ async fn known_issue_an_sdk_at_its_defaults_drops_what_outruns_its_acks() {
     eventually("its span has ended", spans, |it| *it > 0).await;
     balancer.heal();
     program.finish().await;
-    assert_eq!(bed.count("logs").await, 30_000, "its queue has overflowed");
+    let stored = bed.count("logs").await;
+    assert!((2048..30_000).contains(&stored), "{stored}");
 }
 
 #[tokio::test]

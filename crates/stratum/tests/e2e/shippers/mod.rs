@@ -262,8 +262,7 @@ async fn elasticsearchs_client_loses_nothing_that_was_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has given up")]
-async fn known_issue_a_shipper_at_its_defaults_gives_up_in_an_outage() {
+async fn a_shipper_at_its_defaults_gives_up_in_an_outage() {
     let mut bed = Bed::single().await;
     bed.cluster.kill_all();
     let program = "import sys, elasticsearch.helpers as h, elasticsearch as e\n\
@@ -271,10 +270,9 @@ async fn known_issue_a_shipper_at_its_defaults_gives_up_in_an_outage() {
     let mut python = command(tool(".venv/bin/python"));
     let client = spawn((python.args(["-c", program, bed.client(0).url()])).stderr(Stdio::piped()));
     let outage = std::time::Duration::from_secs(300);
-    if let Ok(ended) = tokio::time::timeout(outage, client.wait_with_output()).await {
-        let said = String::from_utf8(ended.unwrap().stderr).unwrap();
-        assert!(!said.contains("ConnectionError"), "it has given up");
-    }
+    let ended = tokio::time::timeout(outage, client.wait_with_output()).await;
+    let said = String::from_utf8(ended.unwrap().unwrap().stderr).unwrap();
+    assert!(said.contains("ConnectionError"), "{said}");
 }
 
 #[tokio::test]
@@ -332,8 +330,7 @@ async fn rsyslog_loses_no_line_after_a_large_hole() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a refused line is given up")]
-async fn known_issue_rsyslog_drops_what_a_proxy_refuses() {
+async fn rsyslog_drops_what_a_proxy_refuses() {
     use tonic::{
         service::AxumRouter,
         transport::{Server, server::TcpIncoming},
@@ -355,14 +352,12 @@ async fn known_issue_rsyslog_drops_what_a_proxy_refuses() {
     tokio::spawn(proxy.serve_with_incoming(incoming));
     let folder = TempDir::new().unwrap();
     let (_rsyslog, mut input) = start_rsyslog(&folder, &url, "any").await;
-    for (line, why) in [
-        ("refused\n", "it is sent"),
-        ("next\n", "a refused line is given up"),
-    ] {
+    for line in ["refused\n", "next\n"] {
         input.write_all(line.as_bytes()).await.unwrap();
         input.flush().await.unwrap();
         let write = tokio::time::timeout(std::time::Duration::from_secs(300), writes.recv());
-        assert!(write.await.unwrap().unwrap().contains("refused"), "{why}");
+        let write = write.await.unwrap().unwrap();
+        assert_eq!(write.contains("refused"), line == "refused\n", "{write}");
     }
 }
 
@@ -391,12 +386,16 @@ async fn known_issue_a_foreign_document_costs_a_limited_shipper_its_batch() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the web UI has that path")]
-async fn known_issue_the_index_trace_cannot_be_the_first_part_of_a_path() {
+async fn an_index_may_have_the_name_of_a_page_of_the_web_ui() {
     let bed = Bed::single().await;
-    let request = bed.client(0).post("/trace/_bulk");
-    let reply = request.body("{\"create\":{}}\n{}\n").send().await.unwrap();
-    assert_ne!(reply.status(), 405, "the web UI has that path");
+    let indexes = ["alerts", "assets", "dashboards", "services", "trace"];
+    for index in indexes {
+        let request = bed.client(0).post(&format!("/{index}/_bulk"));
+        let reply = request.body("{\"create\":{}}\n{}\n").send().await.unwrap();
+        assert_eq!(reply.status(), 200, "{index}");
+    }
+    let services = bed.rows("SELECT service FROM logs ORDER BY 1").await;
+    assert_eq!(services, json!(indexes.map(|it| [it])));
 }
 
 #[tokio::test]

@@ -105,8 +105,7 @@ async fn a_backlog_is_neither_joined_nor_sent_all_at_once() {
 
 /// With a shorter timeout and a faster link, so that it takes seconds.
 #[tokio::test]
-#[should_panic(expected = "the queue has not drained")]
-async fn known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains() {
+async fn a_link_that_cannot_carry_what_is_in_flight_never_drains() {
     let bed = Bed::single().await;
     let node = bed.cluster.nodes[0].grpc();
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -132,16 +131,13 @@ async fn known_issue_a_link_that_cannot_carry_what_is_in_flight_never_drains() {
         std::io::Result::Ok(())
     });
     tokio::time::sleep(Duration::from_secs(12)).await;
-    assert!(
-        bed.count("spans").await >= IN_FLIGHT,
-        "the queue has not drained"
-    );
+    assert!(bed.count("spans").await < IN_FLIGHT);
+    assert!(collector.queued().await > Some(0));
 }
 
 /// A limit on the size of files makes every write fail, as a full disk does.
 #[tokio::test]
-#[should_panic(expected = "queued spans are lost")]
-async fn known_issue_without_the_script_a_full_disk_empties_the_queue() {
+async fn without_the_script_a_full_disk_empties_the_queue() {
     let mut bed = Bed::single().await;
     bed.cluster.nodes[0].kill();
     let collector = listening(Collector::new("otlp_grpc"), &url_of(&bed)).await;
@@ -156,7 +152,7 @@ async fn known_issue_without_the_script_a_full_disk_empties_the_queue() {
     drain(&collector).await;
     limit("--fsize=unlimited:");
     let stored = bed.count("spans").await;
-    assert!(stored >= 2 * IN_FLIGHT, "queued spans are lost");
+    assert!(stored < 2 * IN_FLIGHT, "{stored}");
 }
 
 /// The Collector sees `INTERNAL` when nginx gives up on a body that has stalled for a minute.

@@ -136,20 +136,18 @@ async fn a_long_list_holds_no_batch_up() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the batch is lost")]
-async fn known_issue_a_deep_value_of_a_link_costs_its_batch() {
+async fn a_deep_value_of_a_link_costs_its_batch() {
     let odd = json!({ "links": [with(&deep_values()[0])] });
     let stored = Rig::start().await.stored("spans", odd).await;
-    assert_ne!(stored, 0, "the batch is lost");
+    assert_eq!(stored, 0);
 }
 
 /// So Node's SDK writes a NaN.
 #[tokio::test]
-#[should_panic(expected = "the batch is lost")]
-async fn known_issue_a_value_of_the_wrong_type_costs_its_batch() {
+async fn a_value_of_the_wrong_type_costs_its_batch() {
     let odd = with(&json!({ "doubleValue": null }));
     let stored = Rig::start().await.stored("logs", odd).await;
-    assert_ne!(stored, 0, "the batch is lost");
+    assert_eq!(stored, 0);
 }
 
 /// Posts one log so many times in one body. A node answers either case with a 400.
