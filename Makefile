@@ -11,13 +11,25 @@ GO_VERSION := $(shell sed -n 's/^go //p' $(GO_MODULES)/*/go.mod | sort -V | tail
 UI := web/dist/ui/index.html
 PACKAGES := web/node_modules/.package-lock.json
 LINTERS := target/linters
+# The upgrade tests start from this commit, which is the last release.
+LAST_RELEASE := 27bda85b
+# What outlasts a change of the code: Rust's tools, the last release, and compiled dependencies.
+CACHE ?= $(abspath target)
+DENY := $(CACHE)/cargo-deny/0.22.3/bin/cargo-deny
+NEXTEST := $(CACHE)/cargo-nextest/0.9.132/bin/cargo-nextest
+OLD_BIN := $(CACHE)/releases/$(LAST_RELEASE)/stratum
+# The tests' build of our crates has debug assertions and overflow checks. Its programs have a
+# folder of their own, so that nobody times them by mistake.
+CHECKED := CARGO_TARGET_DIR=$(abspath target/checked) CARGO_BUILD_BUILD_DIR=$(CACHE) \
+	CARGO_PROFILE_RELEASE_DEBUG_ASSERTIONS=true CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true
+RUN_TESTS := $(CHECKED) STRATUM_OLD_BIN=$(OLD_BIN) $(NEXTEST) nextest run --release --locked --workspace
 # Where rustup puts cargo, for a shell that has not been restarted since.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 missing = { echo "Missing: $(1)" >&2; exit 1; }
 install-venv = python3 -m venv --clear $(@D) && $(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $< && touch $@
 
-.PHONY: build lint-scripts dist unpacked archive deb image ui test test-ui test-chart fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go python node chromium postgresql logrotate buildah systemd
+.PHONY: build build-tests lint-rust lint-ui last-release runner test-rust test-docs lint-scripts dist unpacked archive deb image ui test test-ui test-chart fuzz fuzz-sql fuzz-everyday deny sample tools demo toolchain linters go python node chromium postgresql logrotate buildah systemd
 
 # With --workspace the dependencies get the features that the tests need, whichever programs are built.
 build: toolchain
@@ -47,11 +59,28 @@ deb: unpacked
 image: buildah unpacked
 	packaging/make-image "$(OUT)/$(ARCHIVE)" $(VERSION) "$(OUT)/$(ARCHIVE).oci.tar"
 
-test: linters lint-scripts deny tools ui chromium postgresql logrotate buildah systemd
+# The stages of a line run side by side. The Rust tests have the machine to themselves, since their
+# fault runs need its cores. ALSO names a further stage, such as test-chart.
+test: linters node chromium postgresql logrotate buildah systemd $(UI)
+	@.ci/stages "build-tests lint-rust lint-scripts lint-ui deny tools runner last-release" \
+		test-rust "test-ui test-docs $(ALSO)"
+
+build-tests: toolchain $(UI)
+	$(CHECKED) cargo build --release --locked --workspace --bins --tests
+
+# In a folder of its own, since a build locks its folder.
+lint-rust: linters $(UI)
 	cargo fmt --all --check
-	cargo clippy --release --locked --workspace --all-targets -- -D warnings
-	cargo test --release --locked --workspace --no-fail-fast
-	@$(MAKE) --no-print-directory test-ui
+	CARGO_TARGET_DIR=$(CACHE)/clippy cargo clippy --release --locked --workspace --all-targets -- -D warnings
+
+lint-ui: $(PACKAGES)
+	cd web && npm run --silent check
+
+test-rust: $(NEXTEST) $(OLD_BIN) $(UI)
+	$(RUN_TESTS)
+
+test-docs: toolchain $(UI)
+	$(CHECKED) cargo test --release --locked --workspace --doc
 
 lint-scripts: $(LINTERS)/installed
 	$(LINTERS)/bin/ruff check --quiet bench crates
@@ -61,12 +90,12 @@ lint-scripts: $(LINTERS)/installed
 $(LINTERS)/installed: requirements-lint.txt | python
 	$(install-venv)
 
-test-ui: ui chromium build
-	cd web && npm run --silent check && npm run --silent e2e
+test-ui: build-tests chromium
+	cd web && STRATUM_BINARIES=$(abspath target/checked/release)/ npm run --silent e2e
 
 # Apart from `test`, since only conda-forge packages an API server.
-test-chart: toolchain .tools/kubernetes/bin/helm
-	cargo test --release --locked --workspace --test e2e packages::chart -- --ignored
+test-chart: $(NEXTEST) .tools/kubernetes/bin/helm
+	$(RUN_TESTS) --run-ignored only packages::chart
 
 .tools/kubernetes/bin/helm:
 	@command -v micromamba >/dev/null || $(call missing,micromamba to install Kubernetes' API server and Helm)
@@ -77,12 +106,25 @@ test-chart: toolchain .tools/kubernetes/bin/helm
 sample: toolchain
 	WRITE_SAMPLE=1 cargo test --release --locked --workspace --test e2e the_current_format_has_a_sample
 
-deny: .tools/bin/cargo-deny
+deny: $(DENY)
 	$< --locked check licenses sources
 
-# Unoptimised, which builds in a fraction of the time.
-.tools/bin/cargo-deny: | toolchain
-	CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root .tools cargo-deny@0.22.3
+runner: $(NEXTEST)
+
+# Unoptimised, which builds in a fraction of the time. The path has the tool's name and version.
+$(DENY) $(NEXTEST): | toolchain
+	CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root $(abspath $(@D)/..) \
+		$(@F)@$(notdir $(abspath $(@D)/..))
+
+last-release: $(OLD_BIN)
+
+# Lightly optimised, and without its web UI, so that it is ready before the tests are.
+$(OLD_BIN): | toolchain
+	rm -rf $(@D) && mkdir -p $(@D)/source
+	git archive $(LAST_RELEASE) | tar -x -C $(@D)/source
+	cd $(@D)/source && CARGO_TARGET_DIR=target CARGO_PROFILE_RELEASE_OPT_LEVEL=1 \
+		cargo build --quiet --release --locked --bin stratum
+	mv $(@D)/source/target/release/stratum $@ && rm -rf $(@D)/source
 
 # Each fuzz test for this much CPU time, from a new seed. crates/fuzz says how to replay a failure.
 FUZZ_SECONDS ?= 600

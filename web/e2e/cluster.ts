@@ -6,7 +6,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { stripVTControlCharacters } from "node:util";
 
-export const BINARIES = fileURLToPath(new URL("../../target/release/", import.meta.url));
+export const BINARIES =
+  process.env.STRATUM_BINARIES ?? fileURLToPath(new URL("../../target/release/", import.meta.url));
 const ANY_PORT = "127.0.0.1:0";
 
 export class Cluster {
