@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::evaluator::Evaluator;
 pub use self::peers::tell_of_change;
-use crate::{AppState, saved::services_of, state::DescribedRouter};
+use crate::{AppState, document_services::services_of, state::DescribedRouter};
 
 /// Adds them all.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {

@@ -49,12 +49,8 @@ use tower::ServiceExt;
 use crate::AppState;
 
 const PATH: &str = "/peer/forward/v1";
-/// For a principal with a row filter. Release 0.1 would ignore that, and has no such path.
+/// For a principal who is limited to some services, which may be none.
 const FILTERED_PATH: &str = "/peer/forward/v2";
-/// On every reply from there, so that a peer without it is not taken to have answered 404.
-const FILTERED: &str = "stratum-filtered";
-/// As [`PATH`], for `affinity`. Release 0.1 finds fewer rows for some searches, and has no such path.
-const HOME_PATH: &str = "/peer/forward/home";
 /// No route serves it. Any reply, which is a 404, shows that the peer is running.
 const PING_PATH: &str = "/peer/ping";
 const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -155,7 +151,7 @@ pub async fn pass_on_if_outdone(
         let there = async {
             tokio::select! {
                 biased;
-                response = forward(catalog, &peer, PATH, &head, body, spent) => response,
+                response = forward(catalog, &peer, &head, body, spent) => response,
                 () = until_silent(&peers, &peer, SILENCE_MAX) => None,
             }
         };
@@ -199,7 +195,6 @@ async fn until_silent(peers: &Peers, peer: &str, silence: Duration) {
 async fn forward(
     catalog: &Catalog,
     peer: &str,
-    path: &str,
     head: &Parts,
     body: Bytes,
     spent: Duration,
@@ -224,7 +219,7 @@ async fn forward(
     let is_filtered = principal.services.is_limited();
     let post = catalog
         .peers()
-        .post(peer, if is_filtered { FILTERED_PATH } else { path })
+        .post(peer, if is_filtered { FILTERED_PATH } else { PATH })
         .body(stratum_wire::encode(&envelope));
     let post = post.timeout(2 * catalog.settings().query_timeout_max);
     let reply = post
@@ -233,9 +228,6 @@ async fn forward(
         .ok()
         .filter(|it| it.status() != StatusCode::SERVICE_UNAVAILABLE)?;
     let (status, mut headers) = (reply.status(), reply.headers().clone());
-    if is_filtered {
-        headers.remove(FILTERED)?;
-    }
     for of_this_hop in [CONNECTION, TRANSFER_ENCODING] {
         headers.remove(of_this_hop);
     }
@@ -261,11 +253,9 @@ pub fn peer_routes(routes: Router) -> Router {
         Ok::<_, StatusCode>(SPENT.scope(spent, routes.oneshot(request)).await)
     };
     let answer_filtered = answer.clone();
-    let filtered = async move |body| ([(FILTERED, "1")], answer_filtered(body, true).await);
-    let unfiltered = post(async move |body| answer(body, false).await);
+    let filtered = async move |body| answer_filtered(body, true).await;
     Router::new()
-        .route(PATH, unfiltered.clone())
-        .route(HOME_PATH, unfiltered)
+        .route(PATH, post(async move |body| answer(body, false).await))
         .route(FILTERED_PATH, post(filtered))
 }
 
@@ -338,7 +328,6 @@ mod tests {
             let request =
                 Request::post(FILTERED_PATH).body(Body::from(stratum_wire::encode(&envelope)));
             let reply = routes.clone().oneshot(request.unwrap()).await.unwrap();
-            assert!(reply.headers().contains_key(FILTERED));
             let answer: serde_json::Value = stratum_http::body::read_json(reply.into_body())
                 .await
                 .unwrap();

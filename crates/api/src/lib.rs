@@ -5,6 +5,7 @@
 
 mod admin;
 mod alerts;
+mod document_services;
 mod forwarding;
 mod routes;
 mod saved;

@@ -18,7 +18,7 @@ use http::{
 };
 use itertools::Itertools;
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::{
     Map, Value,
     value::{RawValue, to_raw_value},
@@ -38,7 +38,7 @@ use stratum_model::Tenant;
 use stratum_saved::{AlertRule, Dashboard, Document, Error, Expected, Kind, Saved, SavedSearch};
 use stratum_search::format_time;
 
-use crate::{AppState, alerts, state::DescribedRouter};
+use crate::{AppState, alerts, document_services::services_of, state::DescribedRouter};
 
 /// Adds them all.
 pub fn routes(router: DescribedRouter) -> DescribedRouter {
@@ -227,20 +227,6 @@ async fn delete(
     was_there
         .then_some(StatusCode::NO_CONTENT)
         .ok_or_else(not_found)
-}
-
-/// One that cannot be read is about all.
-pub fn services_of(document: &RawValue) -> Services {
-    #[derive(Default, Deserialize)]
-    struct About {
-        #[serde(default)]
-        services: Services,
-    }
-    let object = Some(document.get()).filter(|it| it.starts_with('{'));
-    object
-        .and_then(|it| serde_json::from_str::<About>(it).ok())
-        .unwrap_or_default()
-        .services
 }
 
 /// One that is about no service is for everyone to see, and so for nobody who is limited to change.

@@ -25,7 +25,7 @@ use stratum_http::{
 use stratum_query_http::{SPENT, progressive::accepts_lines, time_spent};
 use tokio::time::{Instant, timeout};
 
-use super::{Forwarded, HOME_PATH, forward, time_allowed, until_silent};
+use super::{Forwarded, forward, time_allowed, until_silent};
 use crate::AppState;
 
 /// As long as a scan waits for a silent peer.
@@ -72,7 +72,7 @@ pub async fn pass_to_home_if_busy(
 
     let (started, spent, peers) = (Instant::now(), time_spent(), catalog.peers());
     let answer = async {
-        let reply = forward(catalog, &home, HOME_PATH, &head, body.clone(), spent).await;
+        let reply = forward(catalog, &home, &head, body.clone(), spent).await;
         let (head, reply) = reply
             .filter(|it| it.status() == StatusCode::OK)?
             .into_parts();

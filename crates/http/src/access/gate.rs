@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use axum::{Json, Router, routing::post};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use http::{HeaderMap, StatusCode, header::AUTHORIZATION};
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use super::{
     Principal, Scopes, Services, browser,
     keys::{Key, KeyHash, Keys, Scope, hash_of},
     limits::{Quota, Usage},
-    pending::{PendingKeys, Writer},
+    pending::{self, PendingKeys, Writer},
     roles::{self, AccessRole},
     sign_on::{Person, Session, SignOn},
 };
@@ -193,6 +194,12 @@ impl Gate {
             ..Principal::default()
         })
     }
+}
+
+/// Tells peers the keys that may write here, or soon will.
+pub fn key_routes(gate: Gate) -> Router {
+    let writers = async move || Json(gate.writers().await);
+    Router::new().route(pending::PATH, post(writers))
 }
 
 impl Keyed {

@@ -19,10 +19,9 @@ mod services;
 pub mod sign_on;
 
 pub use self::{
-    gate::Gate,
+    gate::{Gate, key_routes},
     keys::{InvalidKeys, Key, Keys, Scope},
     limits::Quota,
-    pending::key_routes,
     principal::{Forwarded, Principal, Scopes},
     services::Services,
 };

@@ -9,25 +9,21 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use axum::{Json, Router, response::IntoResponse, routing::post};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, try_join_all},
 };
-use http::{
-    HeaderMap,
-    header::{ACCEPT, CONTENT_TYPE},
-};
+use http::header::ACCEPT;
 use parking_lot::Mutex;
 use stratum_catalog::Catalog;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    Gate, Services,
+    Services,
     keys::{KeyHash, Keys},
 };
 
-const PATH: &str = "/peer/keys/v1";
+pub(super) const PATH: &str = "/peer/keys/v1";
 const POLL_PERIOD: Duration = Duration::from_secs(1);
 /// A refusal waits no longer for the file.
 const FILE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -152,33 +148,9 @@ async fn of_peers(catalog: Catalog) -> Option<Writers> {
             .send()
             .await?
             .error_for_status()?;
-        if reply
-            .headers()
-            .get(CONTENT_TYPE)
-            .is_some_and(|it| it == JSON)
-        {
-            return reply.json::<Vec<Writer>>().await;
-        }
-        Ok(writers_of_hashes(&reply.bytes().await?))
+        reply.json::<Vec<Writer>>().await
     });
     Some(try_join_all(replies).await.ok()?.concat().into())
-}
-
-/// A peer that does not tell a key's services may allow any.
-fn writers_of_hashes(hashes: &[u8]) -> Vec<Writer> {
-    Vec::from_iter((hashes.as_chunks().0.iter()).map(|it| (*it, Services::default())))
-}
-
-/// Tells peers the keys that may write here, or soon will. Release 0.2 asks for, and tells, only their hashes.
-pub fn key_routes(gate: Gate) -> Router {
-    let writers = async move |headers: HeaderMap| {
-        let writers = gate.writers().await;
-        match headers.get(ACCEPT).is_some_and(|it| it == JSON) {
-            true => Json(writers).into_response(),
-            false => Vec::from_iter(writers.iter().flat_map(|it| it.0)).into_response(),
-        }
-    };
-    Router::new().route(PATH, post(writers))
 }
 
 #[cfg(test)]
@@ -186,9 +158,12 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_peer_that_tells_no_services_may_have_widened_a_key() {
+    async fn a_peer_whose_key_has_all_services_has_widened_a_limited_one() {
         let (key, shop) = ([7; 32], Services::from(Some(vec!["shop".into()])));
-        let (pending, told) = (PendingKeys::new(|| None), writers_of_hashes(&key).into());
+        let (pending, told) = (
+            PendingKeys::new(|| None),
+            [(key, Services::default())].into(),
+        );
         assert!(pending.is_reported_lately(&key, Some(&shop), &told));
         assert!(!pending.is_reported_lately(&key, Some(&Services::default()), &told));
     }
