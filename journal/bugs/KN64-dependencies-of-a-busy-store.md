@@ -1,6 +1,6 @@
 # KN64: Jaeger's UI cannot show the dependencies of a busy store
 
-- **State:** partly fixed: the [known issues](../../README.md#known-issues) have what is left
+- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
 - **Test:** `causes::jaegers_ui_can_search_and_dependencies_are_estimated_only_if_asked`
 
 An independent reading of the journal and the manual listed it. With 12 million spans, a small node gave `/api/dependencies` a 504. Jaeger's UI cannot add `sample=true`.

@@ -1,6 +1,6 @@
 # TU4: Once 0.2 has led, a second resend of dropped logs is acknowledged and not stored
 
-- **State:** partly fixed: the [known issues](../../README.md#known-issues) have what is left
+- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
 - **Test:** `a_second_resend_stores_what_was_dropped_though_release_0_2_has_led` and `so_it_does_beside_a_log_with_a_time` in `stratum-dedup`, and the model `dropped_rows::tests::an_acknowledged_log_is_live_exactly_once_or_purged`, in which release 0.2 now leads at random
 
 Found by independent testing. It is what was left of [TI3](TI3-a-resend-moves-a-shared-receipt.md). Before `stratum upgrade`, a resend stored the dropped DEBUG logs of a request again, and then 0.2 led for 25 s. After the INFO logs were dropped too, another resend got a plain 200 and stored none.

@@ -1,6 +1,6 @@
 # TW1: After a restart, a backlog tells a webhook `resolved` for alerts that fire
 
-- **State:** partly fixed: the [known issues](../../README.md#known-issues) have what is left
+- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
 - **Test:** `tests::delivery::a_backlog_waits_for_the_state_that_says_what_fires_again`
 - **Caused by a fix:** [the backlogs in the bucket](N-a-dead-receiver-blocks-the-others.md)
 

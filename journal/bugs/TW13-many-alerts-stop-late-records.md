@@ -1,6 +1,6 @@
 # TW13: After 20,000 alerts of a rule, late records of earlier windows are not judged
 
-- **State:** partly fixed: the [known issues](../../README.md#known-issues) have what is left
+- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
 - **Test:** `tests::windows::late_records_are_judged_however_many_alerts_a_rule_has_had`
 - **Caused by a fix:** that of CV1
 

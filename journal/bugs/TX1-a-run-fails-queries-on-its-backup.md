@@ -1,6 +1,6 @@
 # TX1: A run of a backup has a node that looks into it report sound files as lost
 
-- **State:** partly fixed: the [known issues](../../README.md#known-issues) have what is left
+- **State:** partly fixed: the [known issues](../../docs/known-issues.md) have what is left
 - **Test:** `accidents::backups::a_query_that_a_run_overtakes_may_be_retried_and_reports_no_loss`
 - **Caused by a fix:** that of [CV25](CV25-looking-into-a-backup-ends-it.md)
 
