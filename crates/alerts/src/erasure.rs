@@ -19,7 +19,7 @@ use stratum_search::{
 
 use crate::{
     alert::Alert,
-    level_1::{decode, encode},
+    level_1::decode,
     reading::Labels,
     rule::Rule,
     state::{RuleState, Stamp, State},
@@ -217,7 +217,7 @@ pub async fn erase_in(
             alerts += before.difference(&rule.finished()).count() as u64;
         }
         state.stamp = Some(Stamp::OF_NO_OWNER);
-        let write = || stored::write(objects, path, encode(&state, path), Some(&version));
+        let write = || stored::write(objects, path, state.encode(), Some(&version));
         if !has_any || is_dry_run || write().await?.is_some() {
             let damaged = state
                 .is_damaged

@@ -1,29 +1,26 @@
-//! States as release 0.2 has them, and their move to the shards of feature level 2.
+//! Reads the states of feature level 1, where the rules that shared a search had one object, and moves them into shards.
 //!
-//! That release keeps one cursor and one history for all rules of an object, and a queue for each receiver. It
-//! ignores the fields that it does not know. So at level 1 a state is written with both kinds of field, and one
-//! that has no stamp is read from that release's fields alone.
+//! One that has no stamp has a single cursor and history for all its rules, and a queue for each receiver.
 
 use std::collections::{BTreeMap, HashMap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::{ObjectStore, path::Path};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use stratum_model::{Nanos, Tenant};
 use stratum_saved::id_of;
 
 use crate::{
     alert::{Alert, Cause, group_of},
-    delivery::owed_to_webhook,
     reading::label_value,
     state::{RuleState, Stamp, State},
-    stored::{self, Layout, Unavailable},
+    stored::{self, Unavailable},
 };
 
 const REQUESTS_MAX: usize = 32;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(default)]
 struct OldFields {
     /// The end of the last window that was judged.
@@ -34,42 +31,7 @@ struct OldFields {
     unsent: BTreeMap<String, Vec<Alert>>,
 }
 
-/// The content of the object at `path`.
-pub fn encode(state: &State, path: &Path) -> String {
-    #[derive(Serialize)]
-    struct Both<'s> {
-        #[serde(flatten)]
-        state: &'s State,
-        #[serde(flatten)]
-        old: Option<OldFields>,
-    }
-    let rules = || state.rules.values();
-    let queue = |receiver: &String| {
-        (
-            receiver.clone(),
-            rules()
-                .flat_map(|it| owed_to_webhook(it, receiver))
-                .collect_vec(),
-        )
-    };
-    let old = (Layout::of(path) == Some(Layout::BySearch)).then(|| OldFields {
-        evaluated: rules()
-            .map(|it| it.evaluated)
-            .filter(|it| *it != 0)
-            .min()
-            .unwrap_or(0),
-        history: rules().flat_map(|it| it.history.clone()).collect(),
-        unsent: state
-            .receivers
-            .keys()
-            .map(queue)
-            .filter(|it| !it.1.is_empty())
-            .collect(),
-    });
-    serde_json::to_string(&Both { state, old }).expect("its keys are texts")
-}
-
-/// If release 0.2 wrote it, this node's `receivers` are taken to have all that is not in their queues.
+/// Reads a state of any level. If it has no stamp, this node's `receivers` are taken to have all that is not in their queues.
 pub fn decode(json: &[u8], receivers: &[String], now: Nanos) -> State {
     let decoded = serde_json::from_slice(json).and_then(|state: State| match state.stamp {
         Some(_) => Ok(state),
@@ -134,7 +96,7 @@ fn convert(mut state: State, old: OldFields, receivers: &[String], now: Nanos) -
 }
 
 impl RuleState {
-    /// Goes on after the last window that release 0.2 judged, if it judged any.
+    /// Goes on after the last window that a state without a stamp had judged, if any.
     pub fn resume_at(&mut self, evaluated: Nanos) {
         (self.evaluated, self.is_judged) = (evaluated, evaluated != 0);
     }
@@ -183,8 +145,8 @@ pub async fn migrate(
     outcome
 }
 
-/// Merges one state of level 1 into the shards. Its last owner does that too, since no delete is conditional: a
-/// migration may be about to delete what that has just written.
+/// Merges one state of level 1 into the shards. A node that has one on its disk does that after writing it, since
+/// no delete is conditional: a migration may be about to delete what it has just written.
 pub async fn forward(
     objects: &dyn ObjectStore,
     tenant: &Tenant,
@@ -199,7 +161,7 @@ pub async fn forward(
 
 fn divide(source: State, tenant: &Tenant, shards: &mut BTreeMap<Path, State>, now: Nanos) {
     for (name, rule) in source.rules {
-        let shard = shards.entry(Layout::ByName.home(tenant, &id_of(&name), ""));
+        let shard = shards.entry(stored::shard_path(tenant, &id_of(&name)));
         let part = State {
             rules: [(name, rule)].into(),
             receivers: source.receivers.clone(),
@@ -221,8 +183,7 @@ async fn merge_into(
             state.merge(decode(&json, receivers, now), now);
         }
         state.stamp = Some(Stamp::OF_NO_OWNER);
-        let written =
-            stored::write(objects, &path, encode(&state, &path), version.as_ref()).await?;
+        let written = stored::write(objects, &path, state.encode(), version.as_ref()).await?;
         written.map(drop).ok_or(Unavailable)
     };
     stream::iter(shards)

@@ -38,9 +38,6 @@ pub trait Node: Send + Sync {
     /// These cover the rows that purges have removed.
     fn purged(&self, tenant: &Tenant, signal: Signal) -> Vec<Purged>;
 
-    /// Whether the store's feature level allows that.
-    fn keeps_states_by_name(&self) -> bool;
-
     /// The [`crate::Control::copies`] of the other nodes that answer.
     async fn copies(&self, wanted: &Stamps) -> Vec<StateCopy>;
 

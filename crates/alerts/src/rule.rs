@@ -66,7 +66,7 @@ impl Rule {
         let fields = search.iter().flat_map(Search::group_fields);
         let group_fields = Vec::from_iter(label_names(fields.map(|it| (it.column.clone(), it))));
         let text = of_service.as_ref().map_or(query, |it| &it.shared_text);
-        // At feature level 1 this names a stored object.
+        // This also finds a state of feature level 1.
         let shared = json!([
             signal.name(),
             text,

@@ -34,7 +34,7 @@ use crate::{
     shard::{Assignment, Context, Member, Shard},
     sharing::{SharedAnswer, SharedSearches, Sharing},
     spill::keep_erasing,
-    stored::{Layout, backlog_of, home_of_node, tenant_of},
+    stored::{backlog_of, home_of_node, is_of_level_1, level_1_path, shard_path, tenant_of},
     writer::keep_written,
 };
 
@@ -91,7 +91,6 @@ struct Scheduler<'r> {
     context: Arc<Context>,
     control: &'r Control,
     listing: Listing,
-    layout: Layout,
     /// The writer and the deliveries of each shard.
     tasks: HashMap<Path, AbortOnDropHandle<()>>,
     /// By tenant and shared search.
@@ -131,7 +130,6 @@ pub async fn run(
     let mut scheduler = Scheduler {
         context: context.clone(),
         control: &control,
-        layout: Layout::BySearch,
         listing,
         tasks,
         runners,
@@ -221,10 +219,6 @@ impl Scheduler<'_> {
     async fn look(&mut self, on_disk: &mut Vec<StateCopy>) {
         let node = self.context.node.clone();
         self.listing.refresh(&self.context.library).await;
-        let has_shards = (self.listing.states()).any(|it| Layout::of(it) == Some(Layout::ByName));
-        if has_shards || node.keeps_states_by_name() {
-            self.layout = Layout::ByName;
-        }
         let mut assignments = self.assignments();
         if assignments.is_empty()
             && self.tasks.is_empty()
@@ -269,14 +263,14 @@ impl Scheduler<'_> {
 
     /// For every shard that there is, whoever owns it. One without rules has alerts to end.
     fn assignments(&self) -> BTreeMap<Path, Assignment> {
-        let (listing, layout) = (&self.listing, self.layout);
+        let listing = &self.listing;
         let shards = self.control.shards.lock();
         let unfinished = shards
             .iter()
             .filter(|it| !it.1.held.lock().state.rules.is_empty());
         let states = listing.states().filter(|it| backlog_of(it).is_none());
         let existing = states.chain(unfinished.map(|it| it.0));
-        let existing = existing.filter(|it| Layout::of(it).is_none_or(|it| it == layout));
+        let existing = existing.filter(|it| !is_of_level_1(it));
         let mut all = BTreeMap::from_iter(existing.map(|it| (it.clone(), Assignment::default())));
         for path in listing.states() {
             if let Some((home, _)) = backlog_of(path) {
@@ -285,16 +279,14 @@ impl Scheduler<'_> {
         }
         let migrating = HashSet::<_>::from_iter(self.unmigrated().filter_map(tenant_of));
         for ((tenant, id), (_, rule)) in &listing.rules {
-            let assignment = all
-                .entry(layout.home(tenant, id, &rule.shared_search))
-                .or_default();
+            let assignment = all.entry(shard_path(tenant, id)).or_default();
             assignment.rules.push(rule.clone());
             assignment.awaits_migration = migrating.contains(tenant);
         }
         let failures = listing
             .unreadable
             .iter()
-            .map(|((tenant, id), it)| (layout.home(tenant, id, id), it));
+            .map(|((tenant, id), it)| (shard_path(tenant, id), it));
         let own_home = || home_of_node(self.context.node.address());
         for (home, failure) in failures.chain(listing.failure.iter().map(|it| (own_home(), it))) {
             if failure.is_due() {
@@ -421,8 +413,7 @@ impl Scheduler<'_> {
     }
 
     fn unmigrated(&self) -> impl Iterator<Item = &Path> {
-        let is_old = |path: &&Path| Layout::of(path).is_some_and(|it| it != self.layout);
-        self.listing.states().filter(is_old)
+        self.listing.states().filter(|it| is_of_level_1(it))
     }
 
     fn start_migrations(&mut self, is_own: impl Fn(&Tenant) -> bool, now: Nanos) {
@@ -431,8 +422,8 @@ impl Scheduler<'_> {
         if sources.is_empty() || self.listing.listed_at.is_none() {
             return;
         }
-        for ((tenant, id), (_, rule)) in &self.listing.rules {
-            let home = Layout::BySearch.home(tenant, id, &rule.shared_search);
+        for ((tenant, _), (_, rule)) in &self.listing.rules {
+            let home = level_1_path(tenant, &rule.shared_search);
             sources
                 .entry(home)
                 .and_modify(|it| it.push(rule.name.clone()));

@@ -18,7 +18,7 @@ use crate::{
     alert::{Alert, Cause, Durability},
     delivery::HOLD_MAX,
     erasure::erase_in,
-    level_1::{decode, encode},
+    level_1::decode,
     notifier::{Receiver, ReceiverKind},
     reading::Labels,
     shard::{Context, Shard},
@@ -38,14 +38,14 @@ const BACKLOGS: &str = "alerts/backlog";
 /// Moves out some of what the refusing receivers have not heard of at all. Each rule keeps its newest, to show the refusal.
 pub async fn spill(context: &Context, shard: &Shard, now: Nanos) -> Result<(), Unavailable> {
     let refusing = (shard.held.lock().state).out_of_reach(&context.notifier.keys());
-    // Release 0.2 would take such an object for a state, so at level 1 it has no path.
+    // Only a shard of rules has backlogs.
     let path = |receiver: &str, time| backlog_path(&shard.path, receiver, time).ok_or(Unavailable);
     for receiver in &refusing {
         path(receiver, now)?;
         let parts = oldest(&shard.held.lock().state, receiver, now);
         let write = |(part, time): (State, Nanos)| async move {
             let path = path(receiver, time)?;
-            let (objects, json) = (context.library.objects(), encode(&part, &path));
+            let (objects, json) = (context.library.objects(), part.encode());
             // If a reply is lost, the client's next try meets its own object.
             if stored::write(objects, &path, json, None).await?.is_none() {
                 stored::read(objects, &path).await?.ok_or(Unavailable)?;

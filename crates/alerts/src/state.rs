@@ -34,7 +34,7 @@ pub struct State {
     pub receivers: BTreeMap<String, Nanos>,
     /// Those that did not confirm the last request, each with the reason.
     pub refusals: BTreeMap<String, String>,
-    /// Up to this window, release 0.2 judged the rules that it does not list.
+    /// Up to this window, a state of level 1 had judged the rules that it does not list.
     #[serde(skip)]
     pub unlisted_evaluated: Nanos,
     /// It stands in for an object that could not be parsed.
@@ -138,7 +138,7 @@ pub struct RuleState {
 #[serde(default)]
 pub struct Series {
     pub labels: Labels,
-    /// False for one that only release 0.2 has seen, which left out the labels that `fields` hides.
+    /// False for one from a state of level 1, which may lack the labels that `fields` hides.
     pub has_every_label: bool,
     /// When it last had rows.
     pub seen: Nanos,
@@ -161,6 +161,10 @@ impl Series {
 }
 
 impl State {
+    pub fn encode(&self) -> String {
+        serde_json::to_string(self).expect("its keys are texts")
+    }
+
     pub fn alerts_mut(&mut self) -> impl Iterator<Item = &mut Alert> {
         self.rules.values_mut().flat_map(RuleState::alerts_mut)
     }

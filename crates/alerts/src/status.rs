@@ -18,7 +18,7 @@ use crate::{
     reading::Labels,
     rule::Rule,
     state::RuleState,
-    stored::{self, Layout},
+    stored::{self, level_1_path, shard_path},
 };
 
 const READS_MAX: usize = 32;
@@ -122,9 +122,12 @@ pub async fn statuses(
         }
     }
     // After an upgrade, a state is in its old place until it has been migrated.
-    let by_name = node.keeps_states_by_name().then_some(Layout::ByName);
-    for layout in by_name.into_iter().chain([Layout::BySearch]) {
-        let found = with_states(node, library, layout, std::mem::take(&mut rules)).await;
+    let places: [fn(&Rule) -> Path; 2] = [
+        |it| shard_path(&it.tenant, &id_of(&it.name)),
+        |it| level_1_path(&it.tenant, &it.shared_search),
+    ];
+    for path_of in places {
+        let found = with_states(node, library, path_of, std::mem::take(&mut rules)).await;
         for (rule, state, delivery_error) in found {
             match state.evaluated != 0 || state.failure.is_some() {
                 true => all.push(RuleStatus {
@@ -159,12 +162,11 @@ pub async fn statuses(
 async fn with_states(
     node: &dyn Node,
     library: &Library,
-    layout: Layout,
+    path_of: fn(&Rule) -> Path,
     rules: Vec<Rule>,
 ) -> Vec<(Rule, RuleState, Option<String>)> {
     let now = node.now().unwrap_or_default();
-    let homes = (rules.into_iter())
-        .into_group_map_by(|it| layout.home(&it.tenant, &id_of(&it.name), &it.shared_search));
+    let homes = rules.into_iter().into_group_map_by(path_of);
     let read = |(path, rules): (Path, Vec<Rule>)| async move {
         let found = stored::read(library.objects(), &path).await;
         let is_read = found.is_ok();

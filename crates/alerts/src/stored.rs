@@ -17,38 +17,23 @@ const SHARD_PREFIX: &str = "shard-";
 const BACKLOG_PREFIX: &str = "backlog-";
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Which rules have their states in one object.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Layout {
-    /// At feature level 1: those that share a search. An edit of that moves a rule, which leaves its state behind.
-    BySearch,
-    /// Those whose names hash to the same of a tenant's sixteen shards.
-    ByName,
-}
-
 /// The bucket has failed.
 #[derive(Debug)]
 pub struct Unavailable;
 
-impl Layout {
-    /// `id` is the [`stratum_saved::id_of`] the rule's name.
-    pub fn home(self, tenant: &Tenant, id: &str, shared_search: &str) -> Path {
-        match self {
-            Self::BySearch => path(tenant, shared_search),
-            Self::ByName => path(tenant, &format!("{SHARD_PREFIX}{id:.1}")),
-        }
-    }
+/// That of a tenant's sixteen shards which has the state of a rule. `id` is the [`stratum_saved::id_of`] its name.
+pub fn shard_path(tenant: &Tenant, id: &str) -> Path {
+    path(tenant, &format!("{SHARD_PREFIX}{id:.1}"))
+}
 
-    /// That to which an object belongs, if to either.
-    pub fn of(path: &Path) -> Option<Self> {
-        match path.filename()?.strip_suffix(".json")? {
-            name if name.starts_with(SHARD_PREFIX) => Some(Self::ByName),
-            name => name
-                .bytes()
-                .all(|it| it.is_ascii_hexdigit())
-                .then_some(Self::BySearch),
-        }
-    }
+/// Where feature level 1 had the states of the rules that share a search.
+pub fn level_1_path(tenant: &Tenant, shared_search: &str) -> Path {
+    path(tenant, shared_search)
+}
+
+pub fn is_of_level_1(path: &Path) -> bool {
+    let name = path.filename().and_then(|it| it.strip_suffix(".json"));
+    name.is_some_and(|it| it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 /// For the failure that a node raises if it cannot even list the rules.
@@ -73,7 +58,7 @@ pub fn backlog_path(home: &Path, receiver: &str, time: Nanos) -> Option<Path> {
 pub fn backlog_of(path: &Path) -> Option<(Path, &str)> {
     let name = path.filename()?.strip_prefix(BACKLOG_PREFIX)?;
     let (shard, receiver, _) = name.split('-').collect_tuple()?;
-    Some((Layout::ByName.home(&tenant_of(path)?, shard, ""), receiver))
+    Some((shard_path(&tenant_of(path)?, shard), receiver))
 }
 
 fn path(tenant: &Tenant, name: &str) -> Path {
@@ -88,7 +73,8 @@ pub fn tenant_of(path: &Path) -> Option<Tenant> {
         .get(1..)?
         .split_once('/')?;
     tenant.parse().ok().filter(|_| {
-        Layout::of(path).is_some()
+        is_of_level_1(path)
+            || name.starts_with(SHARD_PREFIX) && name.ends_with(".json")
             || ["node-", BACKLOG_PREFIX]
                 .iter()
                 .any(|it| name.starts_with(it))

@@ -8,10 +8,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     alert::Durability::{self, BeingWritten, Unwritten, Written},
-    level_1::{decode, encode, forward},
+    level_1::{decode, forward},
     shard::{Context, Held, Shard},
     spill::spill,
-    stored::{self, Layout, Unavailable},
+    stored::{self, Unavailable},
 };
 
 /// Google Cloud Storage takes one write a second to a name.
@@ -137,7 +137,7 @@ impl Writer<'_> {
                 held.tidy(&self.receivers, now);
                 advance(&mut held, Unwritten, BeingWritten);
                 held.state.stamp = Some(held.stamp);
-                (!held.state.rules.is_empty()).then(|| encode(&held.state, path))
+                (!held.state.rules.is_empty()).then(|| held.state.encode())
             };
             let Some(json) = json else {
                 if self.version.is_some() {
@@ -149,9 +149,7 @@ impl Writer<'_> {
             if let Some(version) = stored::write(objects, path, json, self.version.as_ref()).await?
             {
                 self.version = Some(version);
-                if Layout::of(path) == Some(Layout::BySearch)
-                    && self.context.node.keeps_states_by_name()
-                {
+                if stored::is_of_level_1(path) {
                     let state = held.lock().state.clone();
                     forward(objects, tenant, state, &self.receivers, now).await?;
                 }

@@ -139,8 +139,7 @@ async fn a_start_that_is_delivered_late_has_its_own_windows_value() {
 async fn a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown() {
     let burst = |it: i64| (&*it.to_string().leak(), 100 + 20 * it..101 + 20 * it);
     let world = World::new(&(0..200).map(burst).chain([("early", 0..80)]).collect_vec());
-    // No backlog is then moved into the bucket.
-    world.conditions.lock().is_at_level_1 = true;
+    world.conditions.lock().backlog_fault = Some(BacklogFault::AllAreRefused);
     world.save("busy", json!({ "above": 0 })).await;
     let _node = world.start_with("a", 50_000, &[WEBHOOK, "http://chat.test/other"]);
     world.at(50, |it| it.webhook_is_down = true).await;

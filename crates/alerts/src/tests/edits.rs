@@ -36,22 +36,19 @@ async fn a_dead_service_fires_on_through_an_edit_unless_that_excludes_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rule_that_is_moved_to_another_service_forgets_the_first() {
-    for is_at_level_1 in [false, true] {
-        let world = World::new(&[("cart", -99..900), ("pay", -99..900)]);
-        world.at(0, |it| it.is_at_level_1 = is_at_level_1).await;
-        let _node = world.start("a");
-        for (service, until) in [("cart", 100), ("pay", 200)] {
-            let query = format!("service:{service} | stats count() by service");
-            world
-                .save("quiet", json!({ "query": query, "below": 1 }))
-                .await;
-            world.until(until).await;
-        }
-        assert_eq!(
-            (world.heard(), &world.status().await["state"]),
-            (vec![], &json!("ok"))
-        );
+    let world = World::new(&[("cart", -99..900), ("pay", -99..900)]);
+    let _node = world.start("a");
+    for (service, until) in [("cart", 100), ("pay", 200)] {
+        let query = format!("service:{service} | stats count() by service");
+        world
+            .save("quiet", json!({ "query": query, "below": 1 }))
+            .await;
+        world.until(until).await;
     }
+    assert_eq!(
+        (world.heard(), &world.status().await["state"]),
+        (vec![], &json!("ok"))
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -74,15 +71,14 @@ async fn new_labels_and_descriptions_reach_the_receivers() {
 async fn a_rule_that_is_deleted_while_no_node_runs_is_wound_up() {
     for is_at_level_1 in [false, true] {
         let world = World::new(&[("cart", 0..900)]);
-        world
-            .at(0, |it| {
-                (it.is_at_level_1, it.receivers_are_down) = (is_at_level_1, true)
-            })
-            .await;
+        world.at(0, |it| it.receivers_are_down = true).await;
         world.save("busy", json!({ "above": 1 })).await;
         let node = world.start("a");
         world.until(100).await;
         drop(node);
+        if is_at_level_1 {
+            world.move_states_to_level_1().await;
+        }
         world.delete("busy").await;
         world.at(110, |it| it.receivers_are_down = false).await;
         let _node = world.start("b");

@@ -323,12 +323,13 @@ async fn rules_are_judged_while_the_bucket_does_not_give_their_state() {
             ("pay", -99..350),
         ];
         let world = World::new(&lines);
-        world.at(0, |it| it.is_at_level_1 = is_migrated).await;
         world.save("quiet", json!({ "below": 1 })).await;
         let node = world.start("a");
         world.until(100).await;
         node.stop().await;
-        world.conditions.lock().is_at_level_1 = false;
+        if is_migrated {
+            world.move_states_to_level_1().await;
+        }
         let states = crate::stored::list(&world.bucket).await.unwrap();
         (world.bucket).fail_only(states.keys().exactly_one().unwrap().as_ref());
         let _node = world.start("a");

@@ -75,7 +75,9 @@ impl ObjectStore for Link {
         let is_backlog = crate::stored::backlog_of(path).is_some() && self.1.is_some();
         let fault = (self.0.conditions.lock().backlog_fault).take_if(|_| is_backlog);
         match fault {
-            Some(BacklogFault::Refused) => {
+            Some(BacklogFault::Refused | BacklogFault::AllAreRefused) => {
+                let lasting = fault.filter(|it| *it == BacklogFault::AllAreRefused);
+                self.0.conditions.lock().backlog_fault = lasting;
                 return Err(Error::Generic {
                     store: "Link",
                     source: "it is refused".into(),

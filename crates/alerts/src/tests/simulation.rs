@@ -82,12 +82,17 @@ async fn simulate(seed: u64, has_pauses: bool) {
             stored: start + lateness,
         });
     }
-    world.conditions.lock().is_at_level_1 = dice.random();
+    let is_upgraded = dice.random();
     for rule in 0..=RULES.len() {
         save(&world, rule, dice).await;
     }
     let mut nodes = NODES.map(|it| Some(world.start(it)));
     world.until(30).await;
+    // The faults then strike the migration too.
+    if is_upgraded {
+        nodes = Default::default();
+        world.move_states_to_level_1().await;
+    }
     if has_pauses {
         tokio::spawn(pause_nodes(world.clone(), SmallRng::seed_from_u64(!seed)));
     }
@@ -102,14 +107,7 @@ async fn simulate(seed: u64, has_pauses: bool) {
             _ => change_conditions(&mut world.conditions.lock(), NODES[node], dice),
         }
     }
-    world
-        .at(0, |it| {
-            *it = Conditions {
-                is_at_level_1: it.is_at_level_1,
-                ..Conditions::default()
-            }
-        })
-        .await;
+    *world.conditions.lock() = Conditions::default();
     for (node, address) in nodes.iter_mut().zip(NODES) {
         node.get_or_insert_with(|| world.start(address));
     }
@@ -141,10 +139,7 @@ async fn save(world: &Arc<World>, rule: usize, dice: &mut SmallRng) {
     rule["description"] = dice.random_range(0..9).to_string().into();
     rule["labels"] =
         json!({ "team": if name == "twin" { dice.random_range(0..2) } else { 0 }.to_string() });
-    let variant = match world.conditions.lock().is_at_level_1 {
-        true => 0,
-        false => dice.random_range(0..3),
-    };
+    let variant = dice.random_range(0..3);
     let filter = if name == "quiet" { "service:dead " } else { "" };
     // An edit of the condition would close the past, for which `edit_simulation` has the model. No row is late here.
     let other = if name == "quiet" { variant } else { 0 };
@@ -162,13 +157,8 @@ fn change_conditions(it: &mut Conditions, node: &str, dice: &mut SmallRng) {
         4 => it.search_seconds = *[3, 30].choose(dice).unwrap(),
         5 => _ = it.cut_off.insert(node.into()),
         6 => _ = it.cut_from_peers.insert(node.into()),
-        7 => it.is_at_level_1 &= dice.random_ratio(3, 4),
-        _ => {
-            *it = Conditions {
-                is_at_level_1: it.is_at_level_1,
-                ..Conditions::default()
-            }
-        }
+        7 => {}
+        _ => *it = Conditions::default(),
     }
 }
 

@@ -1,4 +1,4 @@
-//! States as release 0.2 reads and writes them.
+//! States that earlier releases have written.
 
 use object_store::ObjectStoreExt;
 use stratum_model::SECOND;
@@ -6,7 +6,7 @@ use stratum_model::SECOND;
 use super::*;
 use crate::stored;
 
-/// That release's name for the state of the world's default rule.
+/// Release 0.2's name for the state of the world's default rule.
 fn old_path() -> object_store::path::Path {
     let search = r#"["logs","| stats count() by service",false,[],30000000000,10000000000,10000000000,null]"#;
     format!(
@@ -22,45 +22,42 @@ fn old_key_of_webhook() -> String {
 
 #[tokio::test(start_paused = true)]
 async fn alerts_groups_and_queues_outlast_the_upgrade() {
-    for upgraded in [0, 200] {
-        let world = World::new(&[("cart", -99..900), ("pay", 400..900)]);
-        world.save("quiet", json!({ "below": 1 })).await;
-        let alert = |service| {
-            json!({
-                "rule": "quiet", "cause": "condition", "labels": { "service": service }, "value": 0.0,
-                "summary": "", "description": null, "link": "/", "began": ORIGIN, "ended": null,
-            })
-        };
-        let series = ["pay", "mail"].map(|it| json!({ "labels": { "service": it }, "seen": ORIGIN, "breached": ORIGIN, "firing": alert(it) }));
-        let state = json!({
-            "evaluated": ORIGIN + 50 * SECOND,
-            "rules": { "quiet": { "series": series, "failure": null } },
-            "history": [alert("pay"), alert("mail")],
-            "unsent": { old_key_of_webhook(): [alert("mail")] },
-        });
-        world
-            .library()
-            .objects()
-            .put(&old_path(), state.to_string().into())
+    let world = World::new(&[("cart", -99..900), ("pay", 400..900)]);
+    world.save("quiet", json!({ "below": 1 })).await;
+    let alert = |service| {
+        json!({
+            "rule": "quiet", "cause": "condition", "labels": { "service": service }, "value": 0.0,
+            "summary": "", "description": null, "link": "/", "began": ORIGIN, "ended": null,
+        })
+    };
+    let series = ["pay", "mail"].map(|it| json!({ "labels": { "service": it }, "seen": ORIGIN, "breached": ORIGIN, "firing": alert(it) }));
+    let state = json!({
+        "evaluated": ORIGIN + 50 * SECOND,
+        "rules": { "quiet": { "series": series, "failure": null } },
+        "history": [alert("pay"), alert("mail")],
+        "unsent": { old_key_of_webhook(): [alert("mail")] },
+    });
+    world
+        .library()
+        .objects()
+        .put(&old_path(), state.to_string().into())
+        .await
+        .unwrap();
+    world.until(100).await;
+    let _nodes = ["a", "b"].map(|it| world.start(it));
+    world.until(300).await;
+    assert_eq!(world.managed(), ["mail", "pay"]);
+    world.until(500).await;
+    assert_eq!(world.heard(), ["firing quiet mail", "resolved quiet pay"]);
+    assert!(
+        !stored::list(&world.bucket)
             .await
-            .unwrap();
-        world.at(100, |it| it.is_at_level_1 = upgraded > 0).await;
-        let _nodes = ["a", "b"].map(|it| world.start(it));
-        world.at(upgraded, |it| it.is_at_level_1 = false).await;
-        world.until(300).await;
-        assert_eq!(world.managed(), ["mail", "pay"]);
-        world.until(500).await;
-        assert_eq!(world.heard(), ["firing quiet mail", "resolved quiet pay"]);
-        assert!(
-            !stored::list(&world.bucket)
-                .await
-                .unwrap()
-                .contains_key(&old_path())
-        );
-    }
+            .unwrap()
+            .contains_key(&old_path())
+    );
 }
 
-/// That release's groups lack the labels that `fields` hides.
+/// Release 0.2's groups lack the labels that `fields` hides.
 #[test]
 fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
     use crate::{
@@ -101,42 +98,4 @@ fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
     state.judge(&rule, &readings.of(&rule), ORIGIN + SECOND, &mut memory);
     let firing = state.firing().map(|it| &it.labels["service"]);
     assert_eq!(Vec::from_iter(firing), ["pay"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn at_level_1_a_state_has_the_cursor_and_the_queues_of_the_last_release() {
-    let world = World::new(&[("cart", 0..20), ("pay", 80..900)]);
-    world
-        .at(0, |it| {
-            (it.is_at_level_1, it.receivers_are_down) = (true, true)
-        })
-        .await;
-    world.save("busy", json!({ "above": 1 })).await;
-    let node = world.start("a");
-    world.until(125).await;
-    node.stop().await;
-    let (_, json) = stored::read(&world.bucket, &old_path())
-        .await
-        .unwrap()
-        .unwrap();
-    let state: Value = serde_json::from_slice(&json).unwrap();
-    assert_eq!(state["evaluated"], ORIGIN + 110 * SECOND);
-    assert_eq!(
-        state["rules"]["busy"]["series"][0]["firing"]["labels"]["service"],
-        "pay"
-    );
-    let queue = state["unsent"][old_key_of_webhook()]
-        .as_array()
-        .unwrap()
-        .iter();
-    let queue = queue.map(|it| {
-        (
-            it["labels"]["service"].as_str().unwrap(),
-            it["ended"].is_null(),
-        )
-    });
-    assert_eq!(
-        queue.collect_vec(),
-        [("cart", true), ("cart", false), ("pay", true)]
-    );
 }

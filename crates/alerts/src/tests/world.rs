@@ -15,14 +15,14 @@ use serde_json::{Value, json, value::to_raw_value};
 use stratum_model::{
     DAY, Expiry, Nanos, SECOND, Selector, ServiceRange, Signal, Tenant, TimeRange, nanos,
 };
-use stratum_saved::{Expected, Kind, Library};
+use stratum_saved::{Expected, Kind, Library, id_of};
 use stratum_search::{Trend, parse_time};
 use stratum_store::faulty::FaultyStore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::link::Link;
-use crate::*;
+use crate::{rule::Rule, state::State, *};
 
 /// The time at second 0.
 pub const ORIGIN: Nanos = 20_000 * DAY;
@@ -59,7 +59,6 @@ pub struct Lines {
 
 #[derive(Clone, Default)]
 pub struct Conditions {
-    pub is_at_level_1: bool,
     pub is_stale: bool,
     /// Late lines were stored on time, and match only once a span comes that began a minute before them.
     pub waits_for_spans: bool,
@@ -96,6 +95,8 @@ pub struct Conditions {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum BacklogFault {
     Refused,
+    /// And so is each later one.
+    AllAreRefused,
     /// The client's next try then meets the object.
     ReplyIsLost,
     /// By three seconds.
@@ -296,10 +297,6 @@ impl Node for TestNode {
         }))
     }
 
-    fn keeps_states_by_name(&self) -> bool {
-        !self.0.conditions.lock().is_at_level_1
-    }
-
     async fn copies(&self, wanted: &Stamps) -> Vec<StateCopy> {
         self.0.resumed(&self.1).await;
         let others = self.reachable().into_iter().filter(|it| it.0 != self.1);
@@ -418,6 +415,30 @@ impl World {
             .delete(Kind::Alerts, &Tenant::default(), name, Expected::Anything)
             .await
             .unwrap();
+    }
+
+    /// Puts each rule's stored state where feature level 1 had it. No node may be running.
+    pub async fn move_states_to_level_1(self: &Arc<Self>) {
+        let (library, mut moved) = (self.library(), BTreeMap::<_, State>::new());
+        let (objects, rules) = (library.objects(), library.list(Kind::Alerts, None).await);
+        for (tenant, saved) in rules.unwrap() {
+            let rule = Rule::parse(&saved.unwrap()).unwrap();
+            let path = stored::shard_path(&tenant, &id_of(&rule.name));
+            let (_, json) = stored::read(objects, &path).await.unwrap().unwrap();
+            let mut state: State = serde_json::from_slice(&json).unwrap();
+            state.rules.retain(|name, _| *name == rule.name);
+            let old = moved.entry(stored::level_1_path(&tenant, &rule.shared_search));
+            let old = old.or_default();
+            old.stamp = state.stamp;
+            old.merge(state, self.now());
+        }
+        for path in stored::list(objects).await.unwrap().keys() {
+            stored::delete(objects, path).await.unwrap();
+        }
+        for (path, state) in moved {
+            let written = stored::write(objects, &path, state.encode(), None).await;
+            written.unwrap().unwrap();
+        }
     }
 
     pub fn start(self: &Arc<Self>, address: &str) -> Process {

@@ -9,7 +9,7 @@ use serde_json::json;
 use stratum_alerts::{
     Arrivals, Node, Purged, Question, SearchError, SharedAnswer, Stamps, StateCopy, Table,
 };
-use stratum_catalog::{Level, Now, Snapshot};
+use stratum_catalog::{Now, Snapshot};
 use stratum_http::access::Principal;
 use stratum_model::{
     Expiry, Kind, Nanos, SECOND, Selector, ServiceRange, Signal, SnapshotNumber, Tenant, TimeRange,
@@ -158,10 +158,6 @@ impl Node for Evaluator {
                 })
         });
         ranges.collect()
-    }
-
-    fn keeps_states_by_name(&self) -> bool {
-        (self.node.catalog()).is_ok_and(|it| it.level() >= Level::ALERTS_BY_NAME)
     }
 
     async fn copies(&self, wanted: &Stamps) -> Vec<StateCopy> {
