@@ -2,13 +2,18 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use stratum_model::{Expiry, Nanos, Signal, Tenant, TimeRange};
-use stratum_search::Trend;
 
-use crate::{loss::Purged, sharing::SharedAnswer, state::Stamp};
+use crate::eval::{
+    loss::Purged,
+    state::Stamp,
+    table::{Question, Table},
+};
 
 #[async_trait]
 pub trait Node: Send + Sync {
@@ -55,6 +60,16 @@ pub struct Arrivals {
     pub times: Option<HashMap<(Tenant, Signal), Vec<TimeRange>>>,
 }
 
+/// What a coordinator has of a search.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum SharedAnswer {
+    Pending,
+    /// A [`crate::Table`].
+    Done(Arc<RawValue>),
+    /// It has failed, or there is no budget for its answer.
+    Unavailable,
+}
+
 /// The paths of some states, each with the stamp of the copy that the asker has.
 pub type Stamps = BTreeMap<String, Option<Stamp>>;
 
@@ -64,57 +79,6 @@ pub struct StateCopy {
     pub(crate) path: String,
     pub(crate) stamp: Stamp,
     pub(crate) state: Box<RawValue>,
-}
-
-/// A search with `stats`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Question {
-    pub tenant: Tenant,
-    pub signal: Signal,
-    pub query: String,
-    pub filters: Vec<String>,
-    /// The only services to read, if it is for some.
-    pub services: Option<Vec<String>>,
-    /// The rule's own `services`, beyond which it sees nothing.
-    pub limit: Option<Vec<String>>,
-    /// Asks for the groups that the steps drop too, so that one which is not listed has no rows.
-    pub minds_silence: bool,
-    pub from: Nanos,
-    /// Not included.
-    pub to: Nanos,
-}
-
-/// The groups that have rows, with their first measure.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Table {
-    /// The one that was read.
-    pub snapshot: u64,
-    /// The name of each field by which the search groups.
-    pub keys: Vec<String>,
-    /// The name of the measure.
-    pub measure: String,
-    /// Its values are nanoseconds.
-    pub is_duration: bool,
-    /// It met values, and gave no number in any group.
-    pub finds_no_number: bool,
-    /// What it is for a group without rows, as a count is 0.
-    #[serde(with = "as_bits")]
-    pub value_without_rows: Option<f64>,
-    pub trend: Trend,
-    pub rows: Vec<Row>,
-}
-
-/// One group of a [`Table`].
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Row {
-    /// As [`crate::label_value`] spells them.
-    pub keys: Box<[Option<Box<str>>]>,
-    #[serde(with = "as_bits")]
-    pub value: Option<f64>,
-    /// By the steps after `stats`.
-    pub is_kept: bool,
-    /// Those would keep it if it fell silent.
-    pub is_kept_without_rows: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -134,18 +98,5 @@ impl SearchError {
     pub fn message(&self) -> &str {
         let (Self::Unavailable(message) | Self::TimedOut(message) | Self::Refused(message)) = self;
         message
-    }
-}
-
-/// JSON has no infinity, and may not give the last digit back.
-mod as_bits {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    pub fn serialize<S: Serializer>(value: &Option<f64>, to: S) -> Result<S::Ok, S::Error> {
-        value.map(f64::to_bits).serialize(to)
-    }
-
-    pub fn deserialize<'d, D: Deserializer<'d>>(from: D) -> Result<Option<f64>, D::Error> {
-        Ok(Option::deserialize(from)?.map(f64::from_bits))
     }
 }

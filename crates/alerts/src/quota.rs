@@ -1,11 +1,10 @@
 //! What one tenant's rules may take of a node, so that they hold up no other's and cannot exhaust its memory.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use tokio::sync::Semaphore;
+
+use crate::eval::memory::Budget;
 
 /// Rules that are due at once must not take all of a node's places for queries.
 const SEARCHES_MAX: usize = 8;
@@ -15,12 +14,7 @@ const PASSES_MAX: usize = 3;
 pub struct Quota {
     pub searches: Semaphore,
     pub passes: Semaphore,
-    /// Of the series that its rules watch, and the alerts that fire or have yet to be delivered.
-    bytes: AtomicUsize,
-    /// Of the alerts that are over, and that a receiver refuses. They are not among `bytes`.
-    backlog: AtomicUsize,
-    bytes_max: AtomicUsize,
-    shards: AtomicUsize,
+    pub memory: Arc<Budget>,
 }
 
 impl Quota {
@@ -28,76 +22,7 @@ impl Quota {
         Arc::new(Self {
             searches: Semaphore::new(SEARCHES_MAX),
             passes: Semaphore::new(PASSES_MAX),
-            bytes: 0.into(),
-            backlog: 0.into(),
-            bytes_max: bytes_max.into(),
-            shards: 0.into(),
+            memory: Budget::new(bytes_max),
         })
-    }
-
-    /// What is held beyond it stays, and nothing is added.
-    pub fn set_bytes_max(&self, bytes: usize) {
-        self.bytes_max.store(bytes, Relaxed);
-    }
-}
-
-/// What one shard holds of a quota, until it is dropped.
-pub struct Reservation {
-    pub quota: Arc<Quota>,
-    bytes: usize,
-    backlog: usize,
-}
-
-impl Reservation {
-    pub fn new(quota: Arc<Quota>) -> Self {
-        quota.shards.fetch_add(1, Relaxed);
-        Self {
-            quota,
-            bytes: 0,
-            backlog: 0,
-        }
-    }
-
-    /// Returns whether there was room.
-    pub fn try_grow(&mut self, more: usize) -> bool {
-        let bytes_max = self.quota.bytes_max.load(Relaxed);
-        let grown = |all: usize| Some(all + more).filter(|it| *it <= bytes_max);
-        let fits = (self.quota.bytes.fetch_update(Relaxed, Relaxed, grown)).is_ok();
-        self.bytes += if fits { more } else { 0 };
-        fits
-    }
-
-    /// To what the shard does hold, whether or not that fits.
-    pub fn resize(&mut self, bytes: usize) {
-        self.quota.bytes.fetch_add(bytes, Relaxed);
-        (self.quota.bytes).fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
-    }
-
-    /// Returns the tenant's backlog, and its room: what is free, and a quarter of the quota.
-    pub fn resize_backlog(&mut self, bytes: usize) -> (usize, usize) {
-        let Quota {
-            backlog,
-            bytes: held,
-            bytes_max,
-            ..
-        } = &*self.quota;
-        backlog.fetch_add(bytes, Relaxed);
-        backlog.fetch_sub(std::mem::replace(&mut self.backlog, bytes), Relaxed);
-        let bytes_max = bytes_max.load(Relaxed);
-        let room = bytes_max.saturating_sub(held.load(Relaxed)) + bytes_max / 4;
-        (backlog.load(Relaxed), room)
-    }
-
-    /// Histories have a quarter as much again, in equal parts, so that they never keep an alert out.
-    pub fn history_bytes_max(&self) -> usize {
-        self.quota.bytes_max.load(Relaxed) / 4 / self.quota.shards.load(Relaxed)
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.resize(0);
-        self.resize_backlog(0);
-        self.quota.shards.fetch_sub(1, Relaxed);
     }
 }

@@ -7,18 +7,21 @@ use object_store::path::Path;
 use schemars::JsonSchema;
 use serde::Serialize;
 use stratum_model::Tenant;
-use stratum_saved::{Kind, Library, Saved, id_of};
+use stratum_saved::{Kind, Labels, Library, Saved, id_of};
 use stratum_search::format_time;
 
 use crate::{
-    alert::{Alert, Cause},
-    level_1::decode,
-    link::in_tenant,
+    eval::{
+        alert::{Alert, Cause},
+        link::in_tenant,
+        rule::Rule,
+        state::RuleState,
+    },
     node::Node,
-    reading::Labels,
-    rule::Rule,
-    state::RuleState,
-    stored::{self, level_1_path, shard_path},
+    store::{
+        level_1::decode,
+        objects::{self, level_1_path, shard_path},
+    },
 };
 
 const READS_MAX: usize = 32;
@@ -27,7 +30,7 @@ const READS_MAX: usize = 32;
 pub struct RuleStatus {
     pub name: String,
     pub state: State,
-    /// A recent window had no value to judge: nothing matched, or the measure's field was missing.
+    /// A recent window had no value to evaluate: nothing matched, or the measure's field was missing.
     pub no_data: bool,
     /// The end of the oldest window for which late records still raise an alert. An edit of the condition moves it
     /// up to the newest window. It is null until the rule has been evaluated.
@@ -166,14 +169,14 @@ async fn with_states(
     rules: Vec<Rule>,
 ) -> Vec<(Rule, RuleState, Option<String>)> {
     let now = node.now().unwrap_or_default();
-    let homes = rules.into_iter().into_group_map_by(path_of);
+    let by_path = rules.into_iter().into_group_map_by(path_of);
     let read = |(path, rules): (Path, Vec<Rule>)| async move {
-        let found = stored::read(library.objects(), &path).await;
+        let found = objects::read(library.objects(), &path).await;
         let is_read = found.is_ok();
         let state = found.ok().flatten().map(|it| decode(&it.1, &[], now));
         (path.to_string(), state.unwrap_or_default(), rules, is_read)
     };
-    let shards: Vec<_> = stream::iter(homes)
+    let shards: Vec<_> = stream::iter(by_path)
         .map(read)
         .buffer_unordered(READS_MAX)
         .collect()
@@ -231,7 +234,7 @@ fn unreadable(name: &str, why: impl ToString, node: &dyn Node) -> RuleStatus {
 fn status(name: &str, rule: &RuleState, is_current: bool) -> RuleStatus {
     let firing = Vec::from_iter(rule.firing().map(ShownAlert::from));
     let pending = Vec::from_iter(rule.pending().map(|it| it.labels.clone()));
-    let state = match rule.is_judged && is_current {
+    let state = match rule.is_evaluated && is_current {
         _ if rule.failure.is_some() => State::Failing,
         _ if !firing.is_empty() => State::Firing,
         _ if !pending.is_empty() => State::Pending,

@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc};
 use stratum_model::SECOND;
 
 use super::*;
+use crate::store::objects;
 
 #[tokio::test(start_paused = true)]
 async fn alertmanager_holds_a_late_alert_beyond_its_group_interval_and_then_hears_its_end() {
@@ -232,7 +233,7 @@ async fn a_receiver_hears_every_alert_however_large_its_backlog_grew() {
             |it: &&Vec<std::ops::Range<i64>>| it.iter().any(|it| it.end - it.start >= 60 * SECOND);
         assert_eq!(periods.values().filter(is_held).count(), 201);
         assert_eq!(world.managed(), ["0"]);
-        assert_eq!(crate::stored::list(&world.bucket).await.unwrap().len(), 1);
+        assert_eq!(objects::list(&world.bucket).await.unwrap().len(), 1);
     }
 }
 
@@ -317,7 +318,7 @@ async fn a_backlog_waits_for_the_state_that_says_what_fires_again() {
     let (world, node) = with_a_dead_webhook(&[("0", 4200..9000)]).await;
     world.until(4300).await;
     // The webhook gets the state's alerts, and the node stops before it gets the backlog.
-    let paths = crate::stored::list(&world.bucket)
+    let paths = objects::list(&world.bucket)
         .await
         .unwrap()
         .into_keys()
@@ -337,7 +338,7 @@ async fn a_backlog_waits_for_the_state_that_says_what_fires_again() {
     let notices = world.notices();
     let last = notices.iter().rfind(|it| it["labels"]["user"] == "0");
     assert_eq!(last.unwrap()["status"], "firing");
-    assert_eq!(crate::stored::list(&world.bucket).await.unwrap().len(), 1);
+    assert_eq!(objects::list(&world.bucket).await.unwrap().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -363,7 +364,7 @@ async fn a_backlog_that_the_bucket_does_not_give_or_delete_holds_up_no_other() {
     for is_readable in [false, true] {
         let (world, _node) = with_a_dead_webhook(&[]).await;
         world.until(4300).await;
-        let first = crate::stored::list(&world.bucket)
+        let first = objects::list(&world.bucket)
             .await
             .unwrap()
             .into_keys()
@@ -521,7 +522,7 @@ async fn a_damaged_backlog_raises_a_failure() {
 
     let (world, _node) = with_a_dead_webhook(&[]).await;
     world.until(4300).await;
-    let paths = async || crate::stored::list(&world.bucket).await.unwrap();
+    let paths = async || objects::list(&world.bucket).await.unwrap();
     let first = paths().await.into_keys().next().unwrap();
     world.bucket.put(&first, "{\"rul".into()).await.unwrap();
     world.conditions.lock().webhook_is_down = false;

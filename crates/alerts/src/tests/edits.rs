@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::store::objects;
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_service_fires_on_through_an_edit_unless_that_excludes_it() {
@@ -84,7 +85,7 @@ async fn a_rule_that_is_deleted_while_no_node_runs_is_wound_up() {
         let _node = world.start("b");
         world.until(600).await;
         assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
-        assert!(crate::stored::list(&world.bucket).await.unwrap().is_empty());
+        assert!(objects::list(&world.bucket).await.unwrap().is_empty());
     }
 }
 
@@ -105,7 +106,7 @@ async fn an_edit_skips_no_window_that_was_missed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rule_that_joins_a_shared_search_is_new_and_then_judged_at_once() {
+async fn a_rule_that_joins_a_shared_search_is_new_and_then_evaluated_at_once() {
     let world = World::new(&[]);
     let _node = world.start("a");
     for (place, name) in ["backup", "billing"].into_iter().enumerate() {
@@ -134,7 +135,7 @@ async fn a_rule_that_is_made_more_frequent_has_missed_no_window() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rule_that_is_made_less_frequent_is_judged_at_once() {
+async fn a_rule_that_is_made_less_frequent_is_evaluated_at_once() {
     let world = World::new(&[("cart", 100..900)]);
     let _node = world.start("a");
     for (every, above, until, state) in [
@@ -248,7 +249,7 @@ async fn heard_of_an_edit_without_the_state(world: &Arc<World>, rules: [Value; 2
     let node = world.start("a");
     world.until(100).await;
     node.stop().await;
-    let states = crate::stored::list(&world.bucket).await.unwrap();
+    let states = objects::list(&world.bucket).await.unwrap();
     (world.bucket).fail_only(states.keys().next().unwrap().as_ref());
     let _node = world.start("a");
     world.until(300).await;
@@ -320,7 +321,7 @@ async fn late_rows_and_spans_reopen_no_window_that_an_edit_has_closed() {
             stored,
         };
         world.lines.lock().push(late("pay", 100..110, 1100));
-        // With a relation, each of these has all windows judged again, for longer than a snapshot lasts.
+        // With a relation, each of these has all windows evaluated again, for longer than a snapshot lasts.
         let trickle = (200..1200).map(|it| late("web", it / 10 * 10..it / 10 * 10, it));
         world.lines.lock().extend(trickle.filter(|_| has_relation));
         world.conditions.lock().waits_for_spans = has_relation;

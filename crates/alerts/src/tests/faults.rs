@@ -8,6 +8,7 @@ use stratum_search::parse_time;
 use tokio::time::sleep;
 
 use super::*;
+use crate::store::objects;
 
 #[tokio::test(start_paused = true)]
 async fn a_rule_that_cannot_be_evaluated_says_so_and_resolves_nothing() {
@@ -120,7 +121,7 @@ async fn one_search_that_runs_out_of_time_loses_no_window() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rule_that_cannot_keep_up_says_so_and_judges_the_present() {
+async fn a_rule_that_cannot_keep_up_says_so_and_evaluates_the_present() {
     let world = World::new(&[("cart", 3000..3600)]);
     world
         .save("busy", json!({ "above": 5, "every": "10s" }))
@@ -314,7 +315,7 @@ async fn an_owner_that_resumes_repeats_nothing_to_a_webhook() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rules_are_judged_while_the_bucket_does_not_give_their_state() {
+async fn rules_are_evaluated_while_the_bucket_does_not_give_their_state() {
     for is_migrated in [false, true] {
         let lines = [
             ("dead", -99..50),
@@ -330,7 +331,7 @@ async fn rules_are_judged_while_the_bucket_does_not_give_their_state() {
         if is_migrated {
             world.move_states_to_level_1().await;
         }
-        let states = crate::stored::list(&world.bucket).await.unwrap();
+        let states = objects::list(&world.bucket).await.unwrap();
         (world.bucket).fail_only(states.keys().exactly_one().unwrap().as_ref());
         let _node = world.start("a");
         world.until(500).await;
@@ -375,7 +376,7 @@ async fn a_state_that_is_readable_again_repeats_nothing_and_ends_nothing_that_ho
         let node = world.start("a");
         world.until(100).await;
         node.stop().await;
-        let states = crate::stored::list(&world.bucket).await.unwrap();
+        let states = objects::list(&world.bucket).await.unwrap();
         (world.bucket).fail_only(states.keys().exactly_one().unwrap().as_ref());
         let _node = world.start("a");
         for (number, second) in edits.iter().enumerate() {
@@ -387,7 +388,7 @@ async fn a_state_that_is_readable_again_repeats_nothing_and_ends_nothing_that_ho
         world.bucket.fail_only("nothing");
         world.until(800).await;
 
-        // Only labels that were changed before the rule was judged again are still to be ended.
+        // Only labels that were changed before the rule was evaluated again are still to be ended.
         let notices = world.notices();
         for notice in (notices[before..].iter()).filter(|it| it["labels"]["alertname"] == "busy") {
             assert!(

@@ -17,6 +17,7 @@ use object_store::{
 };
 
 use super::world::{BacklogFault, World};
+use crate::store::objects;
 
 /// Without an address, no fault strikes it and it takes no time.
 #[derive(Clone)]
@@ -72,7 +73,7 @@ impl ObjectStore for Link {
         options: PutOptions,
     ) -> Result<PutResult> {
         self.pass(true).await?;
-        let is_backlog = crate::stored::backlog_of(path).is_some() && self.1.is_some();
+        let is_backlog = objects::backlog_of(path).is_some() && self.1.is_some();
         let fault = (self.0.conditions.lock().backlog_fault).take_if(|_| is_backlog);
         match fault {
             Some(BacklogFault::Refused | BacklogFault::AllAreRefused) => {

@@ -3,8 +3,8 @@
 mod delivery;
 mod edit_simulation;
 mod edits;
+mod evaluation;
 mod faults;
-mod judging;
 mod link;
 mod purges;
 mod simulation;

@@ -13,6 +13,7 @@ use stratum_search::{
 };
 
 use super::{delivery::with_a_dead_webhook, *};
+use crate::store::objects;
 
 /// Of documents and of alerts, as a purge's route does.
 async fn sweep(library: &Library, query: &str, service: Option<&str>, now: Nanos) -> Sweep {
@@ -44,8 +45,8 @@ async fn a_purged_value_leaves_the_history_and_its_owner_does_not_write_it_back(
     purge(&world, "card-a OR card-b").await;
     world.until(900).await;
     assert_eq!(world.heard().len(), 6);
-    let states = crate::stored::list(&world.bucket).await.unwrap();
-    let stored = crate::stored::read(&world.bucket, states.keys().exactly_one().unwrap()).await;
+    let states = objects::list(&world.bucket).await.unwrap();
+    let stored = objects::read(&world.bucket, states.keys().exactly_one().unwrap()).await;
     let json = String::from_utf8(stored.unwrap().unwrap().1).unwrap();
     assert_eq!(
         ["card-a", "card-b", "card-c"].map(|it| json.contains(it)),
@@ -161,8 +162,8 @@ async fn a_finished_alert_that_waits_for_a_receiver_loses_a_purged_value() {
         purge(&world, "secret").await;
         for second in [4300, 4400] {
             world.until(second).await;
-            for path in crate::stored::list(&world.bucket).await.unwrap().keys() {
-                let found = crate::stored::read(&world.bucket, path).await.unwrap();
+            for path in objects::list(&world.bucket).await.unwrap().keys() {
+                let found = objects::read(&world.bucket, path).await.unwrap();
                 let json = String::from_utf8(found.unwrap().1).unwrap();
                 assert!(!json.contains("secret"), "{path} at {second}");
             }
@@ -189,8 +190,8 @@ async fn a_purge_reaches_a_backlog_that_is_on_its_way() {
     }
     purge(&world, "secret").await;
     world.until(world.second() as u64 + 15).await;
-    for path in crate::stored::list(&world.bucket).await.unwrap().keys() {
-        let found = crate::stored::read(&world.bucket, path).await.unwrap();
+    for path in objects::list(&world.bucket).await.unwrap().keys() {
+        let found = objects::read(&world.bucket, path).await.unwrap();
         let json = String::from_utf8(found.unwrap().1).unwrap();
         assert!(!json.contains("secret"), "{path}");
     }
@@ -202,7 +203,7 @@ async fn a_purge_reads_many_backlogs_at_once() {
     for time in 0..1000 {
         let path = format!("alerts/default/backlog-0-a-{time}.json").into();
         let link = super::link::Link(world.clone(), None);
-        (crate::stored::write(&link, &path, "{}".into(), None).await).unwrap();
+        (objects::write(&link, &path, "{}".into(), None).await).unwrap();
     }
     // Each request takes 30 ms of the paused clock.
     let link = super::link::Link(world.clone(), Some("a".into()));

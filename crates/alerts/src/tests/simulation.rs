@@ -53,7 +53,7 @@ pub fn fails(simulation: impl Future<Output = ()>) -> bool {
     std::panic::catch_unwind(run).is_err()
 }
 
-/// An alert of a stored state is taken to last through the windows that its provisional one has not judged.
+/// An alert of a stored state is taken to last through the windows that its provisional one has not evaluated.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "late end")]
 async fn known_issue_seed_2967_dates_an_end_too_late() {
@@ -210,12 +210,12 @@ fn check_notice(world: &World, notice: &Value, every: i64, expected: &[Range<i64
         may_be_relabelled || start < end && end % every == 0 && was_healthy,
         "early end {start}..{end}: {context}"
     );
-    // An alert goes on firing through the windows that are put off, and so may span two of the model's.
-    let was_put_off = |window: &i64| world.overdue.lock().iter().any(|it| it.contains(window));
+    // An alert goes on firing through the windows that are deferred, and so may span two of the model's.
+    let was_deferred = |window: &i64| world.overdue.lock().iter().any(|it| it.contains(window));
     assert!(
         (start..end)
             .step_by(every as usize)
-            .all(|it| fires(&it) || was_put_off(&it)),
+            .all(|it| fires(&it) || was_deferred(&it)),
         "late end {start}..{end}: {context}"
     );
 }

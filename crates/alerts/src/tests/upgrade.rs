@@ -4,7 +4,7 @@ use object_store::ObjectStoreExt;
 use stratum_model::SECOND;
 
 use super::*;
-use crate::stored;
+use crate::store::objects;
 
 /// Release 0.2's name for the state of the world's default rule.
 fn old_path() -> object_store::path::Path {
@@ -50,7 +50,7 @@ async fn alerts_groups_and_queues_outlast_the_upgrade() {
     world.until(500).await;
     assert_eq!(world.heard(), ["firing quiet mail", "resolved quiet pay"]);
     assert!(
-        !stored::list(&world.bucket)
+        !objects::list(&world.bucket)
             .await
             .unwrap()
             .contains_key(&old_path())
@@ -60,12 +60,12 @@ async fn alerts_groups_and_queues_outlast_the_upgrade() {
 /// Release 0.2's groups lack the labels that `fields` hides.
 #[test]
 fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
-    use crate::{
-        node::{Row, Table},
-        quota::{Quota, Reservation},
+    use crate::eval::{
+        memory::{Budget, Reservation},
         reading::Readings,
         rule::Rule,
         state::RuleState,
+        table::{Row, Table},
     };
 
     let definition = with_defaults(json!({ "below": 1 })).to_string();
@@ -93,9 +93,9 @@ fn a_group_that_now_has_more_labels_has_not_fallen_silent() {
     };
     let (readings, mut memory) = (
         Readings::new(&table, &rule),
-        Reservation::new(Quota::new(1 << 20)),
+        Reservation::new(Budget::new(1 << 20)),
     );
-    state.judge(&rule, &readings.of(&rule), ORIGIN + SECOND, &mut memory);
+    state.evaluate(&rule, &readings.of(&rule), ORIGIN + SECOND, &mut memory);
     let firing = state.firing().map(|it| &it.labels["service"]);
     assert_eq!(Vec::from_iter(firing), ["pay"]);
 }

@@ -1,4 +1,4 @@
-//! Every window is judged with all its rows, or the rule says that it was not.
+//! Every window is evaluated with all its rows, or the rule says that it was not.
 
 use super::*;
 
@@ -171,7 +171,7 @@ async fn rows_that_have_expired_are_not_taken_for_silence() {
     }
 }
 
-/// A healthy service loses most of its past lines, and then a late line of another has those windows judged again.
+/// A healthy service loses most of its past lines, and then a late line of another has those windows evaluated again.
 async fn heard_after_a_removal(
     is_purged: bool,
     is_ratio: bool,
@@ -317,7 +317,7 @@ async fn a_retention_rule_concerns_only_the_rules_that_read_its_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_span_has_the_windows_judged_again_whose_rows_it_can_make_match() {
+async fn a_late_span_has_the_windows_evaluated_again_whose_rows_it_can_make_match() {
     for (signal, term) in [("logs", "in_trace"), ("spans", "under")] {
         let world = World::new(&[]);
         world.conditions.lock().waits_for_spans = true;
@@ -432,7 +432,7 @@ async fn late_records_from_before_a_rules_last_20_000_alerts_fail_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_purge_before_a_kill_fails_no_rule_that_had_judged_its_windows() {
+async fn a_purge_before_a_kill_fails_no_rule_that_had_evaluated_its_windows() {
     let world = World::new(&[("cart", -99..900)]);
     world.save("quiet", json!({ "below": 1 })).await;
     let node = world.start("a");

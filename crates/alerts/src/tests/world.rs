@@ -22,7 +22,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::link::Link;
-use crate::{rule::Rule, state::State, *};
+use crate::{
+    eval::{rule::Rule, state::State},
+    store::objects,
+    *,
+};
 
 /// The time at second 0.
 pub const ORIGIN: Nanos = 20_000 * DAY;
@@ -423,20 +427,20 @@ impl World {
         let (objects, rules) = (library.objects(), library.list(Kind::Alerts, None).await);
         for (tenant, saved) in rules.unwrap() {
             let rule = Rule::parse(&saved.unwrap()).unwrap();
-            let path = stored::shard_path(&tenant, &id_of(&rule.name));
-            let (_, json) = stored::read(objects, &path).await.unwrap().unwrap();
+            let path = objects::shard_path(&tenant, &id_of(&rule.name));
+            let (_, json) = objects::read(objects, &path).await.unwrap().unwrap();
             let mut state: State = serde_json::from_slice(&json).unwrap();
             state.rules.retain(|name, _| *name == rule.name);
-            let old = moved.entry(stored::level_1_path(&tenant, &rule.shared_search));
+            let old = moved.entry(objects::level_1_path(&tenant, &rule.shared_search));
             let old = old.or_default();
             old.stamp = state.stamp;
             old.merge(state, self.now());
         }
-        for path in stored::list(objects).await.unwrap().keys() {
-            stored::delete(objects, path).await.unwrap();
+        for path in objects::list(objects).await.unwrap().keys() {
+            objects::delete(objects, path).await.unwrap();
         }
         for (path, state) in moved {
-            let written = stored::write(objects, &path, state.encode(), None).await;
+            let written = objects::write(objects, &path, state.encode(), None).await;
             written.unwrap().unwrap();
         }
     }

@@ -1,0 +1,257 @@
+//! Evaluates past windows: those that gained rows after they were due, and those that were deferred.
+//!
+//! A window is evaluated again only by the condition that first evaluated it, on the rows that are there now. So an
+//! edit *closes* the past, and nothing here asks why a window's result has changed.
+//!
+//! 1. [`RuleState::note_rows`] marks the windows that have gained rows.
+//! 2. Each is searched again, and [`RuleState::has_news`] compares it with what has fired. Mostly it has no news.
+//! 3. Otherwise a [`Replay`] evaluates the open windows around it on an empty state, since `for` depends on them.
+//!    The rule's state takes over each alert of the replay that overlaps none of the same group.
+
+use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
+use stratum_model::{Nanos, TimeRange};
+
+use super::{
+    alert::Alert,
+    evaluate::{breach_of_row, is_inconclusive, is_watched},
+    labels::{borrowed, group_of},
+    memory::Reservation,
+    reading::{Loss, Reading},
+    rule::Rule,
+    state::{RuleState, Series},
+    windows::Windows,
+};
+
+/// Of one rule.
+#[derive(Default)]
+pub struct Replay {
+    /// In these, something meets the condition and has not fired.
+    news: Windows,
+    /// Those, and the open ones around them.
+    needed: Windows,
+    pub state: RuleState,
+}
+
+impl Replay {
+    /// The window that ends at `end` has news for the `live` state.
+    pub fn add(&mut self, rule: &Rule, live: &RuleState, end: Nanos) {
+        let every = rule.every();
+        self.news.insert(end..end + every);
+        // The window before tells whether this only prolongs a known firing.
+        let first = (end - rule.hold() - every).max(rule.last_end(live.settled) + every);
+        let around = (first.min(end)..=end + rule.hold()).step_by(every as usize);
+        for end in around.filter(|it| live.may_replay(*it)) {
+            self.needed.insert(end..end + every);
+        }
+    }
+
+    /// The window to search, until the replay is over.
+    pub fn next_window(&self) -> Option<Nanos> {
+        self.needed.ranges().next().map(|it| it.start)
+    }
+
+    /// Takes in the [`Self::next_window`]. [`Self::advance`] comes next.
+    pub fn evaluate(
+        &mut self,
+        rule: &Rule,
+        reading: &Reading,
+        end: Nanos,
+        memory: &mut Reservation,
+    ) {
+        assert_eq!(self.next_window(), Some(end), "windows replay in order");
+        self.state.evaluate(rule, reading, end, memory);
+        // A window that says nothing any more has had its result. It must not prolong an alert up to the present.
+        if reading.loss == Some(Loss::SinceEvaluation) {
+            let is_over = |it: &mut Alert| it.measured != Some(rule.window_ending(end));
+            let over = self.state.series.iter_mut().filter_map(|series| {
+                let alert = series.firing.take_if(is_over)?;
+                series.breached = None;
+                Some(alert)
+            });
+            for alert in over.collect_vec() {
+                self.state.end(alert, end);
+            }
+        }
+        // Knowing no groups, a replay would take a window without rows for the silence of the whole rule.
+        if reading.is_grouped() && self.state.has_no_data {
+            self.state.series.retain(|it| !it.labels.is_empty());
+        }
+        self.needed.remove(end..end + rule.every());
+    }
+
+    /// Decides what follows the window that ends at `end`, and after a run of windows gives `live` its news.
+    pub fn advance(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos) {
+        let next = end + rule.every();
+        if end >= live.evaluated {
+            self.needed = Windows::default();
+        } else if live.may_replay(next) && !live.has_fired_for_all(&self.state, end) {
+            // An alert that is news needs its true end.
+            self.needed.insert(next..next + rule.every());
+        }
+        if !self.needed.contains(next) {
+            self.hand_over(rule, live, end);
+        }
+    }
+
+    /// Leaves a window that cannot be read to a later replay.
+    pub fn pass_over(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos) {
+        let ends = end..end + rule.every();
+        self.needed.remove(ends.clone());
+        self.news.remove(ends.clone());
+        self.hand_over(rule, live, end - rule.every());
+        live.dirty.insert(ends);
+    }
+
+    /// Gives the `live` state what a run of windows up to `end` has shown, and starts afresh.
+    fn hand_over(&mut self, rule: &Rule, live: &mut RuleState, end: Nanos) {
+        live.adopt(rule, std::mem::take(&mut self.state), end);
+        for done in self.news.ends(rule.every()).take_while(|it| *it <= end) {
+            live.finish_window(rule, done);
+        }
+        self.news.remove(Nanos::MIN..end + rule.every());
+    }
+}
+
+impl RuleState {
+    /// Rows of these `times` have just been stored.
+    pub fn note_rows(&mut self, rule: &Rule, times: TimeRange, now: Nanos) {
+        // The search for a window that is due may have begun already.
+        let newest = rule.last_due(now).max(rule.last_end(self.evaluated));
+        let floor = self.settled.max(newest - rule.lateness_max());
+        let first = rule.last_end(times.min.clamp(floor, floor.max(newest))) + rule.every();
+        let last = rule
+            .last_end(times.max.clamp(0, newest) + rule.definition.window.0)
+            .min(newest);
+        self.dirty.insert(first..last + rule.every());
+        self.arrived.insert(first..last + rule.every());
+    }
+
+    /// The end of the oldest window that can still raise an alert for rows that come `now`.
+    pub fn oldest_open(&self, rule: &Rule, now: Nanos) -> Nanos {
+        let too_old = self.settled.max(rule.last_due(now) - rule.lateness_max());
+        (rule.last_end(too_old) + rule.every()).max(self.closed_before.max(self.forgotten))
+    }
+
+    /// The past windows that are to be searched, oldest first. Those that an edit has closed are dropped.
+    pub fn past_windows(&mut self, rule: &Rule) -> Vec<Nanos> {
+        let ends = self.dirty.ends(rule.every());
+        let ends = ends.take_while(|it| *it <= self.evaluated);
+        let (open, closed): (Vec<_>, Vec<_>) =
+            ends.partition(|&it| self.closed_before <= it || self.deferred.contains(it));
+        for end in closed {
+            self.mark_clean(end..end + rule.every());
+        }
+        open
+    }
+
+    /// Whether a window is open, and what has fired in it is known. One that was deferred has had no result yet.
+    fn may_replay(&self, end: Nanos) -> bool {
+        self.closed_before.max(self.forgotten) <= end || self.deferred.contains(end)
+    }
+
+    /// Takes in the search of one of the [`Self::past_windows`]. Returns whether that is to be replayed.
+    pub fn needs_replay(&mut self, rule: &Rule, reading: &Reading, end: Nanos, now: Nanos) -> bool {
+        if self.has_news(rule, reading, end) {
+            if self.may_replay(end) {
+                return true;
+            } else if end < self.forgotten {
+                self.skip(rule, end, end, now);
+            }
+        }
+        self.finish_window(rule, end);
+        false
+    }
+
+    /// It stays marked if it has gained rows again since its search began.
+    fn finish_window(&mut self, rule: &Rule, end: Nanos) {
+        if !self.arrived.contains(end) {
+            self.mark_clean(end..end + rule.every());
+        }
+    }
+
+    /// Whether a group meets the condition there and has not fired, or is yet to be watched for silence.
+    fn has_news(&self, rule: &Rule, reading: &Reading, end: Nanos) -> bool {
+        let known = self
+            .series
+            .iter()
+            .map(|it| (borrowed(&it.labels), it.breached));
+        let known = HashMap::<_, _>::from_iter(known);
+        reading.rows.iter().any(|row| {
+            let labels = reading.labels(row);
+            let breached = known.get(&labels);
+            let has_fired = || {
+                let mut past = self.past_of(reading.group(row));
+                past.any(|it| (it.began - rule.hold()..it.ended).contains(&end))
+            };
+            let is_unwatched =
+                breached.is_none() && !labels.is_empty() && is_watched(rule, reading, row);
+            is_unwatched
+                || breach_of_row(rule, reading, row).is_some()
+                    && !(reading.loss == Some(Loss::SinceEvaluation)
+                        && is_inconclusive(rule, reading, row.value, false))
+                    && breached.copied().flatten().is_none_or(|since| end < since)
+                    && !has_fired()
+        })
+    }
+
+    /// Whether each group that fires in a replay is known to have fired in the window that ended at `end`.
+    fn has_fired_for_all(&self, replayed: &Self, end: Nanos) -> bool {
+        let firing = self.firing().filter(|it| it.began <= end);
+        let firing = HashSet::<_>::from_iter(firing.map(|it| it.group));
+        (replayed.series.iter().flat_map(|it| &it.firing)).all(|alert| {
+            firing.contains(&alert.group)
+                || self
+                    .past_of(alert.group)
+                    .any(|it| (it.began..it.ended).contains(&end))
+        })
+    }
+
+    /// Takes what is news from the state of a replay whose last window ended at `end`.
+    fn adopt(&mut self, rule: &Rule, replayed: Self, end: Nanos) {
+        let places =
+            HashMap::<_, _>::from_iter(self.series.iter().map(|it| group_of(&it.labels)).zip(0..));
+        let (mut alerts, is_current) = (replayed.ended, end == self.evaluated);
+        for mut series in replayed.series {
+            let place: Option<&usize> = places.get(&group_of(&series.labels));
+            // What still holds in the newest window fires as that is evaluated again. If a rival's alert is in the way,
+            // it does not, and the window is left to a later pass.
+            let is_blocked = place.is_some_and(|&it| self.rival_has_raised(&self.series[it], end));
+            let current = series
+                .firing
+                .take_if(|_| is_current)
+                .filter(|_| !is_blocked);
+            self.past
+                .extend(current.and_then(|it| it.notice(Some(end)).as_past()));
+            let over = series.firing.take();
+            alerts.extend(over.map(|it| Alert {
+                ended: Some(end + rule.every()),
+                ..it
+            }));
+            let breached = series.breached.filter(|_| is_current && !is_blocked);
+            match place.map(|&it| &mut self.series[it]) {
+                Some(own) => own.breached = own.breached.into_iter().chain(breached).min(),
+                None if breached.is_some() || rule.minds_silence() => {
+                    self.series.push(Series { breached, ..series })
+                }
+                None => {}
+            }
+        }
+        for alert in alerts.into_iter().chain(replayed.failure) {
+            let ended = alert.ended.unwrap_or(end);
+            let series = places.get(&alert.group).map(|&it| &self.series[it].firing);
+            let firing = series
+                .unwrap_or(&self.failure)
+                .as_ref()
+                .filter(|it| it.group == alert.group);
+            let is_known = firing.is_some_and(|it| it.began <= ended)
+                || (self.past_of(alert.group))
+                    .any(|it| it.began <= ended && alert.began < it.ended.max(it.began + 1));
+            match is_known {
+                true => self.past.extend(alert.as_past()),
+                false => self.end(alert, ended),
+            }
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! When a rule would have fired.
+
+pub mod crossings;
+pub mod sampling;

@@ -1,0 +1,463 @@
+//! When rules fire, and the bounds on what they hold.
+
+use stratum_model::Tenant;
+use stratum_saved::{AlertRule, Document};
+
+use super::*;
+use crate::preview;
+
+#[tokio::test(start_paused = true)]
+async fn a_group_fires_once_its_condition_has_held_and_then_resolves() {
+    let world = World::new(&[("cart", 100..1000), ("blip", 100..130), ("calm", 100..110)]);
+    let rule = json!({ "above": 15, "for": "1m" });
+    world.save("busy", rule.clone()).await;
+    let _nodes = ["a", "b", "c"].map(|it| world.start(it));
+    world.until(175).await;
+    assert_eq!(
+        world.status().await["pending"],
+        json!([{ "service": "cart" }])
+    );
+    assert!(world.heard().is_empty());
+    world.until(990).await;
+    assert_eq!(world.managed(), ["cart"]);
+    assert_eq!(world.status().await["state"], "firing");
+    world.until(1100).await;
+    assert_eq!(world.heard(), ["firing busy cart", "resolved busy cart"]);
+    assert!(world.managed().is_empty());
+
+    let (node, rule) = (
+        TestNode(world.clone(), "d".into()),
+        AlertRule::parse(&with_defaults(rule).to_string()),
+    );
+    let would = preview(&node, Tenant::default(), rule.unwrap(), ORIGIN, world.now())
+        .await
+        .unwrap();
+    assert_eq!(json!(would)["alerts"], world.status().await["history"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_service_that_falls_silent_fires_until_it_is_back() {
+    for rule in [json!({ "below": 5 }), json!({ "no_data": true })] {
+        let world = World::new(&[
+            ("cart", -9000..100),
+            ("cart", 300..99_000),
+            ("old", -9000..150),
+        ]);
+        world.save("quiet", rule).await;
+        let _node = world.start("a");
+        world.until(250).await;
+        assert_eq!(world.managed(), ["cart", "old"]);
+        world.until(400).await;
+        assert_eq!(world.managed(), ["old"]);
+        world.until(87_000).await;
+        assert_eq!(world.managed(), ["old"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_differ_in_their_service_share_one_search() {
+    let world = World::new(&[("s7", 50..200), ("s8", -9000..200)]);
+    for number in 0..100 {
+        let (query, limit) = (
+            format!("service:s{number} | stats count()"),
+            if number == 8 { 50 } else { 15 },
+        );
+        world
+            .save(
+                &format!("r{number}"),
+                json!({ "query": query, "above": limit }),
+            )
+            .await;
+    }
+    world
+        .save(
+            "gone",
+            json!({ "query": "service:gone | stats count()", "below": 1 }),
+        )
+        .await;
+    let _nodes = ["a", "b"].map(|it| world.start(it));
+    world.until(150).await;
+    assert_eq!(world.heard(), ["firing gone", "firing r7"]);
+    let questions = world.questions.lock();
+    let services = questions
+        .iter()
+        .map(|it| (it.to, it.services.as_ref().unwrap().len()));
+    for asked in services.into_group_map().values() {
+        assert_eq!(asked, &[101]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_from_logs_is_inert_in_a_chat() {
+    let world = World::new(&[("` <!channel>\n<http://a.test|b>", 0..100)]);
+    world.save("busy", json!({ "above": 15 })).await;
+    let _node = world.start("a");
+    world.until(60).await;
+    let received = world.received.lock();
+    let text = received
+        .iter()
+        .find_map(|it| it.2["text"].as_str())
+        .unwrap();
+    let start = "[FIRING] `busy service=' &lt;!channel&gt; &lt;http://a.test|b&gt;: 20 is above 15, over 30s` http://stratum.test/logs?q=";
+    assert!(text.starts_with(start), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_values_and_descriptions_make_no_huge_state() {
+    let name = |number| &*format!("{}{number}", "x".repeat(50_000)).leak();
+    let world = World::new(&Vec::from_iter((0..200).map(|it| (name(it), 0..30))));
+    world
+        .save(
+            "wide",
+            json!({ "above": 0, "description": "d".repeat(60_000) }),
+        )
+        .await;
+    let _node = world.start("a");
+    world.until(50).await;
+    let heard = world.heard();
+    assert!(heard.contains(&"firing StratumRuleFailed".into()) && heard.iter().all_unique());
+    let received = world.received.lock();
+    assert!(received.iter().all(|it| it.2.to_string().len() < 3 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_measure_that_is_never_a_number_says_so() {
+    let world = World::new(&[("cart", 0..1000)]);
+    world.conditions.lock().has_texts = true;
+    world.save("odd", json!({ "above": 100 })).await;
+    let _node = world.start("a");
+    world.until(60).await;
+    assert_eq!(world.heard(), ["firing StratumRuleFailed"]);
+    assert_eq!(world.status().await["state"], "failing");
+    world.conditions.lock().has_texts = false;
+    world.until(120).await;
+    assert_eq!(world.status().await["state"], "ok");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_find_no_memory_say_so_and_fire_once_there_is_some() {
+    let world = World::new(&[("cart", 0..100), ("shop", 50..1000)]);
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for (name, seconds) in names.iter().zip(30..) {
+        let rule = json!({ "above": 0, "window": format!("{seconds}s") });
+        world.save(name, rule).await;
+    }
+    // For about nine of the twelve alerts.
+    let _node = world.start_with("a", 18_000, &[WEBHOOK, ALERTMANAGER]);
+    world.until(100).await;
+    let firing = world.managed().into_iter().counts();
+    assert_eq!(firing["cart"], 6);
+    assert!(
+        firing["-"] > 0 && firing["-"] + firing["shop"] == 6,
+        "{firing:?}"
+    );
+    world.until(300).await;
+    assert_eq!(world.managed(), ["shop"; 6]);
+}
+
+#[global_allocator]
+static ALLOCATOR: stratum_memory::Metered<std::alloc::System> =
+    stratum_memory::Metered(std::alloc::System);
+
+#[test]
+fn rules_that_share_a_search_share_its_answer() {
+    let evaluate = async {
+        let name = |number: u32| &*number.to_string().leak();
+        let world = World::new(&Vec::from_iter((0..10_000).map(|it| (name(it), -99..99))));
+        for number in 0..20 {
+            world
+                .save(&format!("r{number}"), json!({ "above": 100 + number }))
+                .await;
+        }
+        let _node = world.start("a");
+        world.until(30).await;
+        assert_eq!(world.status().await["state"], "ok");
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    let meter = stratum_memory::Meter::with_limit(16 << 20);
+    meter.run(|| runtime.block_on(evaluate)).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_other_group_that_stays_silent_is_forgotten_after_a_day_and_says_so() {
+    let world = World::new(&[("new", -9000..99_000), ("old", -9000..150)]);
+    world
+        .save(
+            "quiet",
+            json!({ "query": "| stats count() by pod", "below": 5, "every": "1m" }),
+        )
+        .await;
+    let _node = world.start("a");
+    world.until(86_000).await;
+    assert_eq!(world.managed_by("pod"), ["old"]);
+    world.until(87_000).await;
+    assert!(world.managed().is_empty());
+    assert_eq!(
+        world.notices()[1]["annotations"]["summary"],
+        "no longer watched, though it has not come back"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_has_no_value_to_evaluate_shows_that() {
+    let world = World::new(&[("cart", 100..900)]);
+    world.save("busy", json!({ "above": 100 })).await;
+    let _node = world.start("a");
+    for (second, has_no_data) in [(50, true), (500, false)] {
+        world.until(second).await;
+        assert_eq!(world.status().await["no_data"], has_no_data);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_preview_evaluates_the_windows_between_its_samples_before_it_shows_an_alert() {
+    let blips = (1..=120).map(|it| ("blip", it * 300 - 5..it * 300));
+    let world = World::new(&blips.chain([("cart", 30_000..31_000)]).collect_vec());
+    let rule = with_defaults(json!({ "window": "1m", "every": "1m", "for": "5m", "above": 0 }));
+    let (node, rule) = (
+        TestNode(world, String::new()),
+        AlertRule::parse(&rule.to_string()).unwrap(),
+    );
+    let would = preview(
+        &node,
+        Tenant::default(),
+        rule,
+        ORIGIN,
+        ORIGIN + 10 * stratum_model::HOUR,
+    )
+    .await;
+    let would = json!(would.unwrap());
+    let services = would["alerts"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| &it["labels"]["service"]);
+    assert_eq!(services.collect_vec(), ["cart"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_preview_holds_no_more_for_a_label_with_a_long_name() {
+    let name = |number: u32| &*number.to_string().leak();
+    let world = World::new(&Vec::from_iter((0..10_000).map(|it| (name(it), -99..99))));
+    let query = format!("| stats count() by client as {}", "c".repeat(8000));
+    let rule = AlertRule::parse(&with_defaults(json!({ "query": query, "below": 1 })).to_string());
+    let node = TestNode(world, String::new());
+    let would = preview(&node, Tenant::default(), rule.unwrap(), ORIGIN, ORIGIN + 1).await;
+    assert!(
+        json!(would.unwrap())["alerts"][0]["summary"]
+            .to_string()
+            .contains("no memory")
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nobody is told")]
+async fn known_issue_a_rule_whose_field_is_misspelt_tells_nobody() {
+    let world = World::new(&[]);
+    let rule = json!({ "query": "levle:error | stats count() by service", "above": 0 });
+    world.save("errors", rule).await;
+    let _node = world.start("a");
+    world.until(900).await;
+    assert!(!world.heard().is_empty(), "nobody is told");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rules_services_do_not_lessen_the_groups_that_may_fire() {
+    let name = |number: u32| &*format!("service-{number}").leak();
+    let world = World::new(&Vec::from_iter((0..5000).map(|it| (name(it), -99..99))));
+    let services = Vec::from_iter((0..40).map(|it| format!("service-{it}*")));
+    world
+        .save("busy", json!({ "above": 0, "services": services }))
+        .await;
+    let _node = world.start_with("a", 64 << 20, &[WEBHOOK]);
+    world.until(9).await;
+    assert_eq!(world.heard().len(), 5000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_share_a_search_run_it_once_among_all_nodes() {
+    let world = World::new(&[("cart", -99..900)]);
+    for number in 0..20 {
+        world
+            .save(&format!("r{number}"), json!({ "above": 100 + number }))
+            .await;
+    }
+    let _nodes = ["a", "b"].map(|it| world.start(it));
+    world.until(100).await;
+    assert!(
+        world.questions.lock().iter().map(|it| it.to).all_unique(),
+        "a window is searched twice"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_preview_finds_a_brief_firing_of_an_average() {
+    find_a_brief_firing("| stats avg(took) by service").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the firing is missed")]
+async fn known_issue_a_long_preview_misses_a_brief_firing_behind_a_step() {
+    find_a_brief_firing("| stats count() by service | sort service").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_preview_reads_many_groups_in_smaller_parts_or_says_that_it_could_not() {
+    for (rows_max, alerts, more) in [(50, 1, false), (0, 0, true)] {
+        let world = World::new(&[("cart", 100..130), ("cart", -99..9000), ("pay", -99..9000)]);
+        world.conditions.lock().step_rows_max = Some(rows_max);
+        let rule = AlertRule::parse(&with_defaults(json!({ "above": 40 })).to_string()).unwrap();
+        let (node, to) = (TestNode(world, String::new()), ORIGIN + stratum_model::DAY);
+        let would = json!(
+            preview(&node, Tenant::default(), rule, ORIGIN, to)
+                .await
+                .unwrap()
+        );
+        let found = would["alerts"].as_array().unwrap().len();
+        assert_eq!((found, &would["more"]), (alerts, &json!(more)));
+    }
+}
+
+async fn find_a_brief_firing(query: &str) {
+    let node = TestNode(World::new(&[("cart", 100..130)]), String::new());
+    let rule = with_defaults(json!({ "query": query, "above": 0 }));
+    let rule = AlertRule::parse(&rule.to_string()).unwrap();
+    let would = preview(
+        &node,
+        Tenant::default(),
+        rule,
+        ORIGIN,
+        ORIGIN + stratum_model::DAY,
+    )
+    .await;
+    assert_ne!(
+        json!(would.unwrap())["alerts"],
+        json!([]),
+        "the firing is missed"
+    );
+}
+
+#[test]
+fn the_groups_of_a_service_that_stays_dead_are_never_forgotten() {
+    use crate::eval::{memory::*, reading::Readings, rule::Rule, state::RuleState, table::*};
+
+    for label in ["service", "app"] {
+        let query = format!("| stats count() by service as {label}, pod");
+        let rule = with_defaults(json!({ "query": query, "below": 1 }));
+        let rule = Rule::unsaved(Tenant::default(), serde_json::from_value(rule).unwrap());
+        let (mut state, mut memory) =
+            (RuleState::default(), Reservation::new(Budget::new(1 << 20)));
+        for day in 0..5 {
+            let groups: &[_] = match day {
+                0 => &[["dead", "dead-1"], ["cart", "cart-1"]],
+                _ => &[["cart", "cart-2"]],
+            };
+            let row = |keys: &[&str; 2]| Row {
+                keys: keys.map(|it| Some(it.into())).into(),
+                value: Some(5.0),
+                is_kept: true,
+                is_kept_without_rows: true,
+            };
+            let table = Table {
+                keys: vec![label.into(), "pod".into()],
+                value_without_rows: Some(0.0),
+                rows: groups.iter().map(row).collect(),
+                ..Table::default()
+            };
+            let (readings, at) = (
+                Readings::new(&table, &rule),
+                ORIGIN + day * stratum_model::DAY,
+            );
+            state.evaluate(&rule, &readings.of(&rule), at, &mut memory);
+        }
+        let firing = state.firing().map(|it| &it.labels["pod"]);
+        assert_eq!(firing.collect_vec(), ["dead-1"], "{label}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_a_shared_answer_lacks_are_evaluated_as_late_ones() {
+    for (resumed, paused) in (121..126).cartesian_product(["a", "b"]) {
+        let world = World::new(&[]);
+        world.lines.lock().push(Lines {
+            service: "cart",
+            seconds: 105..106,
+            stored: 121,
+        });
+        for number in 0..12 {
+            let rule = json!({ "window": "10s", "above": 0 });
+            world.save(&format!("r{number}"), rule).await;
+        }
+        let _nodes = ["a", "b"].map(|it| world.start(it));
+        world.until(119).await;
+        world.paused.lock().insert(paused.into());
+        world.until(resumed).await;
+        world.paused.lock().clear();
+        world.until(200).await;
+        let starts = world
+            .heard()
+            .into_iter()
+            .filter(|it| it.starts_with("firing r"));
+        assert_eq!(starts.unique().count(), 12, "{paused} until {resumed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_preview_of_a_count_has_what_evaluating_every_window_gives() {
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    const LENGTH: i64 = 12_000;
+    for seed in 0..40 {
+        let mut dice = SmallRng::seed_from_u64(seed);
+        let lines = (0..12).map(|_| {
+            let start = dice.random_range(-50..LENGTH);
+            (
+                ["a", "b"][dice.random_range(0..2)],
+                start..start + dice.random_range(1..200),
+            )
+        });
+        let world = World::new(&lines.collect_vec());
+        let mut rule = json!({ "window": format!("{}s", [5, 10, 45][dice.random_range(0..3)]), "delay": "0s" });
+        rule["for"] = ["0s", "25s"][dice.random_range(0..2)].into();
+        let (name, limit) = [
+            ("above", json!(4)),
+            ("below", json!(4)),
+            ("no_data", json!(true)),
+        ][seed as usize % 3]
+            .clone();
+        rule[name] = limit;
+        world.save("rule", rule.clone()).await;
+        let node = world.start_with("a", 1 << 20, &[WEBHOOK]);
+        world.until(LENGTH as u64 + 5).await;
+        drop(node);
+        // Until it has seen a group, a rule for silence has an alert without one.
+        let has_group = |it: &&Value| it["labels"]["service"].is_string();
+        let times = |it: &Value, [start, end]: [&str; 2]| {
+            json!([it["labels"]["service"], it[start], it[end]]).to_string()
+        };
+        let notices = world.notices();
+        let last_words = notices
+            .iter()
+            .filter(has_group)
+            .rev()
+            .unique_by(|it| (&it["labels"], &it["startsAt"]));
+        let expected = last_words
+            .map(|it| times(it, ["startsAt", "endsAt"]))
+            .sorted();
+
+        let rule = AlertRule::parse(&with_defaults(rule).to_string()).unwrap();
+        let (node, to) = (
+            TestNode(world, String::new()),
+            ORIGIN + LENGTH * stratum_model::SECOND,
+        );
+        let would = json!(
+            preview(&node, Tenant::default(), rule, ORIGIN, to)
+                .await
+                .unwrap()
+        );
+        let alerts = would["alerts"].as_array().unwrap().iter().filter(has_group);
+        let found = alerts.map(|it| times(it, ["began", "ended"])).sorted();
+        assert_eq!(found.collect_vec(), expected.collect_vec(), "seed {seed}");
+    }
+}
