@@ -48,6 +48,8 @@ impl RuleState {
             (self.deferred).insert(first..rule.last_end(it.end - 1).max(first) + every);
         }
         (self.dirty, self.arrived) = (self.deferred.clone(), self.deferred.clone());
+        self.missed.remove(Nanos::MIN..self.evaluated + 1);
+        (self.deferred.ranges()).for_each(|it| self.missed.insert(it));
         let next = rule.last_end(self.evaluated) + every;
         let is_newest = rule.last_due(now) < next;
         self.closed_before =

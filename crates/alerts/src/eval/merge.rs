@@ -109,17 +109,17 @@ impl RuleState {
     /// What a copy that is `behind` has evaluated by an earlier condition is closed here too.
     fn take_closed_windows(&mut self, behind: &Self) {
         let is_outdated = behind.revision < self.revision && behind.condition != self.condition;
-        let edited = match is_outdated && behind.condition != 0 {
+        let before = match is_outdated && behind.condition != 0 {
             true => behind.evaluated,
             false => behind.closed_before,
         };
-        if edited <= self.closed_before || self.evaluated == 0 {
+        if before <= self.closed_before || self.evaluated == 0 {
             return;
         }
-        (self.closed_before, self.changes) = (edited, self.changes + 1);
-        let first = behind.provisional_after.map_or(0, |it| it + 1);
-        self.closed_ahead.insert(first..edited);
-        (behind.deferred.ranges()).for_each(|it| self.closed_ahead.remove(it));
+        (self.closed_before, self.changes) = (before, self.changes + 1);
+        self.rival_began = behind.provisional_after.map_or(0, |it| it + 1);
+        self.missed.insert(self.evaluated + 1..self.rival_began);
+        (behind.deferred.ranges()).for_each(|it| self.missed.insert(it));
     }
 
     /// Has those alerts sent again of which the owner of a copy that is `behind` may last have sent an end.

@@ -138,8 +138,7 @@ impl RuleState {
     pub fn past_windows(&mut self, rule: &Rule) -> Vec<Nanos> {
         let ends = self.dirty.ends(rule.every());
         let ends = ends.take_while(|it| *it <= self.evaluated);
-        let (open, closed): (Vec<_>, Vec<_>) =
-            ends.partition(|&it| self.closed_before <= it || self.deferred.contains(it));
+        let (open, closed): (Vec<_>, Vec<_>) = ends.partition(|&it| !self.is_closed(it));
         for end in closed {
             self.mark_clean(end..end + rule.every());
         }
@@ -148,7 +147,7 @@ impl RuleState {
 
     /// Whether a window is open, and what has fired in it is known. One that was deferred has had no result yet.
     fn may_replay(&self, end: Nanos) -> bool {
-        self.closed_before.max(self.forgotten) <= end || self.deferred.contains(end)
+        !self.is_closed(end) && (self.forgotten <= end || self.deferred.contains(end))
     }
 
     /// Takes in the search of one of the [`Self::past_windows`]. Returns whether that is to be replayed.

@@ -23,13 +23,16 @@ impl RuleState {
             && !self.deferred.contains(end)
     }
 
-    /// Whether another copy has evaluated the window that ends `at` by another condition, knowing as much of this `series`.
-    pub fn is_closed_to(&self, series: &Series, at: Nanos) -> bool {
-        self.closed_ahead.ranges().next().is_some_and(|first| {
-            self.closed_ahead.contains(at)
-                && (series.labels.is_empty() || first.start <= series.seen)
-                && series.breached.is_none_or(|since| first.start <= since)
-        })
+    /// Whether another condition has evaluated the window that ends at `end`.
+    pub fn is_closed(&self, end: Nanos) -> bool {
+        end < self.closed_before && !self.missed.contains(end) && !self.deferred.contains(end)
+    }
+
+    /// The same while this copy catches up with another, if that knew as much of the `series`.
+    pub fn is_closed_to(&self, series: &Series, end: Nanos) -> bool {
+        self.is_closed(end)
+            && (series.labels.is_empty() || self.rival_began <= series.seen)
+            && series.breached.is_none_or(|it| self.rival_began <= it)
     }
 
     /// Whether a window has been due for longer than `slack`, which another owner may thus have evaluated first.
@@ -46,8 +49,7 @@ impl RuleState {
             self.evaluated = last_due - rule.every();
             (self.settled, self.evaluated_by_rival) = (self.settled.min(self.evaluated), 0);
             self.forgotten = self.forgotten.min(self.evaluated);
-            (self.closed_before, self.closed_ahead) =
-                (self.closed_before.min(self.evaluated), Windows::default());
+            self.closed_before = self.closed_before.min(self.evaluated);
         }
         let next = rule.last_end(self.evaluated) + rule.every();
         let oldest = rule.last_end(last_due - rule.catch_up_max().min(now));
@@ -75,11 +77,14 @@ impl RuleState {
             .max(end)
             .max(rule.last_due(now) - rule.every());
         // One that is evaluated for an edit, between two of the rule's own, stays due.
-        let ends =
-            rule.last_end(end - 1) + rule.every()..rule.last_end(self.evaluated) + rule.every();
-        self.dirty.insert(ends.clone());
-        self.deferred.insert(ends);
-        (self.closed_ahead.ranges()).for_each(|it| self.deferred.remove(it));
+        let every = rule.every();
+        let ends = rule.last_end(end - 1) + every..=self.evaluated;
+        for end in ends.step_by(every as usize) {
+            if !self.is_closed(end) {
+                self.dirty.insert(end..end + every);
+                self.deferred.insert(end..end + every);
+            }
+        }
         self.forget_pending();
     }
 
@@ -93,9 +98,7 @@ impl RuleState {
     pub fn settle(&mut self, rule: &Rule, now: Nanos) {
         // Rows that come at the last moment leave as long again for evaluating them.
         self.settled = self.settled.max(self.evaluated - 2 * rule.lateness_max());
-        if !self.closed_ahead.ranges().any(|it| self.evaluated < it.end) {
-            self.closed_ahead = Windows::default();
-        }
+        self.missed.remove(Nanos::MIN..self.settled);
         if let Some(excess) = self.past.len().checked_sub(PAST_FIRINGS_MAX) {
             let mut ends = Vec::from_iter(self.past.iter().map(|it| it.ended));
             self.forgotten = self.forgotten.max(*ends.select_nth_unstable(excess).1);

@@ -84,9 +84,13 @@ pub struct RuleState {
     pub evaluated: Nanos,
     /// The same of another copy, whose alerts it has taken over.
     pub evaluated_by_rival: Nanos,
-    /// The windows that end before this are closed, unless they are `deferred`: another `condition` has evaluated them.
+    /// The windows that end before this are closed, but for the `missed`: another `condition` has evaluated them.
     #[serde(rename = "edited")]
     pub closed_before: Nanos,
+    /// Those before that which had no result when the `condition` changed.
+    pub missed: Windows,
+    /// The copy that closed windows ahead of this one knew of no group and no wait for `for` from before this.
+    pub rival_began: Nanos,
     /// Some window has been evaluated by this `condition`.
     #[serde(rename = "is_judged")]
     pub is_evaluated: bool,
@@ -104,8 +108,6 @@ pub struct RuleState {
     pub deferred: Windows,
     /// Up to this snapshot, the windows that gained rows have been noted.
     pub snapshot: Option<u64>,
-    /// Closed ones that another copy has evaluated, and that this one has yet to catch up with.
-    pub closed_ahead: Windows,
 
     pub series: Vec<Series>,
     /// While the rule cannot be evaluated.

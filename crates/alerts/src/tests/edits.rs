@@ -225,9 +225,14 @@ async fn only_an_edit_of_the_condition_closes_the_past() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn deferred_windows_outlast_an_edit_and_get_their_first_result_from_it() {
+async fn deferred_windows_get_their_first_result_from_an_edit_and_stay_open() {
     for every in ["10s", "7s", "20s"] {
         let world = World::new(&[("cart", 20..30), ("pay", 150..160)]);
+        world.lines.lock().push(Lines {
+            service: "late",
+            seconds: 250..260,
+            stored: 750,
+        });
         world.save("busy", json!({ "above": 100 })).await;
         let _node = world.start("a");
         world.at(100, |it| it.search_seconds = 30).await;
@@ -238,7 +243,8 @@ async fn deferred_windows_outlast_an_edit_and_get_their_first_result_from_it() {
         world.until(800).await;
         let mut heard = world.heard();
         heard.retain(|it| it.contains("busy"));
-        assert_eq!(heard, ["firing busy pay", "resolved busy pay"], "{every}");
+        let expected = "firing busy pay, resolved busy pay, firing busy late, resolved busy late";
+        assert_eq!(heard.join(", "), expected, "{every}");
     }
 }
 
