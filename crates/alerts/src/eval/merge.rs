@@ -16,7 +16,7 @@ use itertools::Itertools;
 use stratum_model::Nanos;
 
 use super::{
-    alert::{Alert, Cause, Durability},
+    alert::{Alert, Cause, Durability, PastFiring},
     announced::Announced,
     state::{RuleState, Series, State},
 };
@@ -256,7 +256,7 @@ impl RuleState {
         let mut end = self
             .evaluated
             .clamp(last_seen, last_seen + behind.schedule.0);
-        let fired = self.past_of(alert.group).map(|it| it.began..it.ended);
+        let fired = (self.past_of(alert.group)).map(|it| it.began - self.hold..it.ended);
         let lapsed = self.lapsed.iter().filter(|it| it.0 == alert.group);
         for doubtful in fired
             .chain(lapsed.map(|it| it.1.clone()))
@@ -274,9 +274,18 @@ impl RuleState {
     fn end_others(&mut self, behind: &Self, was_own: bool, announced: &Announced, now: Nanos) {
         let held = HashSet::<_>::from_iter(self.ended.iter().map(|it| (it.key(), it.as_past())));
         let firing = HashMap::<_, _>::from_iter(self.firing().map(|it| (it.identity(), it.began)));
+        let breaches = (self.series.iter())
+            .filter_map(|it| Some((it.firing.as_ref()?.identity(), it.breached?)));
+        let breaches = HashMap::<_, _>::from_iter(breaches);
+        // It was over before this copy's alert of the same group began, and this copy has not raised it.
+        let is_separate = |alert: &Alert| {
+            let is_own = |it: &PastFiring| (it.began..it.ended).contains(&alert.began);
+            breaches.get(&alert.identity()) > Some(&self.end_of(alert, behind))
+                && !(self.past_of(alert.group)).any(|it| it.ended_by != 0 && is_own(it))
+        };
         let others = behind.alerts().filter(|alert| {
             match (alert.as_past(), firing.get(&alert.identity())) {
-                (None, successor) => successor.is_none(),
+                (None, successor) => successor.is_none() || is_separate(alert),
                 (Some(_), Some(&began)) if began == alert.began => false,
                 (end, _) if held.contains(&(alert.key(), end)) => false,
                 // Another's end is taken only once, or two owners would hand it back and forth for ever.

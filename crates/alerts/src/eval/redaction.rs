@@ -1,7 +1,5 @@
 //! Keeps the alerts that a purge has marked out of the history, and sends those that are owed without their values.
 
-use futures::StreamExt;
-use itertools::Itertools;
 use stratum_model::Nanos;
 
 use super::state::RuleState;

@@ -2,7 +2,6 @@
 //!
 //! Invariant: each window up to `evaluated` has had a result, is `deferred`, or was named in a failure.
 
-use itertools::Itertools;
 use std::{collections::BTreeSet, ops::Range};
 use stratum_model::{MINUTE, Nanos};
 use stratum_search::format_time;
@@ -10,7 +9,6 @@ use stratum_search::format_time;
 use super::{
     rule::Rule,
     state::{RuleState, Series},
-    windows::Windows,
 };
 
 /// Of each rule. Beyond that the oldest are `forgotten`.

@@ -226,6 +226,37 @@ impl RuleState {
         self.past.range(at(Nanos::MIN)..=at(Nanos::MAX))
     }
 
+    /// Panics if its parts contradict each other. It reads them all, so only tests and debug builds call it.
+    pub fn assert_consistent(&self) {
+        assert!(
+            self.series.iter().map(|it| &it.labels).all_unique(),
+            "a group has one series"
+        );
+        assert!(
+            self.firing().all(|it| it.ended.is_none()),
+            "what fires has no end"
+        );
+        assert!(
+            self.ended.iter().all(|it| Some(it.began) <= it.ended),
+            "an end follows its start"
+        );
+        assert!(
+            !self.is_deleted || self.series.is_empty(),
+            "a deleted rule has no groups"
+        );
+        let is_pending_or_firing = |it: &Series| it.firing.is_none() || it.breached.is_some();
+        assert!(
+            self.series.iter().all(is_pending_or_firing),
+            "what fires meets the condition"
+        );
+        let is_marked =
+            |it: Range<Nanos>| self.dirty.contains(it.start) && self.dirty.contains(it.end - 1);
+        assert!(
+            self.deferred.ranges().all(is_marked),
+            "a deferred window is yet to be searched"
+        );
+    }
+
     /// Without the history.
     pub fn bytes(&self) -> usize {
         let series = self.series.iter().map(Series::bytes);

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use itertools::Itertools;
 use object_store::path::Path;
 use stratum_model::Nanos;
 use tokio::time::{Instant, sleep, timeout};

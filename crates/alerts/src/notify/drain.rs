@@ -1,7 +1,5 @@
 //! Sends a receiver the finished alerts that were spilled into the bucket while it refused them.
 
-use futures::{StreamExt, TryStreamExt};
-use itertools::Itertools;
 use object_store::path::Path;
 use std::{
     collections::{HashMap, HashSet},

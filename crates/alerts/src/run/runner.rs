@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use futures::TryFutureExt;
 use itertools::Itertools;
 use stratum_model::{MINUTE, Nanos};
 use tokio::{

@@ -258,6 +258,9 @@ impl Held {
         let changes = state.changes;
         let outcome = change(state, &mut self.memory);
         if state.changes != changes {
+            if cfg!(any(test, debug_assertions)) {
+                state.assert_consistent();
+            }
             self.touch();
         }
         outcome
@@ -273,6 +276,9 @@ impl Held {
         };
         let before = progress(&self.state);
         let has_more = self.state.merge(theirs, now);
+        if cfg!(any(test, debug_assertions)) {
+            (self.state.rules.values()).for_each(RuleState::assert_consistent);
+        }
         let after = progress(&self.state);
         if before.0 != after.0 {
             self.revised_at = Some(Instant::now());

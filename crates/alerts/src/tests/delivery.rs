@@ -183,16 +183,20 @@ async fn a_dead_receiver_keeps_no_alert_from_the_others_and_is_shown() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the alert has lapsed")]
-async fn known_issue_alertmanager_ends_an_alert_while_no_query_node_runs() {
+async fn an_alert_lapses_in_alertmanager_after_ten_minutes_without_a_query_node() {
     let world = World::new(&[("cart", 0..9000)]);
     world.save("busy", json!({ "above": 5 })).await;
     let node = world.start("a");
     world.until(100).await;
     assert_eq!(world.managed(), ["cart"]);
     drop(node);
-    world.until(900).await;
-    assert_eq!(world.managed(), ["cart"], "the alert has lapsed");
+    world.until(660).await;
+    assert_eq!(world.managed(), ["cart"]);
+    world.until(710).await;
+    assert!(world.managed().is_empty());
+    let _node = world.start("a");
+    world.until(720).await;
+    assert_eq!(world.managed(), ["cart"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -386,15 +390,16 @@ async fn a_backlog_that_the_bucket_does_not_give_or_delete_holds_up_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "some are given up")]
-async fn known_issue_a_dead_receiver_misses_what_neither_memory_nor_the_bucket_takes() {
+async fn a_dead_receiver_is_told_how_many_alerts_neither_memory_nor_the_bucket_took() {
     let (world, _node) = with_a_dead_webhook(&[]).await;
     world.conditions.lock().bucket_is_full = true;
     world.until(4300).await;
     world.received.lock().clear();
     *world.conditions.lock() = Conditions::default();
     world.until(4500).await;
-    assert_eq!(count_heard(&world, "firing busy"), 200, "some are given up");
+    let lost = 200 - count_heard(&world, "firing busy");
+    let told = format!("will never hear of {lost} alerts");
+    assert!(lost > 0 && json!(world.notices()).to_string().contains(&told));
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,7 +20,7 @@ const NODES: [&str; 2] = ["x", "y"];
 const EVERY: i64 = 10;
 const WINDOW: i64 = 30;
 const LINES_END: i64 = 4000;
-/// A killed owner takes the results of up to 20 windows with it, if they changed nothing.
+/// A killed owner takes the results of its last 20 periods with it, if they changed nothing.
 const UNWRITTEN: i64 = 22 * EVERY;
 pub const CAVEAT: &str = "without the records that have expired or been purged";
 
@@ -166,17 +166,25 @@ impl Model {
 
     /// The limits by which a window may page.
     fn limits_of(&self, end: i64, searches: &BTreeMap<i64, Vec<usize>>) -> Vec<i64> {
-        let first = searches[&end][0];
         // An edit may overtake the answer for the newest window, or for one that was deferred.
         let is_newest = |revision: usize| {
             let mut later = searches.range(end + 2 * EVERY..);
             !later.any(|it| it.1.iter().any(|it| *it < revision))
         };
         let was_deferred = (self.world.overdue.lock().iter()).any(|it| it.contains(&end));
-        let is_unwritten = (self.kills.iter()).any(|it| (it - UNWRITTEN..*it).contains(&end));
+        let is_unwritten = |revision: usize| {
+            let (questions, seconds) = (self.world.questions.lock(), self.world.answered.lock());
+            let first = questions.iter().position(|it| {
+                it.to == ORIGIN + end * SECOND && it.query.contains(&format!(":r{revision} "))
+            });
+            (self.kills.iter()).any(|it| (it - UNWRITTEN..=*it).contains(&seconds[first.unwrap()]))
+        };
+        // Each revision may page if no earlier one has left a result.
+        let has_result = |it: usize| !was_deferred && !is_unwritten(it);
+        let last = searches[&end].iter().copied().find(|&it| has_result(it));
         let revisions = searches[&end].iter().copied();
         revisions
-            .filter(|&it| it == first || is_newest(it) || was_deferred || is_unwritten)
+            .filter(|&it| last.is_none_or(|last| it <= last) || is_newest(it))
             .map(|it| self.limits[it])
             .collect()
     }

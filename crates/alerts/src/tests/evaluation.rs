@@ -252,14 +252,16 @@ async fn a_preview_holds_no_more_for_a_label_with_a_long_name() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nobody is told")]
-async fn known_issue_a_rule_whose_field_is_misspelt_tells_nobody() {
+async fn a_misspelt_field_is_no_data_and_pages_only_a_rule_that_asks_for_that() {
     let world = World::new(&[]);
-    let rule = json!({ "query": "levle:error | stats count() by service", "above": 0 });
-    world.save("errors", rule).await;
+    let mut rule = json!({ "query": "levle:error | stats count() by service", "above": 0 });
+    world.save("errors", rule.clone()).await;
+    rule["no_data"] = true.into();
+    world.save("expected", rule).await;
     let _node = world.start("a");
     world.until(900).await;
-    assert!(!world.heard().is_empty(), "nobody is told");
+    assert_eq!(world.heard(), ["firing expected"]);
+    assert_eq!(world.status().await["no_data"], true);
 }
 
 #[tokio::test(start_paused = true)]
@@ -293,13 +295,15 @@ async fn rules_that_share_a_search_run_it_once_among_all_nodes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_preview_finds_a_brief_firing_of_an_average() {
-    find_a_brief_firing("| stats avg(took) by service").await;
+    let would = preview_a_brief_firing("| stats avg(took) by service").await;
+    assert_ne!(would["alerts"], json!([]));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the firing is missed")]
-async fn known_issue_a_long_preview_misses_a_brief_firing_behind_a_step() {
-    find_a_brief_firing("| stats count() by service | sort service").await;
+async fn a_long_preview_of_a_rule_with_a_step_only_samples_and_says_how_far_apart() {
+    let would = preview_a_brief_firing("| stats count() by service | sort service").await;
+    assert_eq!(would["alerts"], json!([]));
+    assert_eq!(would["step_ms"], 720_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -319,7 +323,7 @@ async fn a_long_preview_reads_many_groups_in_smaller_parts_or_says_that_it_could
     }
 }
 
-async fn find_a_brief_firing(query: &str) {
+async fn preview_a_brief_firing(query: &str) -> Value {
     let node = TestNode(World::new(&[("cart", 100..130)]), String::new());
     let rule = with_defaults(json!({ "query": query, "above": 0 }));
     let rule = AlertRule::parse(&rule.to_string()).unwrap();
@@ -331,11 +335,7 @@ async fn find_a_brief_firing(query: &str) {
         ORIGIN + stratum_model::DAY,
     )
     .await;
-    assert_ne!(
-        json!(would.unwrap())["alerts"],
-        json!([]),
-        "the firing is missed"
-    );
+    json!(would.unwrap())
 }
 
 #[test]

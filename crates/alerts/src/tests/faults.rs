@@ -271,8 +271,7 @@ async fn a_state_that_the_bucket_refuses_is_shown() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the failure is never ended")]
-async fn known_issue_a_lone_node_that_loses_its_disk_in_an_outage_leaves_a_failure_open() {
+async fn a_failure_that_a_lone_node_loses_with_its_disk_ends_only_in_alertmanager() {
     let world = World::new(&[]);
     world.save("busy", json!({ "above": 1 })).await;
     let node = world.start("a");
@@ -282,11 +281,8 @@ async fn known_issue_a_lone_node_that_loses_its_disk_in_an_outage_leaves_a_failu
     world.at(160, |it| it.bucket_is_down = false).await;
     let _node = world.start("b");
     world.until(900).await;
-    let last = world.heard().pop().unwrap();
-    assert_eq!(
-        last, "resolved StratumRuleFailed",
-        "the failure is never ended"
-    );
+    assert_eq!(world.heard(), ["firing StratumRuleFailed"; 2]);
+    assert!(world.managed().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ mod edits;
 mod evaluation;
 mod faults;
 mod link;
+mod merges;
 mod purges;
 mod simulation;
 mod upgrade;

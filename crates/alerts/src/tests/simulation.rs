@@ -23,10 +23,11 @@ const RULES: [(&str, i64, i64); 4] = [
 const LIMIT: i64 = 12;
 const FAULTS_END: i64 = 1500;
 const END: i64 = 2700;
-/// Each showed a bug that none of the first sixty did.
-const SEEDS_OF_BUGS: [u64; 21] = [
-    67, 104, 138, 174, 281, 425, 438, 463, 989, 1364, 1578, 1649, 1825, 1907, 1919, 1924, 2224,
-    2474, 2872, 2873, 3156,
+/// Each has failed without one of the fixes to merges. A change of timing deals a seed other faults, so `merges` has
+/// most of those cases too.
+const SEEDS_OF_BUGS: [u64; 28] = [
+    67, 104, 138, 157, 174, 281, 425, 438, 463, 500, 619, 927, 930, 940, 989, 1074, 1364, 1578,
+    1649, 1825, 1907, 1919, 1924, 2224, 2474, 2872, 2873, 3156,
 ];
 
 #[test]
@@ -51,13 +52,6 @@ pub fn fails(simulation: impl Future<Output = ()>) -> bool {
     let runtime = runtime.enable_time().start_paused(true).build().unwrap();
     let run = std::panic::AssertUnwindSafe(|| runtime.block_on(simulation));
     std::panic::catch_unwind(run).is_err()
-}
-
-/// An alert of a stored state is taken to last through the windows that its provisional one has not evaluated.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "late end")]
-async fn known_issue_seed_2967_dates_an_end_too_late() {
-    simulate(2967, false).await;
 }
 
 async fn simulate(seed: u64, has_pauses: bool) {
