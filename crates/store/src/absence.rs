@@ -121,9 +121,13 @@ async fn unless_a_page(
 ) -> Result<HttpResponse, HttpError> {
     let (parts, body) = reply.into_parts();
     let body = body.bytes().await?;
-    if !is_own(&String::from_utf8_lossy(&body)) {
-        let error = "a page came in place of the bucket's reply, as from a gateway";
-        return Err(HttpError::new_boxed(HttpErrorKind::Request, error.into()));
+    let text = String::from_utf8_lossy(&body);
+    if !is_own(&text) {
+        let what = match text.contains("<Code>") {
+            true => "the bucket gave an error within a 200",
+            false => "a page came in place of the bucket's reply, as from a gateway",
+        };
+        return Err(outage(HttpErrorKind::Request, what, &without_echo(&text)));
     }
     Ok(HttpResponse::from_parts(parts, body.into()))
 }

@@ -124,7 +124,7 @@ impl Authentic {
     }
 
     /// Beyond the prefix too. Its replies are not judged.
-    pub fn whole_bucket(&self) -> &dyn ObjectStore {
+    pub fn whole_bucket(&self) -> &dyn Client {
         &*self.bucket
     }
 

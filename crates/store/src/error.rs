@@ -72,6 +72,8 @@ fn says_slow_down(cause: &str) -> bool {
     [
         "status code: 429",
         "<Code>SlowDown",
+        // Of one key of a deletion.
+        "(code: SlowDown)",
         "<Code>ServerBusy",
         "<Code>OperationTimedOut",
         "ThrottlingException</Code>",

@@ -4,10 +4,10 @@
 //! are the places whose paths differ from its own by one slip, and those directly within it, which is what an
 //! unset variable leaves of a path.
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use object_store::{Error, ObjectStoreExt};
+use object_store::{Error, ObjectStoreExt, list::PaginatedListOptions, path::Path};
 
 use crate::{
     backend::Backend,
@@ -18,6 +18,8 @@ use crate::{
 /// Shorter words differ in one letter on purpose, as in `logs-a` and `logs-b`.
 const WORD_LETTERS_MIN: usize = 4;
 const LOOKS_AT_ONCE_MAX: usize = 16;
+/// Of each folder, with 1,000 names each. A first start must not wait for a listing of millions of other objects.
+const PAGES_MAX: usize = 100;
 
 /// The URL of a lookalike that has the object `sign`. What may not be listed or read is passed over.
 pub(crate) async fn find(backend: &Backend, sign: &str) -> Result<Option<String>> {
@@ -80,18 +82,30 @@ async fn names_in(backend: &Backend, folder: &str) -> Result<Vec<String>> {
             .filter_map(|it| it.file_name().into_string().ok())
             .collect());
     };
-    let (bucket, folder) = (remote.client.whole_bucket(), &folder.into());
-    let list = |timeout| async move {
-        Ok(within(timeout, bucket.list_with_delimiter(Some(folder))).await??)
-    };
-    let folders = match retry("LIST", backend.timeout, list).await {
-        Err(StoreError::Config(_)) => Vec::new(),
-        listing => listing?.common_prefixes,
-    };
-    Ok(folders
-        .iter()
-        .filter_map(|it| it.filename().map(String::from))
-        .collect())
+    let prefix = (!folder.is_empty()).then(|| format!("{}/", Path::from(folder)));
+    let (bucket, prefix) = (remote.client.whole_bucket(), prefix.as_deref());
+    let (mut names, mut page_token) = (BTreeSet::new(), None);
+    for _ in 0..PAGES_MAX {
+        let options = &PaginatedListOptions {
+            delimiter: Some("/".into()),
+            page_token,
+            ..Default::default()
+        };
+        let list = |timeout| async move {
+            Ok(within(timeout, bucket.list_paginated(prefix, options.clone())).await??)
+        };
+        let page = match retry("LIST", backend.timeout, list).await {
+            Err(StoreError::Config(_)) => break,
+            page => page?,
+        };
+        let folders = page.result.common_prefixes.iter();
+        names.extend(folders.filter_map(|it| it.filename().map(String::from)));
+        page_token = page.page_token.filter(|it| !it.is_empty());
+        if page_token.is_none() {
+            break;
+        }
+    }
+    Ok(Vec::from_iter(names))
 }
 
 async fn has(backend: &Backend, path: &str) -> Result<bool> {

@@ -356,6 +356,42 @@ async fn a_listing_bears_a_reply_out_though_its_first_page_is_empty() {
 }
 
 #[tokio::test]
+async fn throttling_within_a_200_is_throttling() {
+    const WHOLE: &str = "<Error><Code>SlowDown</Code><Message>Slow down.</Message></Error>";
+    const OF_A_KEY: &str = "<DeleteResult><Error><Key>a</Key><Code>SlowDown</Code>\
+        <Message>Slow down.</Message></Error></DeleteResult>";
+    let path = Path::from("a");
+    let [whole, of_a_key] = [WHOLE, OF_A_KEY].map(|it| served_by_one(200, it));
+    let (whole, of_a_key) = (whole.await.data, of_a_key.await.data);
+    for error in [
+        of_a_key.delete(&path).await.unwrap_err(),
+        whole.delete(&path).await.unwrap_err(),
+        whole.put(&path, "".into()).await.unwrap_err(),
+        whole.list_with_delimiter(None).await.unwrap_err(),
+    ] {
+        let error = StoreError::from(error);
+        assert!(matches!(error, StoreError::SlowDown(_)), "{error}");
+        assert!(!error.to_string().contains("gateway"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn the_search_for_a_lookalike_reads_page_by_page_and_ends() {
+    const FIRST: &str = "<ListBucketResult><IsTruncated>true</IsTruncated>\
+        <NextContinuationToken>more</NextContinuationToken></ListBucketResult>";
+    // It is never the last.
+    const LATER: &str = "<ListBucketResult><CommonPrefixes><Prefix>logs/</Prefix></CommonPrefixes>\
+        <IsTruncated>true</IsTruncated><NextContinuationToken>more</NextContinuationToken></ListBucketResult>";
+    let reply = |_, text: &str| match text.contains("list-type") {
+        true if text.contains("continuation-token=more") => Some((200, LATER)),
+        true => Some((200, FIRST)),
+        false => Some((200, "abc")),
+    };
+    let found = crate::lookalike::find(&served_by(reply).await, "sign").await;
+    assert!(found.unwrap().unwrap().ends_with("/logs"));
+}
+
+#[tokio::test]
 async fn a_gateways_page_is_neither_an_object_nor_a_listing() {
     let pages = [
         (
