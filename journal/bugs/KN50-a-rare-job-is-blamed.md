@@ -1,7 +1,7 @@
 # KN50: "Find the cause" can blame an hourly job's usual errors in a young store
 
-- **State:** partly fixed; the rest is proved impossible
-- **Test:** `tests::a_job_that_has_kept_its_schedule_twice_is_no_suspect` and `tests::known_issue_a_job_that_ran_only_once_before_is_a_suspect`, in `stratum-suspects`
+- **State:** undecidable
+- **Test:** `tests::a_job_that_has_kept_its_schedule_twice_is_no_suspect`, `tests::a_second_bout_is_taken_for_an_outage_and_not_for_a_job`
 
 ## How it showed
 [A review of changed tests](../testing-web.md) listed it, as WT22: `noise_is_no_suspect` had lost the case of a burst with one twin in the baseline. With up to three twins, as an hourly job has in four hours, the burst was a suspect too.
@@ -20,3 +20,6 @@ Faults that are injected into one service on a fixed schedule count as a job fro
 
 ## Checks
 The first test was not run without the fix. The 46 faults of the manual were not measured again.
+
+## Outcome
+A second run and a second outage leave the same rows. The service is named, with its evidence, as the manual now says.

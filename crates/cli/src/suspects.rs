@@ -32,9 +32,17 @@ struct Answer {
     selection: Compared,
     baseline: Compared,
     sampled: bool,
+    #[serde(default)]
+    left_out: Vec<LeftOut>,
     from: String,
     to: String,
     stats: Stats,
+}
+
+#[derive(Deserialize)]
+struct LeftOut {
+    service: String,
+    level: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -66,6 +74,12 @@ pub async fn run(args: Args) -> Result<()> {
         output::counted(answer.selection.traces, "trace"),
         answer.baseline.traces
     );
+    for LeftOut { service, level } in &answer.left_out {
+        output::warn(inert(&format!(
+            "the logs of {service} at level {} were not compared, since a retention rule cuts them off within the range",
+            level.as_deref().unwrap_or("NONE")
+        )));
+    }
     if answer.suspects.is_empty() {
         return Err(Failure::NothingFound(format!(
             "nothing stands out, in {compared}"

@@ -30,9 +30,12 @@ mod stretch;
 #[cfg(test)]
 mod tests;
 
+use std::{borrow::Cow, collections::BTreeSet};
+
 pub use baseline::widened;
 pub use crash::{CRASH_DELAY_MAX, Crash, Repeats};
 pub use finding::{Cause, Change, Finding, Message, Operation, Suspect};
+use itertools::Itertools;
 pub use observe::{ERROR_WORDS, MESSAGE_BYTES_MAX, has_error_word};
 pub use shortlist::{Changed, Counts, History, incidents, shortlist};
 use stratum_model::{Nanos, TimeRange};
@@ -66,6 +69,7 @@ pub struct Span<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Line<'a> {
     pub origin: Origin<'a>,
+    pub level: Option<&'a str>,
     /// Whether it is a warning or worse. `None` if it has no level, and then its words decide.
     pub is_error: Option<bool>,
     /// Its body, masked by `stratum_patterns`.
@@ -97,7 +101,12 @@ pub struct Verdict<'a> {
     /// How many traces were compared. A log line outside any trace counts as one.
     pub selected: usize,
     pub baseline: usize,
+    /// The lines that were not compared, since a retention rule cuts them off within the selection.
+    pub left_out: BTreeSet<ServiceLevel<'a>>,
 }
+
+/// A service, and a level of its lines.
+pub type ServiceLevel<'a> = (&'a str, Option<&'a str>);
 
 /// Compares the traces that start in `selection` with the others. The order of the rows does not matter.
 ///
@@ -111,18 +120,31 @@ pub fn find<'a>(
     selection: TimeRange,
     focus: Focus,
 ) -> Verdict<'a> {
-    let seen = observe::observe(spans, lines, read, selection, focus);
-    let mut verdict = Verdict {
+    let left_out = cut_off_levels(lines, selection);
+    let is_compared = |it: &&Line| !left_out.contains(&(it.origin.service, it.level));
+    let lines = match left_out.is_empty() {
+        true => Cow::from(lines),
+        false => lines.iter().filter(is_compared).copied().collect(),
+    };
+    let seen = observe::observe(spans, &lines, read, selection, focus);
+    Verdict {
         suspects: rank::rank(&seen, detect::detect(&seen)),
         selected: seen.selected,
         baseline: seen.baseline,
-    };
-    drop(seen);
-    // Errors that a rule cuts off hide their service's others up to that time, so those are also judged without them.
-    let is_cut_off = |it: &Line| it.is_error != Some(false) && it.kept_from > selection.min;
-    if verdict.suspects.is_empty() && lines.iter().any(is_cut_off) {
-        let whole = Vec::from_iter(lines.iter().copied().filter(|it| !is_cut_off(it)));
-        verdict.suspects = find(spans, &whole, read, selection, focus).suspects;
+        left_out,
     }
-    verdict
+}
+
+/// A service's errors of all levels are measured together, from the latest of their cutoffs. So a level that is
+/// cut off within the selection would hide the earlier errors of one that is kept for longer.
+fn cut_off_levels<'a>(lines: &[Line<'a>], selection: TimeRange) -> BTreeSet<ServiceLevel<'a>> {
+    let errors = || {
+        let is_selected = |it: &&Line| selection.contains(it.origin.time);
+        (lines.iter().filter(is_selected)).filter(|it| it.is_error != Some(false))
+    };
+    let cutoffs = errors().map(|it| (it.origin.service, it.kept_from));
+    let earliest = cutoffs.into_grouping_map().min();
+    let is_cut_off = |it: &&Line| it.kept_from > earliest[it.origin.service].max(selection.min);
+    let cut_off = errors().filter(is_cut_off);
+    cut_off.map(|it| (it.origin.service, it.level)).collect()
 }

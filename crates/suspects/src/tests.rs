@@ -122,6 +122,7 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
             origin: pay,
             is_error: Some(it.pay_fails),
             is_listed: false,
+            level: None,
             kept_from: Nanos::MIN,
             pattern,
         });
@@ -129,6 +130,7 @@ fn suspects(order: impl Fn(i64, bool) -> Order) -> Vec<String> {
             origin: web,
             is_error: None,
             is_listed: false,
+            level: None,
             kept_from: Nanos::MIN,
             pattern: "ERROR lost it",
         }));
@@ -342,13 +344,12 @@ fn a_job_that_has_kept_its_schedule_twice_is_no_suspect() {
 }
 
 #[test]
-#[should_panic(expected = "the job is blamed")]
-fn known_issue_a_job_that_ran_only_once_before_is_a_suspect() {
+fn a_second_bout_is_taken_for_an_outage_and_not_for_a_job() {
     let order = |second, _| Order {
         pay_fails: (100..160).contains(&(second % 600)),
         ..Order::default()
     };
-    assert_eq!(suspects(order), [""; 0], "the job is blamed");
+    check_first(order, "pay: ");
 }
 
 #[test]
@@ -399,6 +400,7 @@ fn logs_alone_are_enough() {
             origin,
             is_error: Some(is_error),
             is_listed: false,
+            level: None,
             kept_from: Nanos::MIN,
             pattern: if is_error { "disk <*> is full" } else { "ok" },
         }
@@ -488,6 +490,7 @@ fn hundreds_of_new_errors_take_memory_in_proportion_to_the_lines() {
             },
             is_error: Some(fails),
             is_listed: false,
+            level: None,
             kept_from: Nanos::MIN,
             pattern: if fails {
                 &errors[number as usize / 2 % 100]
@@ -521,6 +524,7 @@ fn errors_that_each_have_a_word_of_their_own_are_found() {
             },
             is_error: Some(fails(second)),
             is_listed: false,
+            level: None,
             kept_from: Nanos::MIN,
             pattern: if fails(second) { message } else { "charged" },
         }));
@@ -569,6 +573,7 @@ impl Rows {
             is_error: Some(is_error),
             pattern: if is_error { "pool exhausted" } else { "ok" },
             is_listed: false,
+            level: None,
             kept_from: Nanos::MIN,
         });
         &mut self.lines.last_mut().unwrap().origin
@@ -799,9 +804,12 @@ fn suspects_of_a_flood_before_a_cutoff(has_another_incident: bool) -> Vec<&'stat
             rows.log("worker", second, true);
             let warning = rows.lines.last_mut().unwrap();
             (warning.pattern, warning.kept_from) = ("slow disk", cutoff * SECOND);
+            warning.level = Some("WARN");
         }
     });
-    Vec::from_iter(rows.verdict().suspects.iter().map(|it| it.service))
+    let verdict = rows.verdict();
+    assert_eq!(verdict.left_out, [("worker", Some("WARN"))].into());
+    Vec::from_iter(verdict.suspects.iter().map(|it| it.service))
 }
 
 #[test]
@@ -810,8 +818,7 @@ fn a_rule_for_warnings_hides_no_flood_of_errors() {
 }
 
 #[test]
-#[should_panic(expected = "the flood is missing")]
-fn known_issue_a_rule_for_warnings_hides_a_flood_beside_another_incident() {
+fn a_rule_for_warnings_hides_no_flood_beside_another_incident() {
     let suspects = suspects_of_a_flood_before_a_cutoff(true);
     assert!(suspects.contains(&"web"));
     assert!(suspects.contains(&"worker"), "the flood is missing");

@@ -171,6 +171,7 @@ impl System {
                     origin: origin(row, 3, number(&row[4])),
                     is_error: None,
                     is_listed: false,
+                    level: None,
                     kept_from: 0,
                     pattern,
                 });

@@ -79,6 +79,16 @@ pub(super) struct SuspectsReply {
     services: Vec<String>,
     /// If there were too many services to read: those that were. They changed most, by their counts.
     shortlist: Option<Vec<String>>,
+    /// The logs that were not compared, since a retention rule cuts them off within the range.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schemars(default)]
+    left_out: Vec<LeftOut>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct LeftOut {
+    service: String,
+    level: Option<String>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -268,7 +278,12 @@ impl Question {
             strongest: evidence(&suspect.findings[0]),
             more: suspect.findings[1..].iter().map(evidence).collect(),
         });
+        let left_out = verdict.left_out.iter().map(|&(service, level)| LeftOut {
+            service: service.to_owned(),
+            level: level.map(str::to_owned),
+        });
         SuspectsReply {
+            left_out: left_out.collect(),
             suspects: suspects.collect(),
             selection: Compared {
                 traces: verdict.selected,

@@ -65,12 +65,14 @@ fn origins(table: &RecordBatch) -> impl Iterator<Item = (usize, Origin<'_>)> {
 }
 
 pub fn spans(table: &RecordBatch) -> impl Iterator<Item = Span<'_>> {
-    origins(table).map(|(row, origin)| Span {
+    let durations = table.column(9).as_primitive::<Int64Type>().iter();
+    (origins(table).zip(durations)).map(|((row, origin), duration)| Span {
         origin,
         failed: text(table, 6, row) == Some("ERROR"),
         name: text(table, 7, row).unwrap_or(UNNAMED),
         parent_span_id: text(table, 8, row),
-        duration: table.column(9).as_primitive::<Int64Type>().value(row),
+        // Without the span, its caller would seem unanswered and its children lost.
+        duration: duration.unwrap_or(0),
         is_server: is_true(table, 10, row),
     })
 }
@@ -82,6 +84,7 @@ pub fn lines<'t>(table: &'t RecordBatch, hidden: &[Expiry]) -> impl Iterator<Ite
         let own = (hidden.iter()).filter(|it| it.selector.matches(origin.service, level));
         Line {
             origin,
+            level,
             is_error: level.map(|level| ["WARN", "ERROR", "FATAL"].contains(&level)),
             pattern: text(table, 7, row).unwrap_or_default(),
             is_listed: is_true(table, IS_LISTED, row),
