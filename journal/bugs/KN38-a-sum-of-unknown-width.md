@@ -1,7 +1,7 @@
 # KN38: A sum whose width cannot be traced divides as an integer
 
-- **State:** partly fixed
-- **Test:** `sql::scripts::quotients`, `search_corners::known_issue_a_sum_of_a_bigint_behind_a_thousand_columns_divides_as_an_integer`
+- **State:** fixed
+- **Test:** `sql::scripts::quotients`, `search_corners::a_sum_of_a_bigint_behind_a_thousand_columns_keeps_its_fraction`
 
 An independent reading of the journal and the manual listed it. Where the source of a `BIGINT` is unknown, its sum drops the fraction of a quotient, which PostgreSQL may keep.
 
@@ -17,3 +17,6 @@ And only columns count towards the search's limit, so a long `VALUES` no longer 
 `widths.slt` took a map's value for its example of a shift that is refused for doubt. That is now answered, so the refusal is asserted of a map's key.
 
 The cases of lists, maps, structs and series from a subquery fail against the server of 9b607ce3.
+
+## Outcome
+The search remembers each column's width, so it is linear and needs no limit. A map's keys and mixed structs, which PostgreSQL lacks, are a listed difference in the manual.

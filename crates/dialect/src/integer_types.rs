@@ -6,7 +6,7 @@
 //! A division gets its type as it is planned, when only the schema of its tables is at hand. So [`annotate`]
 //! puts what is known of a table's columns into their metadata. That is gone once the schemas are recomputed.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::{
@@ -28,9 +28,6 @@ use super::{
 const NUMERIC: i64 = 128;
 /// The key in a column's metadata. A `BIGINT` column without it is one in PostgreSQL too.
 const WIDTH: &str = "width in PostgreSQL";
-
-/// A column that is used twice in each of many subqueries would take exponential time to follow.
-const STEPS_MAX: usize = 1000;
 
 /// The bits that an expression of `plan` has in PostgreSQL, if that is known. NULL has none.
 pub(super) fn width(expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
@@ -56,7 +53,7 @@ pub(super) fn may_be_numeric_in(
 ) -> bool {
     let first_round = &*recursion.static_term;
     let search = || Search {
-        steps: 0,
+        known: HashMap::new(),
         recursion: Some(recursion),
     };
     match search().width(integer, plan) {
@@ -83,13 +80,13 @@ pub(super) fn planned_width(integer: &Expr, schema: &DFSchema) -> Option<i64> {
 /// The same table, with the width of each `BIGINT` column that may be of another type in PostgreSQL, of
 /// each field of a time, and of each list, map or struct of wide integers.
 pub(super) fn annotate(mut table: LogicalPlan) -> Result<LogicalPlan> {
-    let own = table.schema().clone();
+    let (own, mut search) = (table.schema().clone(), Search::default());
     let annotated = |(at, (qualifier, field)): (usize, (Option<&_>, &Arc<Field>))| {
         let mut field = Field::clone(field);
         field.metadata_mut().remove(WIDTH);
         let (bits, is_nested) = (bits_of(field.data_type()), field.data_type().is_nested());
         if (bits >= Some(32) || is_nested)
-            && let width = Search::default().width_of_output(&table, at)
+            && let width = search.width_of_output(&table, at)
             && match width {
                 Some(NUMERIC) => true,
                 Some(64) => is_nested,
@@ -129,17 +126,15 @@ pub(super) fn is_shift(expr: &Expr) -> bool {
 
 #[derive(Default)]
 struct Search<'a> {
-    steps: usize,
+    /// By a table's address and the place of its column. One that is used twice in each of many subqueries
+    /// would otherwise take exponential time to follow.
+    known: HashMap<(*const LogicalPlan, usize), Option<i64>>,
     /// The one whose later rounds are searched.
     recursion: Option<&'a RecursiveQuery>,
 }
 
 impl Search<'_> {
     fn width(&mut self, expr: &Expr, plan: &LogicalPlan) -> Option<i64> {
-        self.steps += usize::from(matches!(expr, Expr::Column(_)));
-        if self.steps > STEPS_MAX {
-            return None;
-        }
         let type_of = |it: &Expr| it.get_type(&merge_schema(&plan.inputs())).ok();
         let parts: Vec<&Expr> = match expr {
             Expr::Literal(ScalarValue::Null, _) => return Some(0),
@@ -267,6 +262,15 @@ impl Search<'_> {
     }
 
     fn width_of_output(&mut self, rows: &LogicalPlan, at: usize) -> Option<i64> {
+        let key = (std::ptr::from_ref(rows), at);
+        self.known.get(&key).copied().unwrap_or_else(|| {
+            let width = self.follow_output(rows, at);
+            self.known.insert(key, width);
+            width
+        })
+    }
+
+    fn follow_output(&mut self, rows: &LogicalPlan, at: usize) -> Option<i64> {
         match rows {
             LogicalPlan::TableScan(scan) if reads_last_round(rows) => {
                 let recursion = self
