@@ -133,6 +133,7 @@ These eight, in order, explain why Stratum has its shape.
 |---|---|
 | [search-language.md](search-language.md), [web-ui.md](web-ui.md) | what people type and see |
 | [members.md](members.md), [two-readings.md](two-readings.md) | members of lists and maps without losing the shortcuts; when only the rows can tell what a search means |
+| [habits-in-searches.md](habits-in-searches.md), [spans-without-an-end.md](spans-without-an-end.md) | LogQL, ids, numbers and times as people type them; a duration that is unknown |
 | [web-ui-times.md](web-ui-times.md) | why only a range that ends now is rounded, and what a link carries |
 | [jaeger-limits.md](jaeger-limits.md) | Jaeger's parameters, huge traces, estimates and stale answers |
 | [suspects.md](suspects.md), [steps-and-patterns.md](steps-and-patterns.md) | naming the cause of a spike; pipes, patterns and relations within one scan |

@@ -1,7 +1,7 @@
 # KN40: Some short pasted lines do not find themselves
 
-- **State:** partly fixed; the rest is proved impossible
-- **Test:** `search_corners::a_pasted_line_finds_itself`, `search_corners::known_issue_a_short_pasted_line_is_read_as_a_search`
+- **State:** undecidable
+- **Test:** `search_corners::a_pasted_line_finds_itself`, `search_corners::a_short_line_is_read_as_a_search_unless_it_is_quoted`
 
 An independent reading of the journal and the manual listed it. `INFO {host:a, service:b}` found nothing, since `service:b}` at its end was taken for a filter.
 
@@ -11,3 +11,6 @@ An independent reading of the journal and the manual listed it. `INFO {host:a, s
 The 1,375 random lines that showed this were not run again.
 
 The test fails against the server of 040acfe7 and passes now.
+
+## Outcome
+`timeout -retry` may be typed or pasted. It is a search, as the manual says, and the test now asserts that.

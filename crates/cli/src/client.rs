@@ -66,6 +66,7 @@ pub struct Client {
     is_forwarder: bool,
     /// Whether the last answer was stale, so that a run of them gets one warning.
     was_stale: Arc<AtomicBool>,
+    has_told_start: Arc<AtomicBool>,
     has_told_reach: Arc<AtomicBool>,
 }
 
@@ -90,6 +91,8 @@ struct Line {
     #[serde(default)]
     stale: bool,
     related: Option<Reach>,
+    #[serde(default)]
+    starts_late: bool,
     progress: Option<f64>,
     /// Of a failure.
     status: Option<u16>,
@@ -137,6 +140,7 @@ impl Connection {
             url,
             key: self.key.clone(),
             was_stale: Arc::default(),
+            has_told_start: Arc::default(),
             has_told_reach: Arc::default(),
         })
     }
@@ -287,10 +291,10 @@ impl Client {
                         draw(&self.decode(&line)?, &mut text)?;
                         preview.show(&String::from_utf8_lossy(&text), progress)?;
                     }
-                    Line { stale, related, .. } => {
+                    last => {
                         drop(preview);
-                        self.note_staleness(stale);
-                        self.note_reach(related);
+                        self.note_staleness(last.stale);
+                        self.note_reach(last);
                         return self.decode(&line);
                     }
                 }
@@ -431,7 +435,7 @@ impl Client {
         if status.is_success() || has_stale_header {
             let line: Line = serde_json::from_slice(&body).unwrap_or_default();
             self.note_staleness(has_stale_header || line.stale);
-            self.note_reach(line.related);
+            self.note_reach(line);
         }
         match status.is_success() {
             true => Ok(body),
@@ -447,8 +451,11 @@ impl Client {
         }
     }
 
-    fn note_reach(&self, reach: Option<Reach>) {
-        if let Some(Reach { from, to }) = reach
+    fn note_reach(&self, answer: Line) {
+        if answer.starts_late && !self.has_told_start.swap(true, Relaxed) {
+            warn("the search names a time before --since, and earlier rows are left out");
+        }
+        if let Some(Reach { from, to }) = answer.related
             && !self.has_told_reach.swap(true, Relaxed)
         {
             let end = to.map_or("on".to_owned(), |to| format!("to {to}"));

@@ -15,7 +15,7 @@ pub struct Scope {
     #[arg(default_value = "", hide_default_value = true, allow_hyphen_values = true, value_parser = query)]
     pub query: String,
     /// An age such as 15m or 7d, a date, or a time such as 2027-01-01T04:00:00Z [default: an hour
-    /// before the end]
+    /// before the end, unless the search names a time or a trace]
     #[arg(short, long, value_name = "WHEN", value_parser = moment)]
     pub since: Option<String>,
     /// The end, in the same forms

@@ -89,6 +89,6 @@ fn rows(calls: &CallsByServices, has_details: bool) -> impl Iterator<Item = Depe
             child,
             call_count: calls.count.round() as i64,
             error_count: has_details.then(|| calls.errors.round() as i64),
-            mean_duration_nanos: has_details.then_some(calls.mean_nanos),
+            mean_duration_nanos: calls.mean_nanos().filter(|_| has_details),
         })
 }

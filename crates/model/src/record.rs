@@ -101,6 +101,12 @@ impl Span<'_> {
         (i128::from(end) - i128::from(start)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
+    /// A stored duration, unless the span has no end. OTLP then has 0, which is in 1970, and so is an end in
+    /// another unit than nanoseconds. No clock is set back by the ten years that tell these from a real end.
+    pub fn known_duration(duration_ns: i64) -> Option<i64> {
+        (duration_ns > -3650 * crate::DAY).then_some(duration_ns)
+    }
+
     /// A span with nothing but its ids.
     pub fn new(trace_id: TraceId, span_id: SpanId) -> Self {
         Self {

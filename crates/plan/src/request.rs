@@ -74,12 +74,14 @@ pub enum Measure {
     Percentile(Scalar, f64),
 }
 
-/// One column to order by. NULL comes after every value, so first in a descending order.
+/// One column to order by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SortKey {
     /// Its place in the output, from 0.
     pub column: usize,
     pub descending: bool,
+    /// Otherwise NULL is greater than every value, and so comes first in a descending order.
+    pub null_is_least: bool,
 }
 
 /// A part of a request whose types do not fit, or that names a column that its table lacks.
@@ -167,12 +169,12 @@ impl ScanRequest {
             .map_or(Ok(()), |other| other.check())
     }
 
-    /// If it wants only the longest spans, how many.
-    pub fn slowest(&self) -> Option<usize> {
+    /// If it wants only the longest spans: how many, and whether those without a duration come first.
+    pub fn slowest(&self) -> Option<(usize, bool)> {
         let (Output::Rows(columns), Some(key)) = (&self.output, self.order.first()) else {
             return None;
         };
-        self.limit.filter(|_| {
+        self.limit.zip(Some(!key.null_is_least)).filter(|_| {
             key.descending
                 && columns
                     .get(key.column)
@@ -286,20 +288,23 @@ impl Measure {
 }
 
 impl SortKey {
-    /// Smallest first.
-    pub fn ascending(column: usize) -> Self {
+    /// With NULL as the greatest value.
+    pub fn new(column: usize, descending: bool) -> Self {
         Self {
             column,
-            descending: false,
+            descending,
+            null_is_least: false,
         }
+    }
+
+    /// Smallest first.
+    pub fn ascending(column: usize) -> Self {
+        Self::new(column, false)
     }
 
     /// Largest first.
     pub fn descending(column: usize) -> Self {
-        Self {
-            column,
-            descending: true,
-        }
+        Self::new(column, true)
     }
 }
 

@@ -215,12 +215,13 @@ impl Display for ScanRequest {
         }
         for (place, key) in self.order.iter().enumerate() {
             let before = if place == 0 { " ORDER BY" } else { "," };
-            write!(
-                out,
-                "{before} {}{}",
-                key.column + 1,
-                if key.descending { " DESC" } else { "" }
-            )?;
+            let order = match (key.descending, key.null_is_least) {
+                (false, false) => "",
+                (false, true) => " NULLS FIRST",
+                (true, false) => " DESC",
+                (true, true) => " DESC NULLS LAST",
+            };
+            write!(out, "{before} {}{order}", key.column + 1)?;
         }
         self.limit
             .map_or(Ok(()), |limit| write!(out, " LIMIT {limit}"))

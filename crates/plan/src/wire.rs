@@ -14,7 +14,7 @@ use crate::{
 const VERSION: u32 = 1;
 
 message!(ScanRequest { 1 signal, 2 times, 3 predicate, 4 output, 5 order, 6 limit, 7 joined_to, 8 ranks_read });
-message!(SortKey { 1 column, 2 descending });
+message!(SortKey { 1 column, 2 descending, 3 null_is_least });
 oneof!(Output { 1 Rows(columns), 2 Groups { 1 keys, 2 measures } });
 oneof!(Measure {
     1 CountRows,

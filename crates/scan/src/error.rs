@@ -208,9 +208,23 @@ impl From<DataFusionError> for QueryError {
                 "the query makes too large a value: simplify it ({})",
                 root.strip_backtrace()
             )),
+            _ if let Some(mistake) = of_a_regex(&root.to_string()) => mistake.into(),
             _ => Self::Invalid(root.strip_backtrace()),
         }
     }
+}
+
+/// Arrow and DataFusion pass on only the text of a regular expression's error, at times as a bug of their own.
+fn of_a_regex(failure: &str) -> Option<RegexError> {
+    let (_, told) = (failure.split_once("regex parse error:\n"))
+        .or_else(|| failure.split_once("Regular expression did not compile: "))?;
+    let reason = told.lines().find_map(|it| it.strip_prefix("error: "));
+    // The dialect has put a flag before it.
+    let pattern = told.lines().next()?.trim().replacen("(?s)", "", 1);
+    let reason = reason.unwrap_or("it does not compile");
+    Some(RegexError::Invalid(format!(
+        "{reason}, in '{pattern:.200}'"
+    )))
 }
 
 /// DataFusion says which limit a spill passed only in its text.

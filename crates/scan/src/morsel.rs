@@ -238,8 +238,7 @@ impl Morsel {
         let (top, mut runs) = (self.scan.top.expect("it was planned for one"), Vec::new());
         let mut reading = self.read(&|_| &[]);
         while let Some((place, mut rows)) = reading.next().await? {
-            let scores = rows.integers(top.column())?;
-            let best = scores.iter().map(|&it| top.score(it)).max();
+            let best = top.scores(&rows.integers(top.column())?).max();
             let best = best.expect("it has rows");
             let of_group = rows.reader().ranges().into_iter();
             runs.extend(of_group.map(|it| [place as i64, it.start.into(), it.end.into(), best]));
@@ -335,7 +334,7 @@ impl Morsel {
         let (filter, interrupt) = (&self.scan.filter, &self.scan.query.interrupt);
         let keep_leading = |rows: &mut Selected, top_k: &TopK| match (top_k.top, top_k.bar()) {
             (_, i64::MIN) => Ok(()),
-            (top, bar) if top.first == First::Slowest => rows.keep_at_least(top.column(), bar),
+            (top, bar) if top.first == First::Slowest => rows.keep_reaching(top, bar),
             (top, bar) => rows.keep_within(candidate.times, &[top.window(bar)]),
         };
         if let Some(top_k) = &self.top_k {
@@ -354,7 +353,7 @@ impl Morsel {
         }
         if let Some(top_k) = self.top_k.as_ref().filter(|_| rows.len() > 0) {
             let values = rows.integers(top_k.top.column())?;
-            top_k.offer(values.iter().map(|&value| top_k.top.score(value)));
+            top_k.offer(top_k.top.scores(&values));
             keep_leading(rows, top_k)?;
         }
         self.scan.counters.rows_selected.add(rows.len());

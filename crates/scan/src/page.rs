@@ -230,7 +230,7 @@ fn comparing(
 pub(crate) fn options(key: &SortKey) -> SortOptions {
     SortOptions {
         descending: key.descending,
-        nulls_first: key.descending,
+        nulls_first: key.descending != key.null_is_least,
     }
 }
 

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
-    buffer::{BooleanBuffer, ScalarBuffer},
+    array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, Int64Array},
+    buffer::BooleanBuffer,
     compute::{FilterBuilder, filter, prep_null_mask_filter},
     datatypes::{Int32Type, Int64Type, TimestampNanosecondType},
 };
@@ -16,7 +16,7 @@ use stratum_plan::Scalar;
 use stratum_summary::{Phrase, Truth};
 
 use crate::error::Result;
-use crate::{Columns, buckets::Buckets};
+use crate::{Columns, buckets::Buckets, top_k::Top};
 
 pub(crate) struct Selected {
     reader: GroupReader,
@@ -71,11 +71,11 @@ impl Selected {
     }
 
     /// The times or the durations.
-    pub(crate) fn integers(&mut self, column: Fixed) -> Result<ScalarBuffer<i64>> {
+    pub(crate) fn integers(&mut self, column: Fixed) -> Result<Int64Array> {
         let array = self.column(&Column::Fixed(column))?;
         Ok(match array.as_primitive_opt::<TimestampNanosecondType>() {
-            Some(times) => times.values().clone(),
-            None => array.as_primitive::<Int64Type>().values().clone(),
+            Some(times) => times.reinterpret_cast(),
+            None => array.as_primitive::<Int64Type>().clone(),
         })
     }
 
@@ -83,18 +83,19 @@ impl Selected {
     pub(crate) fn round_times(&mut self, buckets: Buckets, hull: TimeRange) -> Result<()> {
         let times = match buckets.holds(hull) {
             true => Buckets::constant(hull.min, self.rows),
-            false => buckets.coded(&self.integers(Fixed::Time)?),
+            false => buckets.coded(self.integers(Fixed::Time)?.values()),
         };
         self.decoded.insert(0, (Column::Fixed(Fixed::Time), times));
         Ok(())
     }
 
-    pub(crate) fn keep_at_least(&mut self, column: Fixed, least: i64) -> Result<()> {
+    pub(crate) fn keep_reaching(&mut self, top: Top, bar: i64) -> Result<()> {
         if self.rows == 0 {
             return Ok(());
         }
-        let values = self.integers(column)?;
-        self.keep(&BooleanBuffer::collect_bool(values.len(), |row| values[row] >= least).into())
+        let values = self.integers(top.column())?;
+        let reaches = |row| top.score_at(&values, row) >= bar;
+        self.keep(&BooleanBuffer::collect_bool(values.len(), reaches).into())
     }
 
     /// Which rows' bodies may have the phrase, by their templates, and whether all of those do. Only
@@ -148,7 +149,7 @@ impl Selected {
             self.rows = 0;
             return Ok(());
         }
-        let times = self.integers(Fixed::Time)?;
+        let times = self.integers(Fixed::Time)?.values().clone();
         let is_within = |row: usize| windows.iter().any(|window| window.contains(times[row]));
         self.keep(&BooleanBuffer::collect_bool(times.len(), is_within).into())
     }

@@ -6,9 +6,10 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
+use arrow::array::{Array, Int64Array};
 use parking_lot::Mutex;
 use stratum_format::Fixed;
-use stratum_model::TimeRange;
+use stratum_model::{Span, TimeRange};
 use stratum_plan::ScanRequest;
 
 use crate::{Threshold, pruner::Candidate};
@@ -21,6 +22,8 @@ const ROWS_MAX: Threshold = Threshold::new(1_000_000);
 pub(crate) struct Top {
     pub rows: usize,
     pub first: First,
+    /// The score of a span without a duration: the best or the worst.
+    pub null_score: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,12 +35,17 @@ pub(crate) enum First {
 
 impl Top {
     pub fn of(request: &ScanRequest) -> Option<Self> {
-        let (rows, first) = match request.first_by_time() {
-            Some((rows, true)) => (rows, First::Newest),
-            Some((rows, false)) => (rows, First::Oldest),
-            None => (request.slowest()?, First::Slowest),
+        let (rows, first, nulls_lead) = match request.first_by_time() {
+            Some((rows, true)) => (rows, First::Newest, false),
+            Some((rows, false)) => (rows, First::Oldest, false),
+            None => request.slowest().map(|it| (it.0, First::Slowest, it.1))?,
         };
-        (rows <= ROWS_MAX.get()).then_some(Self { rows, first })
+        let null_score = if nulls_lead { i64::MAX } else { i64::MIN };
+        (rows <= ROWS_MAX.get()).then_some(Self {
+            rows,
+            first,
+            null_score,
+        })
     }
 
     /// The one that is scored.
@@ -54,6 +62,19 @@ impl Top {
             First::Newest | First::Slowest => value,
             First::Oldest => !value,
         }
+    }
+
+    /// Of a row of that column.
+    pub fn score_at(self, values: &Int64Array, row: usize) -> i64 {
+        match values.is_valid(row) {
+            true => self.score(values.value(row)),
+            false => self.null_score,
+        }
+    }
+
+    /// Of all its rows.
+    pub fn scores(self, values: &Int64Array) -> impl Iterator<Item = i64> {
+        (0..values.len()).map(move |row| self.score_at(values, row))
     }
 
     /// The times of the rows that reach `bar`.
@@ -85,7 +106,12 @@ impl Top {
 
     pub fn promise_of_group(self, candidate: &Candidate) -> i64 {
         match &candidate.footer.groups()[candidate.group].durations {
-            Some(durations) if self.first == First::Slowest => *durations.end(),
+            Some(stored) if self.first == First::Slowest => {
+                match Span::known_duration(*stored.start()) {
+                    Some(_) => *stored.end(),
+                    None => self.null_score.max(*stored.end()),
+                }
+            }
             _ => self.promise(candidate.wanted_times()),
         }
     }

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod fields;
+mod ids;
 mod lists;
 mod notation;
 mod sql_words;
@@ -16,15 +17,15 @@ pub use self::lists::PossibleList;
 pub(crate) use self::{
     bounds::{of_field as within_bounds, split_range},
     fields::of_field,
-    lists::items_of,
-    text::bare_trace_id,
+    ids::{ids_within, needs_a_trace, sure_trace},
+    lists::{as_wildcard, items_of},
 };
 use crate::{
     field::Names,
     mistake::{Mistake, Result},
     purged_values::{ANYWHERE, in_any_text},
     relation::Relation,
-    syntax::Query,
+    syntax::{Form, Query, Term},
 };
 
 /// Compiles the filters of one query, and keeps count of its relations.
@@ -36,6 +37,8 @@ pub(crate) struct Compiler<'a> {
     /// Whether a row can pass because a relation does not hold.
     pub negates_a_relation: bool,
     pub possible_lists: Vec<PossibleList>,
+    /// A program wrote the filter, so a star in quotes is surely a value's own.
+    pub trusts_quotes: bool,
     is_negated: bool,
     /// Within a `count_if`.
     is_counted: bool,
@@ -48,6 +51,7 @@ impl<'a> Compiler<'a> {
             unresolved: None,
             negates_a_relation: false,
             possible_lists: Vec::new(),
+            trusts_quotes: false,
             is_negated: false,
             is_counted: false,
         }
@@ -98,21 +102,21 @@ impl<'a> Compiler<'a> {
                 // Not `NOT`, which would also drop the rows that lack the field.
                 Predicate::NotTrue(part.into())
             }
-            Query::Term(term) => match &term.field {
-                Some(name) if name == EVERY_KEY => text::in_any_value(names.signal, term)?,
-                Some(name) if name == ANYWHERE => in_any_text(names.signal, term),
-                Some(name) => {
-                    if self.is_negated || self.is_counted {
-                        lists::refuse_bad_subnet(term)?;
-                        let list = PossibleList::of(names.signal, term, |it| {
-                            fields::field_or_text(names, name, it)
-                        });
-                        self.possible_lists.extend(list);
-                    }
-                    fields::field_or_text(names, name, term)?
+            Query::Term(term) => {
+                let test = |term: &Term| match term.field.as_deref() {
+                    Some(EVERY_KEY) => text::in_any_value(names.signal, term),
+                    Some(ANYWHERE) => Ok(in_any_text(names.signal, term)),
+                    Some(name) => fields::field_or_text(names, name, term),
+                    None => Ok(text::free_text(names.signal, term)),
+                };
+                if self.is_negated || self.is_counted {
+                    lists::refuse_bad_subnet(term)?;
+                    let list = PossibleList::of(names.signal, term, test);
+                    let is_doubted = term.form != Form::Quoted || !self.trusts_quotes;
+                    self.possible_lists.extend(list.filter(|_| is_doubted));
                 }
-                None => text::free_text(names.signal, term),
-            },
+                test(term)?
+            }
             &Query::Related(kind, ref spans) => {
                 self.negates_a_relation |= self.is_negated;
                 let filter = self.filter(&Names::new(Signal::Spans), spans)?;

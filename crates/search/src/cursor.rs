@@ -32,6 +32,8 @@ pub struct Cursor {
     pub last: Option<LastRow>,
     /// See [`crate::Search::language_version`].
     pub language_version: u32,
+    /// An earlier page was partial, so rows may have been passed over.
+    pub follows_partial: bool,
 }
 
 /// The last of the rows that a cursor skips.
@@ -66,6 +68,36 @@ impl Cursor {
             ..self
         }
     }
+
+    /// How many rows to give of a partial page that had these times, and the place after those.
+    ///
+    /// The next page may read rows that this one could not, so a count among the rows of one time would be wrong
+    /// there. The page ends before its last time instead, or if it has no other, the rest of that is passed over.
+    pub fn after_partial(self, page: &[Nanos], order: Order) -> (usize, Self) {
+        let before_last = page
+            .iter()
+            .take_while(|&it| Some(it) != page.last())
+            .count();
+        let given = if before_last > 0 {
+            before_last
+        } else {
+            page.len()
+        };
+        let mut times = self.times;
+        match (page[..given].last(), order) {
+            (Some(last), Order::Newest) => times.max = last - 1,
+            (Some(last), Order::Oldest) => times.min = last + 1,
+            (None, _) => times = TimeRange::EMPTY,
+        }
+        let next = Self {
+            times,
+            skip: 0,
+            last: None,
+            follows_partial: true,
+            ..self
+        };
+        (given, next)
+    }
 }
 
 /// A tail follows the catalog's versions, not times, so a late record is not behind it.
@@ -96,8 +128,10 @@ impl fmt::Display for Cursor {
         if self.language_version > 0 {
             write!(formatter, "v{}", self.language_version)?;
         }
-        let last = |it: LastRow| write!(formatter, "~{:x}~{}", it.digest, it.copies);
-        self.last.map_or(Ok(()), last)
+        if let Some(last) = self.last {
+            write!(formatter, "~{:x}~{}", last.digest, last.copies)?;
+        }
+        formatter.write_str(if self.follows_partial { "p" } else { "" })
     }
 }
 
@@ -105,6 +139,7 @@ impl FromStr for Cursor {
     type Err = NotACursor;
 
     fn from_str(text: &str) -> Result<Self, NotACursor> {
+        let (text, follows_partial) = (text.trim_end_matches('p'), text.ends_with('p'));
         let (text, last) = match text.split('~').collect_array() {
             Some([text, digest, copies]) => {
                 let digest = u128::from_str_radix(digest, 16).map_err(|_| NotACursor)?;
@@ -130,6 +165,7 @@ impl FromStr for Cursor {
             skip: part(skip)?,
             last,
             language_version: part(language_version)?,
+            follows_partial,
         })
     }
 }
@@ -172,7 +208,7 @@ mod tests {
             let order = if newest { Order::Newest } else { Order::Oldest };
             let rows = times.into_iter().sorted_by_key(|&time| if newest { -time } else { time }).enumerate();
             let (rows, mut seen) = (rows.collect_vec(), Vec::<(usize, Nanos)>::new());
-            let mut cursor = Cursor { snapshot: SnapshotNumber(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None, language_version: 1 };
+            let mut cursor = Cursor { snapshot: SnapshotNumber(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None, language_version: 1, follows_partial: false };
             for _ in 0..=rows.len() {
                 let left = rows.iter().filter(|(_, time)| cursor.times.contains(*time));
                 let page = left.skip(cursor.skip as usize).take(limit).collect_vec();
@@ -181,6 +217,27 @@ mod tests {
                 seen.extend(page);
             }
             prop_assert_eq!(seen, rows);
+        }
+
+        /// Each page lacks the rows of its own lost files.
+        #[test]
+        fn partial_pages_give_no_row_twice_and_mark_the_later_ones(times in prop::collection::vec(0..6i64, 0..60), lost in prop::collection::vec(0..6usize, 70), limit in 1..9usize) {
+            let rows = times.into_iter().sorted().enumerate().collect_vec();
+            let (mut seen, mut was_partial) = (Vec::<(usize, Nanos)>::new(), false);
+            let mut cursor = Cursor { snapshot: SnapshotNumber(1), asked: TimeRange::ALL, times: TimeRange { min: 0, max: 5 }, skip: 0, last: None, language_version: 0, follows_partial: false };
+            for lost in lost {
+                let left = rows.iter().filter(|(row, time)| cursor.times.contains(*time) && row % 3 != lost);
+                let page = left.skip(cursor.skip as usize).take(limit).collect_vec();
+                let times = page.iter().map(|(_, time)| *time).collect_vec();
+                let (given, next) = match lost < 3 {
+                    true => cursor.after_partial(&times, Order::Oldest),
+                    false => (page.len(), cursor.after(&times, Order::Oldest)),
+                };
+                (cursor, was_partial) = (next.to_string().parse().unwrap(), was_partial || lost < 3);
+                prop_assert_eq!(cursor.follows_partial, was_partial);
+                seen.extend(page[..given].iter().copied());
+            }
+            prop_assert!(seen.is_sorted_by(|a, b| a < b));
         }
     }
 }

@@ -187,7 +187,7 @@ impl Names {
         Field::Anywhere(prefix, key, formats)
     }
 
-    /// What `fields` shows for it. There the name of a map also stands for all of that, in the last place.
+    /// What `fields` shows for it, and `sort` goes by. There the name of a map also stands for all of that, in the last place.
     pub fn shown_value(&self, name: &str) -> Scalar {
         let maps = [AttributeMap::Attributes, AttributeMap::Resource].into_iter();
         let whole = maps.filter(|it| it.name() == name && !self.is_parsed(name));
@@ -335,6 +335,17 @@ impl<'a> Field<'a> {
 
     pub fn may_be_list(self) -> bool {
         self.any_member(&MemberTest::Exists) != Predicate::FALSE
+    }
+
+    /// Passes the rows in which a filter would look into a value that is a list. In logfmt it is only a text.
+    pub fn opens_lists(self) -> Predicate {
+        match self {
+            Self::Anywhere(prefix, key, formats) if !formats.has_json() => {
+                let (path, _) = prefix.readings(formats.signal, key);
+                Predicate::NotTrue(formats.has(&path).into())
+            }
+            _ => Predicate::TRUE,
+        }
     }
 
     /// Of a key that may be in the text: the `test` of the stored field, in the rows whose text lacks it.

@@ -10,10 +10,11 @@ use stratum_model::Signal;
 use stratum_plan::EVERY_KEY;
 
 use crate::{
-    compile::items_of,
+    compile::{as_wildcard, ids_within, items_of},
     field::{Field, Names},
     parser::is_plain_name,
-    spell::{quote, spell_value},
+    quantity,
+    spell::{quote, spell_value, spell_wildcard},
     syntax::{Comparison, Form, Query, Statement, Term},
 };
 
@@ -79,6 +80,18 @@ pub(crate) fn guesses(
         found.push(edit(reason, &keywords));
     }
     for term in &terms {
+        if as_wildcard(term).is_some() {
+            let reason = "In double quotes a star is no wildcard.".to_owned();
+            let wildcard = spell_wildcard(&term.value);
+            found.push(edit(reason, &[(term.at.clone(), &wildcard)]));
+        }
+        let is_free = term.field.as_deref().is_none_or(|it| it == EVERY_KEY);
+        for (column, id) in ids_within(&term.value).into_iter().filter(|_| is_free) {
+            let reason = format!("`{id}` was looked for as a word. It is a `{column}`.");
+            found.push(edit(reason, &[(term.whole(), &format!("{column}:{id}"))]));
+        }
+    }
+    for term in &terms {
         let (Some(name), Some(name_at)) = (&term.field, &term.name_at) else {
             continue;
         };
@@ -120,6 +133,25 @@ pub(crate) fn guesses(
             let reason =
                 format!("`{whole}` was read as a field and its value. In quotes it is text.");
             found.push(edit(reason, &[(term.whole(), &quote(&whole))]));
+        }
+        let is_text = term.form == Form::Word && term.comparison == Comparison::Is;
+        if matches!(field, Field::Column(_) | Field::Pattern(_)) {
+            // A key of the resource is on many rows, and so is known.
+            let of_resource =
+                Some(format!("resource.{name}")).filter(|it| known.fields.contains(it));
+            for key in of_resource
+                .into_iter()
+                .chain([format!("attributes.{name}")])
+            {
+                let reason = format!("`{name}` is a column. There is also a field `{key}`.");
+                found.push(edit(reason, &[(name_at.clone(), &key)]));
+            }
+        } else if is_text && quantity::number(&term.value).is_some() {
+            let reason = format!(
+                "`{}` was compared as a text. With spaces around `=` it is a number.",
+                term.value
+            );
+            found.push(edit(reason, &[(name_at.end..term.at.start, " = ")]));
         }
     }
     for term in &terms {

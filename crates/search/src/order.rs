@@ -10,7 +10,7 @@
 //! A descending sort reverses the order only within each kind. Levels go by severity.
 
 use stratum_model::{Level, Nanos};
-use stratum_plan::{Column, Fixed, Pattern, Predicate, Scalar};
+use stratum_plan::{Column, Fixed, Pattern, Predicate, Scalar, SortKey};
 
 use crate::{
     field::is_level,
@@ -65,15 +65,20 @@ impl SortForm {
         forms.map(form).into()
     }
 
-    /// What a scan sorts by for it, each with whether it descends. There NULL is the greatest value.
-    pub fn scan_keys(&self) -> impl Iterator<Item = (Scalar, bool)> {
-        let may_be_null = !self.value.is(Fixed::Time) && !self.value.is(Fixed::Duration);
-        let is_there = Scalar::Test(Predicate::Exists(self.value.clone()).into());
-        let own = (self.value.clone(), self.descending);
-        may_be_null
-            .then_some((is_there, true))
-            .into_iter()
-            .chain([own])
+    /// What a scan sorts by for it. `place_of` gives a value's place among the scan's columns.
+    pub fn scan_keys(&self, place_of: &mut impl FnMut(Scalar) -> usize) -> Vec<SortKey> {
+        // A scan finds the slowest spans only by its first key.
+        let is_duration = self.value.is(Fixed::Duration);
+        let mut keys = Vec::new();
+        if !is_duration && !self.value.is(Fixed::Time) {
+            let is_there = Scalar::Test(Predicate::Exists(self.value.clone()).into());
+            keys.push(SortKey::descending(place_of(is_there)));
+        }
+        keys.push(SortKey {
+            null_is_least: is_duration && self.descending,
+            ..SortKey::new(place_of(self.value.clone()), self.descending)
+        });
+        keys
     }
 
     /// As an item of `ORDER BY`.

@@ -6,13 +6,14 @@
 //! all   = unary ("AND"? unary)*
 //! unary = ("-" | "NOT") unary | (name operator)? ("(" any ")" | value)
 //! name  = word | "quoted" | "*"
-//! value = word | "quoted" | /regex/
+//! value = word | "*"? "quoted" "*"? | /regex/
 //! ```
 //!
 //! People paste from their logs, so what looks like a URL, a path or `std::io` is a word.
 
 mod ambiguous;
 mod foreign;
+mod grafana;
 mod lines;
 mod measures;
 mod spaced;
@@ -118,6 +119,7 @@ struct Scope<'a> {
     field: Option<&'a str>,
     comparison: Comparison,
     is_tentative: bool,
+    is_spaced: bool,
     depth: usize,
 }
 
@@ -126,6 +128,7 @@ impl Scope<'_> {
         field: None,
         comparison: Comparison::Is,
         is_tentative: false,
+        is_spaced: false,
         depth: 0,
     };
 }
@@ -196,7 +199,7 @@ impl Parser<'_> {
                     format!("a query may nest {DEPTH_MAX} deep"),
                 ));
             }
-            Some(_) => {}
+            Some(_) => self.refuse_logql_and_traceql()?,
         }
         let negates = |next: char| !next.is_whitespace() && !"-)>".contains(next);
         if self.peek(1).is_some_and(negates) && self.take("-") || self.take_keyword("NOT") {
@@ -331,7 +334,9 @@ impl Parser<'_> {
             let unclosed = || Mistake::new(start..start + 1, "this bracket is never closed");
             return self.take(")").then_some(query).ok_or_else(unclosed);
         }
-        let (form, value) = if self.sees("\"") {
+        let (form, value) = if let Some(wildcard) = self.quoted_beside_stars() {
+            (Form::Word, wildcard)
+        } else if self.sees("\"") {
             (Form::Quoted, self.quoted()?)
         } else if let Some(pattern) = self.regex_term(scope)? {
             (Form::Regex, pattern)
@@ -353,6 +358,7 @@ impl Parser<'_> {
             name_at: None,
             pasted: None,
             is_tentative: scope.is_tentative,
+            is_spaced: scope.is_spaced,
         }))
     }
 

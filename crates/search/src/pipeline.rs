@@ -80,7 +80,7 @@ impl Pipeline {
                     order = keys
                         .iter()
                         .flat_map(|(Name { text, .. }, descends)| {
-                            SortForm::all_of(names.value(text), names.unit(text), *descends)
+                            SortForm::all_of(names.shown_value(text), names.unit(text), *descends)
                         })
                         .collect();
                 }
@@ -96,6 +96,7 @@ impl Pipeline {
             }
         }
         let typed_lists = std::mem::take(&mut compiler.possible_lists);
+        compiler.trusts_quotes = true;
         for Statement { filter, steps, .. } in added {
             filters.push(compiler.filter(&Names::new(signal), filter)?);
             for step in steps {

@@ -34,8 +34,7 @@ impl Search {
     /// Whether the `text` quotes all its values, or all those of one alternative.
     pub fn is_quoted_by(&self, text: &str) -> bool {
         let text = text.to_lowercase();
-        let filters = self.filters();
-        all_of(filters.into_iter(), &text) == Some(true)
+        all_of(self.filters(), &text) == Some(true)
     }
 
     /// Whether the `text` quotes any one of its values.
@@ -55,16 +54,8 @@ impl Search {
         self.value_terms().any(|it| it.form == Form::Regex)
     }
 
-    fn filters(&self) -> Vec<&Query> {
-        let later = self.statement.steps.iter().filter_map(|it| match &it.kind {
-            StepKind::Where(filter) => Some(filter),
-            _ => None,
-        });
-        [&self.statement.filter].into_iter().chain(later).collect()
-    }
-
     fn value_terms(&self) -> impl Iterator<Item = &Term> {
-        self.filters().into_iter().flat_map(values_of)
+        self.filters().flat_map(values_of)
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
     spell::identifier,
     spell::without_quotes,
     stats::Stats,
-    syntax::{Form, Query, Statement, Step, StepKind, Term},
+    syntax::{Form, Query, Statement, StepKind, Term},
     time::Steps,
 };
 
@@ -112,9 +112,32 @@ impl Search {
     /// If the query is nothing else.
     pub fn trace_id(&self) -> Option<TraceId> {
         match (&self.statement.filter, &self.statement.steps[..]) {
-            (Query::Term(term), []) => compile::bare_trace_id(term),
+            (Query::Term(term), []) if term.form == Form::Word => compile::sure_trace(term),
             _ => None,
         }
+    }
+
+    /// The times that its matches may have, if it says itself which it wants: by comparing a time, or by
+    /// a trace's id. No default range may then cut it.
+    pub fn own_times(&self) -> Option<TimeRange> {
+        let is_time = |it: &Scalar| it.is(Fixed::Time) || it.is(Fixed::ObservedTime);
+        let conditions = self.stats().map_or(&[][..], Stats::conditions);
+        let mut tests = [self.predicate()].into_iter().chain(conditions);
+        let says_which =
+            tests.any(|it| compares(it, &is_time)) || self.filters().any(compile::needs_a_trace);
+        says_which.then(|| Condition::of(self.predicate()).times())
+    }
+
+    /// Its own, those of its `where` steps, and those that were added.
+    pub(crate) fn filters(&self) -> impl Iterator<Item = &Query> {
+        let statements = [&self.statement].into_iter().chain(&self.added);
+        statements.flat_map(|statement| {
+            let later = statement.steps.iter().filter_map(|step| match &step.kind {
+                StepKind::Where(filter) => Some(filter),
+                _ => None,
+            });
+            [&statement.filter].into_iter().chain(later)
+        })
     }
 
     /// Whether it has an `in_trace:` or an `under:`, resolved or not.
@@ -127,13 +150,24 @@ impl Search {
     ///
     /// Version 1 reaches members, events, subnets and the minor columns, and has parsed keys hide
     /// columns. Only plain tests of the main columns are as they were. Version 2 changes steps, relations,
-    /// comparisons, and what is found in a column of JSON.
+    /// comparisons, and what is found in a column of JSON. Version 3 changes steps, relations, durations,
+    /// numbers, ids and wildcards.
     pub fn language_version(&self) -> u32 {
         let mut statements = [&self.statement].into_iter().chain(&self.added);
+        let is_read_anew = |term: &Term| {
+            let is_numeral = |it: char| it.is_ascii_hexdigit() || "-.".contains(it);
+            let has_quotes = term.at.len() > term.value.chars().count();
+            term.value.contains('*') && has_quotes
+                || term.value.contains(|it: char| it.is_ascii_digit())
+                    && term.value.chars().all(is_numeral)
+        };
         if statements.any(|it| !it.steps.is_empty())
             || self.has_relations()
-            || compares_or_enters_json(self.predicate())
+            || self.filters().flat_map(Query::terms).any(is_read_anew)
+            || compares(self.predicate(), &|it| it.is(Fixed::Duration))
         {
+            return 3;
+        } else if compares_or_enters_json(self.predicate()) {
             return 2;
         }
         u32::from(!is_plain_test(
@@ -144,10 +178,7 @@ impl Search {
 
     /// Whether it looks for an id, in whichever field or relation.
     pub fn names_an_id(&self) -> bool {
-        let mut statements = [&self.statement].into_iter().chain(&self.added);
-        let in_step = |it: &Step| matches!(&it.kind, StepKind::Where(it) if looks_for_an_id(it));
-        statements.any(|it| looks_for_an_id(&it.filter) || it.steps.iter().any(in_step))
-            || Condition::of(self.predicate()).names_ids()
+        self.filters().any(looks_for_an_id) || Condition::of(self.predicate()).names_ids()
     }
 
     /// Whether a row can match because no span does. Spans that were not read would then add rows.
@@ -387,13 +418,8 @@ impl Search {
             .into_iter()
             .map(|(name, value)| (name, place_of(value)))
             .collect();
-        let keys = self.pipeline.order.iter().flat_map(SortForm::scan_keys);
-        let mut keys: Vec<_> = keys
-            .map(|(value, descending)| SortKey {
-                column: place_of(value),
-                descending,
-            })
-            .collect();
+        let forms = self.pipeline.order.iter();
+        let mut keys = Vec::from_iter(forms.flat_map(|it| it.scan_keys(&mut place_of)));
         let as_written: &[Fixed] = match self.signal {
             Signal::Logs => &[Fixed::Time, Fixed::Arrival, Fixed::Place],
             Signal::Spans => &[Fixed::Time],
@@ -401,10 +427,11 @@ impl Search {
         // Equal times run the way that times do, which a `sort` may have said.
         let by_time = keys.iter().find(|key| key.column == 0);
         let descending = by_time.map_or(order == Order::Newest, |key| key.descending);
-        keys.extend(as_written.iter().map(|&column| SortKey {
-            column: place_of(column.into()),
-            descending,
-        }));
+        keys.extend(
+            as_written
+                .iter()
+                .map(|&column| SortKey::new(place_of(column.into()), descending)),
+        );
         keys.extend((1..columns.len()).map(SortKey::ascending));
         let keys = keys.into_iter().unique_by(|key| key.column);
         (
@@ -560,6 +587,7 @@ impl Search {
             Predicate::all([
                 Predicate::Matches(value.clone(), Pattern::Like("[%".into())),
                 Predicate::HasMember(Members::new(value.clone(), ""), MemberTest::Exists),
+                names.field(&name).opens_lists(),
             ])
         });
         let wanted = match value.clone() {
@@ -654,6 +682,18 @@ fn is_plain_test(test: &Predicate, columns: &[Fixed]) -> bool {
         Predicate::Not(part) | Predicate::NotTrue(part) => is_plain_test(part, columns),
         Predicate::HasMember(..) | Predicate::Matches(_, Pattern::Subnet(_)) => false,
         _ => (test.columns()).all(|it| matches!(it, Column::Fixed(it) if columns.contains(&it))),
+    }
+}
+
+/// Whether it compares any such value with a constant.
+fn compares(test: &Predicate, is_such: &impl Fn(&Scalar) -> bool) -> bool {
+    match test {
+        Predicate::And(parts) | Predicate::Or(parts) => {
+            parts.iter().any(|it| compares(it, is_such))
+        }
+        Predicate::Not(part) | Predicate::NotTrue(part) => compares(part, is_such),
+        Predicate::Compare(value, ..) => is_such(value),
+        _ => false,
     }
 }
 

@@ -29,6 +29,16 @@ pub fn spell_value(value: &str) -> String {
     }
 }
 
+/// A value whose stars are wildcards, whatever else it has.
+pub(crate) fn spell_wildcard(value: &str) -> String {
+    let text = value.trim_matches('*');
+    let star = |is_there| if is_there { "*" } else { "" };
+    match [value.starts_with('*'), value.ends_with('*')].map(star) {
+        ["", ""] => format!("'{value}'"),
+        [before, after] => format!("{before}{}{after}", quote(text)),
+    }
+}
+
 /// One term for the rows that match a pattern and none of its exceptions. A search is typed on one
 /// line, so a line break is written `↵`.
 pub fn spell_pattern(pattern: &str, exceptions: &[String]) -> String {
@@ -80,7 +90,7 @@ pub(crate) fn spell_body(body: &str) -> String {
 }
 
 /// Literal between slashes, and on one line.
-fn in_regex(text: &str) -> String {
+pub(crate) fn in_regex(text: &str) -> String {
     let spell = |it: char| match it {
         '/' | '"' | '|' => format!(r"\x{:x}", u32::from(it)),
         '-' | '#' | '&' | '~' | ' ' => it.into(),

@@ -138,10 +138,7 @@ impl Stats {
             }
             StepKind::Sort(keys) => {
                 let key = |(name, descending): &(Name, bool)| {
-                    Ok(SortKey {
-                        column: self.column(name)?,
-                        descending: *descending,
-                    })
+                    Ok(SortKey::new(self.column(name)?, *descending))
                 };
                 self.steps.push(GroupStep::Sort(
                     keys.iter().map(key).collect::<Result<_>>()?,

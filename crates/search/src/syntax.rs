@@ -153,6 +153,8 @@ pub(crate) struct Term {
     /// It is one reading of words that may be mere text, as `level = 3` is. If its field cannot
     /// have its value, it matches nothing, and is no mistake.
     pub is_tentative: bool,
+    /// Its operator follows a space, as in `code = 200`. That compares numbers, and not only their texts.
+    pub is_spaced: bool,
 }
 
 impl Term {
@@ -167,6 +169,7 @@ impl Term {
             name_at: None,
             pasted: None,
             is_tentative: false,
+            is_spaced: false,
         }
     }
 

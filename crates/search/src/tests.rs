@@ -86,20 +86,24 @@ fn a_pasted_pair_is_a_field_or_text() {
     let either = |key: &str, value: &str| {
         format!("attributes['{key}'] = '{value}' OR resource['{key}'] = '{value}'")
     };
+    let whole = |key: &str, digits: &str| {
+        let spellings = [digits, &format!("{digits}.0")];
+        spellings.map(|it| either(key, it)).join(" OR ")
+    };
     check(
         Logs,
         "shard=3",
-        &format!("({} OR has_token(body, 'shard=3'))", either("shard", "3")),
+        &format!("({} OR has_token(body, 'shard=3'))", whole("shard", "3")),
     );
     check(
         Logs,
         "db.io:5070",
         &format!(
             "({} OR has_token(body, 'db.io:5070'))",
-            either("db.io", "5070")
+            whole("db.io", "5070")
         ),
     );
-    check(Logs, "code:500", &format!("({})", either("code", "500")));
+    check(Logs, "code:500", &format!("({})", whole("code", "500")));
     check(
         Logs,
         r#"port:"5070""#,

@@ -5,15 +5,16 @@ use std::{cmp::Reverse, collections::HashMap};
 use itertools::Itertools;
 use stratum_plan::{Member, for_each_leaf, members_of_value};
 
-/// From the counts of a field's values: how many rows have each value or member that starts with
+/// From a field's values, each with whether it is a list and with its count: how many rows have each value or member that starts with
 /// `prefix`, in any case. The commonest come first.
 pub fn count_members<'a>(
-    values: impl Iterator<Item = (&'a str, u64)>,
+    values: impl Iterator<Item = (&'a str, bool, u64)>,
     prefix: &str,
 ) -> Vec<(String, u64)> {
     let (mut counts, prefix) = (HashMap::<_, u64>::new(), prefix.to_lowercase());
-    for (value, rows) in values {
-        let mut members = Vec::from_iter(members_of_value(value, "").into_iter().map(Member::text));
+    for (value, is_list, rows) in values {
+        let members = is_list.then(|| members_of_value(value, "")).into_iter();
+        let mut members = Vec::from_iter(members.flatten().map(Member::text));
         members.extend(members.is_empty().then_some(value.into()));
         for member in members.into_iter().unique() {
             *counts.entry(member).or_default() += rows;

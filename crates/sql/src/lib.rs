@@ -26,6 +26,7 @@ mod pushdown;
 mod regexp_like;
 mod shuffle;
 mod split;
+mod ties;
 mod windows;
 
 use std::{ops::RangeInclusive, sync::Arc};

@@ -11,7 +11,7 @@ use datafusion::{
     datasource::provider_as_source,
     logical_expr::{
         Aggregate, FetchType, Join, JoinType, Limit, LogicalPlan, Projection, SkipType, Sort,
-        SortExpr, TableScan, TableScanBuilder, execution_props::ExecutionProps, ident,
+        SortExpr, TableScan, TableScanBuilder, execution_props::ExecutionProps,
     },
 };
 use stratum_model::Signal;
@@ -23,6 +23,7 @@ use crate::{
     pipeline::{Aggregation, Pipeline},
     shuffle::needs_one_node,
     split::{Filtered, First},
+    ties,
 };
 
 /// Guesses at what the scans will hand on.
@@ -106,6 +107,13 @@ impl<'a> Lowering<'a> {
         if let LogicalPlan::Join(join) = node {
             return self.join_on_traces(join);
         }
+        if ties::needs_columns(node)? {
+            let lowered = ties::carry(node.clone(), &mut |sort| {
+                let table = self.table(&sort.input)?.expect("it sorts logs");
+                self.top(table, sort)
+            })?;
+            return Ok(Some(with_columns_of(node, lowered)));
+        }
         let (LogicalPlan::Sort(Sort { input, .. })
         | LogicalPlan::Limit(Limit { input, .. })
         | LogicalPlan::Aggregate(Aggregate { input, .. })) = node
@@ -116,8 +124,8 @@ impl<'a> Lowering<'a> {
             return Ok(None);
         };
         let lowered = match node {
-            LogicalPlan::Sort(sort) if let Some(rows) = sort.fetch => {
-                self.top(table, sort, rows)?
+            LogicalPlan::Sort(sort) if sort.fetch.is_some() => {
+                with_columns_of(node, self.top(table, sort)?)
             }
             // Any rows would do, and the newest are the likeliest to be wanted and cached.
             LogicalPlan::Limit(limit)
@@ -128,6 +136,7 @@ impl<'a> Lowering<'a> {
                     rows: skip.saturating_add(fetch),
                     by: Fixed::Time,
                     descending: true,
+                    null_is_least: false,
                 };
                 let input = Arc::new(self.leaf(table, Use::First(first))?);
                 LogicalPlan::Limit(Limit {
@@ -158,37 +167,31 @@ impl<'a> Lowering<'a> {
 
     /// The sort stays: the scan only leaves out rows that cannot be among the first. If logs are sorted by
     /// their time, those that tie come in the order in which they were sent, as they do in a search.
-    fn top(&mut self, mut table: Table, sort: &Sort, rows: usize) -> Result<LogicalPlan> {
+    /// The columns that say so are then among its outputs.
+    fn top(&mut self, mut table: Table, sort: &Sort) -> Result<LogicalPlan> {
         let schema = sort.input.schema();
         let is = |by, key: &SortExpr| table.pipeline.is(by, &key.expr, schema);
         let first = sort.expr.first().and_then(|key| {
             let mut columns = [Fixed::Time, Fixed::Duration].into_iter();
             Some(First {
-                rows,
+                rows: sort.fetch?,
                 by: columns.find(|&by| is(by, key))?,
                 descending: !key.asc,
+                null_is_least: key.nulls_first == key.asc,
             })
         });
         let mut keys = sort.expr.clone();
         if table.pipeline.signal == Signal::Logs
             && let Some(time) = sort.expr.iter().find(|key| is(Fixed::Time, key))
         {
-            table.internal = &[Fixed::Arrival, Fixed::Place];
-            // In a scan NULL is the greatest value.
-            let key = |&it| ident(name_of_internal(it)).sort(time.asc, !time.asc);
-            keys.extend(table.internal.iter().map(key));
+            table.internal = &ties::COLUMNS;
+            keys.extend(ties::keys_after(time));
         }
-        let sorted = LogicalPlan::Sort(Sort {
+        Ok(LogicalPlan::Sort(Sort {
             expr: keys,
             input: self.leaf(table, first.map_or(Use::All, Use::First))?.into(),
             fetch: sort.fetch,
-        });
-        Ok(match sorted.schema() == schema {
-            true => sorted,
-            false => {
-                LogicalPlan::Projection(Projection::new_from_schema(sorted.into(), schema.clone()))
-            }
-        })
+        }))
     }
 
     /// If two tables are joined on `trace_id`, and one side is much the smaller, it filters the
@@ -277,7 +280,7 @@ impl<'a> Lowering<'a> {
             None => self.expected.rows += rows,
         }
         let split = filtered.rows(&pipeline.outputs, internal, first)?;
-        let field = |&it| table::field(&Column::Fixed(it)).with_name(name_of_internal(it));
+        let field = |&it| table::field(&Column::Fixed(it)).with_name(ties::name_of(it));
         let more = Schema::new(Fields::from_iter(internal.iter().map(field)));
         let schema = Arc::new(plan.schema().join(&more.try_into()?)?);
         let leaf = Leaf::new(
@@ -300,7 +303,13 @@ impl<'a> Lowering<'a> {
     }
 }
 
-/// It is unlike the name of an output.
-fn name_of_internal(column: Fixed) -> String {
-    format!("#{}", column.name())
+/// Drops the internal columns that `lowered` has beside those of the plan that it replaces.
+fn with_columns_of(plan: &LogicalPlan, lowered: LogicalPlan) -> LogicalPlan {
+    match lowered.schema() == plan.schema() {
+        true => lowered,
+        false => {
+            let schema = plan.schema().clone();
+            LogicalPlan::Projection(Projection::new_from_schema(lowered.into(), schema))
+        }
+    }
 }

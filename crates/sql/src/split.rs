@@ -60,6 +60,7 @@ pub(crate) struct First {
     pub rows: usize,
     pub by: Fixed,
     pub descending: bool,
+    pub null_is_least: bool,
 }
 
 /// A pipeline whose filters have been sorted out.
@@ -119,16 +120,13 @@ impl<'a> Filtered<'a> {
             .map(|it| inputs.restate(it))
             .collect::<Result<Vec<_>>>()?;
         outputs.extend(internal.iter().map(|&it| input(inputs.place_of(it.into()))));
-        if let Some(First {
-            rows,
-            by,
-            descending,
-        }) = first
-        {
-            let column = inputs.place_of(by.into());
-            request = request
-                .ordered_by([SortKey { column, descending }])
-                .limited_to(rows);
+        if let Some(first) = first {
+            let key = SortKey {
+                column: inputs.place_of(first.by.into()),
+                descending: first.descending,
+                null_is_least: first.null_is_least,
+            };
+            request = request.ordered_by([key]).limited_to(first.rows);
         }
         request.output = Output::Rows(inputs.scalars);
         let remainder = self.remainder(&request.schema(), &outputs)?;

@@ -113,10 +113,7 @@ pub(crate) fn probe_of(request: &ScanRequest) -> ScanRequest {
     );
     let output = Output::Rows(vec![Fixed::Time.into()]);
     ScanRequest::new(request.signal, request.times, predicate, output)
-        .ordered_by([SortKey {
-            column: 0,
-            descending: newest,
-        }])
+        .ordered_by([SortKey::new(0, newest)])
         .limited_to(PROBED_ROWS)
 }
 

@@ -12,7 +12,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
-use stratum_model::{Extent, Signal, StoredSpan};
+use stratum_model::{Extent, Signal, Span, StoredSpan};
 
 use super::{
     chunk::{Content, Decoder, plain_bytes},
@@ -166,9 +166,10 @@ impl GroupReader {
     }
 
     /// Text comes as a dictionary array or a view array, ids as bytes, and a whole attribute map as
-    /// a map.
+    /// a map. The duration of a span without an end is NULL.
     pub fn read(&self, column: &Column) -> Result<ArrayRef, FormatError> {
         let array = match column {
+            Column::Fixed(Fixed::Duration) => self.fixed(Fixed::Duration).map(known_durations),
             Column::Fixed(fixed) => self.fixed(*fixed),
             Column::Attribute(map, key) => match self.layout().shredded(*map, key) {
                 Some(leaf) => self.leaf(Some(leaf), Content::Shredded, true),
@@ -479,6 +480,18 @@ fn for_each_valid(array: &ArrayRef, visit: impl FnMut(usize)) {
     match array.nulls() {
         Some(nulls) => nulls.valid_indices().for_each(visit),
         None => (0..array.len()).for_each(visit),
+    }
+}
+
+fn known_durations(stored: ArrayRef) -> ArrayRef {
+    let durations = stored.as_primitive::<Int64Type>();
+    let least = durations
+        .values()
+        .iter()
+        .fold(0, |least, &it| it.min(least));
+    match Span::known_duration(least) {
+        Some(_) => stored,
+        None => Arc::new(durations.unary_opt::<_, Int64Type>(Span::known_duration)),
     }
 }
 

@@ -1,8 +1,6 @@
 //! A predicate as a tree over tests that a summary can judge one by one.
 
-use std::ops::RangeInclusive;
-
-use stratum_summary::Truth;
+use stratum_summary::{DurationBucket, Truth};
 
 use crate::{Comparison, Predicate, Scalar};
 
@@ -79,10 +77,11 @@ impl Leaf {
 }
 
 impl Comparison {
-    /// What it may give for values in a range.
-    pub fn truth_within(self, values: RangeInclusive<i64>, bound: i64) -> Truth {
-        let (low, high) = values.into_inner();
+    /// What it may give for the durations of a bucket. Spans without one are among the negative ones.
+    pub fn truth_within(self, bucket: DurationBucket, bound: i64) -> Truth {
+        let (low, high) = bucket.durations().into_inner();
         let at = |value: i64| Truth::from(Some(self.holds(value.cmp(&bound))));
-        at(low) | at(bound.max(low).min(high)) | at(high)
+        let known = at(low) | at(bound.max(low).min(high)) | at(high);
+        if low < 0 { known | Truth::NULL } else { known }
     }
 }

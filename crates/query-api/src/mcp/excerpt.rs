@@ -12,11 +12,11 @@ use serde::{
 use serde_json::{Value, value::RawValue};
 
 /// About 6,000 tokens.
-const LIST_BYTES_MAX: usize = 20_000;
+pub(super) const LIST_BYTES_MAX: usize = 20_000;
 /// The top of a stack trace fits.
-const TEXT_BYTES_MAX: usize = 1000;
+pub(super) const TEXT_BYTES_MAX: usize = 1000;
 /// Of a route's answer, what a reader needs beside its list. The rest is for drawing and paging.
-const KEPT: [&str; 15] = [
+const KEPT: [&str; 17] = [
     "columns",
     "units",
     "skipped",
@@ -32,6 +32,8 @@ const KEPT: [&str; 15] = [
     "only_commonest",
     "shortlist",
     "related",
+    "starts_late",
+    "left_out",
 ];
 
 /// `answer` is a JSON object, whose member `list` is an array.
@@ -57,6 +59,7 @@ pub fn excerpt(answer: &[u8], list: &str) -> serde_json::Result<String> {
             .parse()
             .is_ok_and(|distinct: usize| distinct > all);
     let cuts = [
+        serde_json::from_str(json_of("cut"))?,
         (shown < all).then(|| format!("Only the first {shown} of {all} {list} fit: ask for less.")),
         has_more.then(|| format!("There are more {list} than `limit`.")),
         (first.is_shortened)

@@ -57,6 +57,9 @@ pub struct SearchReply<T> {
     /// Only if rounding has ended the range before now, and so left out the newest records.
     #[serde(skip_serializing_if = "Option::is_none")]
     ends_early: Option<bool>,
+    /// Only if the query names a time before `from`, and so the range leaves out some that it asks for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    starts_late: Option<bool>,
     /// Only if the query has `in_trace:` or `under:`. They saw no span that starts outside these times.
     #[serde(skip_serializing_if = "Option::is_none")]
     related: Option<Related>,
@@ -124,6 +127,7 @@ pub struct SearchContext {
     /// The request allowed round bounds, and `times` has them.
     pub is_rounded: bool,
     ends_early: bool,
+    starts_late: bool,
     /// Set by the first scan, if not before.
     pub snapshot: Option<SnapshotNumber>,
     /// Leaves out the rows that were stored by this version.
@@ -142,7 +146,8 @@ pub struct SearchContext {
     started: Instant,
     watch: Option<Watch>,
     progress: Option<f64>,
-    partial: bool,
+    /// Some rows were not read, here or for an earlier page.
+    pub partial: bool,
     /// Tries run side by side.
     has_partial_try: AtomicBool,
     stale: bool,
@@ -155,6 +160,7 @@ pub struct Start {
     pub times: TimeRange,
     pub is_rounded: bool,
     pub ends_early: bool,
+    pub starts_late: bool,
     pub snapshot: Option<SnapshotNumber>,
     pub allow_partial: bool,
     pub deadline: Instant,
@@ -173,6 +179,7 @@ impl SearchContext {
             times: start.times,
             is_rounded: start.is_rounded,
             ends_early: start.ends_early,
+            starts_late: start.starts_late,
             snapshot: start.snapshot,
             arrived_after: None,
             is_preliminary: false,
@@ -494,6 +501,7 @@ impl SearchContext {
             from: (self.times.min > Nanos::MIN).then(|| format_time(self.times.min)),
             to: self.times.max.checked_add(1).map(format_time),
             ends_early: self.ends_early.then_some(true),
+            starts_late: self.starts_late.then_some(true),
             related: self.search.has_relations().then(|| Related {
                 from: format_time(self.reach.min.max(0)),
                 to: self.reach.max.checked_add(1).map(format_time),

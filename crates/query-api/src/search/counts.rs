@@ -150,7 +150,14 @@ impl Route for ValuesRequest {
                     "this field has lists, whose members are counted only among {GROUPS_MAX} distinct values: narrow the search or its range"
                 )));
             }
-            true => count_members(values, &prefix),
+            true => {
+                let are_lists = table.column(1).as_boolean().iter();
+                let values = values.zip(are_lists);
+                count_members(
+                    values.map(|(it, is)| (it.0, is == Some(true), it.1)),
+                    &prefix,
+                )
+            }
             false => Vec::from_iter(values.map(|(value, count)| (value.to_owned(), count))),
         };
         let shown = values.iter().take(limit);

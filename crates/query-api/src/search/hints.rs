@@ -133,10 +133,7 @@ impl Route for HintsRequest {
             let search = (context.search.with_text(signal, &query))
                 .ok()
                 .filter(|it| it.unresolved().is_none())?;
-            let nearest = SortKey {
-                column: 0,
-                descending: within != after,
-            };
+            let nearest = SortKey::new(0, within != after);
             let request = search.request(within, Output::Rows(vec![Fixed::Time.into()]));
             let request =
                 Some(request.ordered_by([nearest]).limited_to(1)).filter(|_| !within.is_empty())?;

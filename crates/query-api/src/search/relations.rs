@@ -208,10 +208,7 @@ impl Piece {
         );
         let mut rows = self.search.request(self.times, columns);
         rows.predicate = Predicate::all([rows.predicate, Predicate::Exists(Fixed::TraceId.into())]);
-        rows.ordered_by([SortKey {
-            column: 1,
-            descending,
-        }])
+        rows.ordered_by([SortKey::new(1, descending)])
     }
 
     /// The answer, given the `traces` that have a matching span. If it has too many spans, only those of the

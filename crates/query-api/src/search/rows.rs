@@ -275,25 +275,34 @@ pub(super) async fn read_page(
                 skip: 0,
                 last: None,
                 language_version,
+                follows_partial: false,
             };
             let (start, given) = (cursor.unwrap_or(first), included + rows.num_rows());
+            let times = rows.column(0).as_primitive::<TimestampNanosecondType>();
             let place = match is_by_time {
-                true => start.after(
-                    rows.column(0)
-                        .as_primitive::<TimestampNanosecondType>()
-                        .values(),
-                    order,
-                ),
+                true => start.after(times.values(), order),
                 false => Cursor {
                     skip: skip + rows.num_rows() as u32,
                     ..start
                 },
             };
-            let last = last_row(&found.slice(0, given), place.skip as usize, start.last)?;
-            Some(Cursor { last, ..place })
+            match (context.partial, is_by_time) {
+                (false, _) => {
+                    let last = last_row(&found.slice(0, given), place.skip as usize, start.last)?;
+                    Some(Cursor { last, ..place })
+                }
+                (true, true) => {
+                    let (count, next) = start.after_partial(times.values(), order);
+                    rows = rows.slice(0, count);
+                    Some(next).filter(|it| !it.times.is_empty())
+                }
+                // Its place would be a count of rows, which the next page may have more of.
+                (true, false) => None,
+            }
         }
         _ => None,
     };
+    context.partial |= cursor.is_some_and(|it| it.follows_partial);
     Ok((shown(&rows, columns)?, next))
 }
 

@@ -44,7 +44,7 @@ pub struct Request<T> {
     qualify_parsed: Option<bool>,
     /// `logs`, the default, or `spans`.
     signal: Option<String>,
-    /// RFC 3339, or such as `now-15m`. The default is `now-1h`.
+    /// RFC 3339, or such as `now-15m`. The default is `now-1h`, unless the search names a time or a trace.
     from: Option<String>,
     /// Not included. The default is no end, or `now` where the range is divided.
     to: Option<String>,
@@ -103,6 +103,8 @@ pub async fn run_with<
             let times = request.rounded(asked, now, &search, &queries.engine, &queries.tenant);
             let start = Start {
                 ends_early: times.max < asked.max.min(now.time - 1),
+                starts_late: request.from.is_some()
+                    && (search.own_times()).is_some_and(|it| (0..times.min).contains(&it.min)),
                 search,
                 times,
                 is_rounded: request.round == Some(true),
@@ -180,10 +182,11 @@ impl<T: Route> Request<T> {
             time: now,
             end: engine.end_of_present(tenant, now).await?,
         };
+        let own_times = search.own_times();
         let is_relative = |text: &str| text.starts_with("now");
         let has_relative_start = match &self.from {
             Some(from) => is_relative(from),
-            None => self.to.is_none() && search.trace_id().is_none(),
+            None => self.to.is_none() && own_times.is_none(),
         };
         match self.to.as_deref() {
             Some("now") => engine.rely_on_now(Some(now.end)),
@@ -192,14 +195,13 @@ impl<T: Route> Request<T> {
             None if has_relative_start => engine.rely_on_now(Some(now.end)),
             Some(_) | None => {}
         }
-        // Whoever has a trace's id should not need its time too. This node may not have heard of the
-        // current retention, so a snapshot says how far back the rows go.
-        let (from, stale) = if search.trace_id().is_some() && self.from.is_none() {
+        // This node may not have heard of the current retention, so a snapshot says how far back the rows go.
+        let (from, stale) = if let (Some(own), None) = (own_times, &self.from) {
             let snapshot = (catalog.snapshot(self.snapshot).await).map_err(QueryError::from)?;
             // It asks for those whose expiry is disputed too, so that the answer is stale if there are any.
             let in_doubt = (catalog.clock().ok()).and_then(|it| it.hidden_in_doubt(&snapshot));
             let from = in_doubt.map_or(snapshot.expired_before(), |times| times.min);
-            (from, snapshot.is_stale())
+            (from.max(own.min.min(end - HOUR)), snapshot.is_stale())
         } else {
             (end - HOUR, false)
         };

@@ -346,9 +346,9 @@ impl Fixture {
             ),
             (
                 "duration_ns",
-                Arc::new(Int64Array::from_iter_values(
-                    spans.iter().map(|(_, span)| span.duration_ns),
-                )),
+                Arc::new(Int64Array::from_iter((spans.iter()).map(|(_, span)| {
+                    stratum_model::Span::known_duration(span.duration_ns)
+                }))),
             ),
             ("trace_id", texts(&spans, |(_, span)| Some(span.trace_id))),
             ("span_id", texts(&spans, |(_, span)| Some(span.span_id))),

@@ -28,4 +28,5 @@ mod thresholds;
 mod tiny_files;
 mod traces;
 mod undecodable;
+mod unended;
 mod window;

@@ -176,6 +176,7 @@ impl Writer<'_> {
         let order = |column| SortKey {
             column,
             descending: self.random.random(),
+            null_is_least: column % 2 == 1,
         };
         let order: Vec<_> = (0..request.schema().fields().len()).map(order).collect();
         request

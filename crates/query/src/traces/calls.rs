@@ -29,7 +29,9 @@ const PARTITIONS: usize = 1024;
 pub struct Calls {
     pub count: f64,
     pub errors: f64,
-    pub mean_nanos: f64,
+    /// How many have a duration, and the sum of those.
+    timed: f64,
+    nanos: f64,
 }
 
 /// By the parent's service and the child's.
@@ -61,6 +63,7 @@ struct Span {
     id: SpanId,
     /// [`NO_PARENT`] for a root.
     parent: SpanId,
+    /// [`NO_DURATION`] if it has no end.
     duration: i64,
     service: u32,
     kind: SpanKind,
@@ -68,6 +71,7 @@ struct Span {
 }
 
 const NO_PARENT: SpanId = SpanId([0; 8]);
+const NO_DURATION: i64 = i64::MIN;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Caller {
@@ -80,8 +84,8 @@ enum Caller {
 struct Tally {
     services: Vec<String>,
     numbers: HashMap<String, u32>,
-    /// By caller and service: the spans, the errors, and the sum of their durations.
-    sums: HashMap<(Caller, u32), (u64, u64, i128)>,
+    /// By caller and service: the spans, the errors, those with a duration, and the sum of those.
+    sums: HashMap<(Caller, u32), (u64, u64, u64, i128)>,
     lost_parents: Vec<(u32, TraceId, SpanId)>,
 }
 
@@ -138,7 +142,7 @@ impl Tally {
     fn partition(&mut self, batch: &RecordBatch, partitions: &mut [Vec<Span>], done: usize) {
         let traces = batch.column(0).as_string_view().iter();
         let texts: [_; 5] = std::array::from_fn(|at| batch.column(1 + at).as_string_view());
-        let durations = batch.column(6).as_primitive::<Int64Type>().values();
+        let durations = batch.column(6).as_primitive::<Int64Type>();
         for (row, trace) in traces.map(Option::unwrap_or_default).enumerate() {
             let place = (checksum(trace.as_bytes()) as usize % PARTITIONS).wrapping_sub(done);
             let Some(spans) = partitions.get_mut(place) else {
@@ -155,7 +159,10 @@ impl Tally {
                     trace,
                     id,
                     parent: SpanId::from_hex(parent).unwrap_or(NO_PARENT),
-                    duration: durations[row],
+                    duration: match durations.is_valid(row) {
+                        true => durations.value(row),
+                        false => NO_DURATION,
+                    },
                     service: self.number_of(service),
                     kind: SpanKind::from_name(kind).unwrap_or_default(),
                     is_error: status == SpanStatus::Error.name(),
@@ -201,10 +208,14 @@ impl Tally {
                     self.lost_parents
                         .push((span.service, span.trace, span.parent));
                 }
-                let (count, errors, nanos) = self.sums.entry((caller, span.service)).or_default();
+                let (count, errors, timed, nanos) =
+                    self.sums.entry((caller, span.service)).or_default();
                 *count += 1;
                 *errors += u64::from(span.is_error);
-                *nanos += i128::from(span.duration);
+                if span.duration != NO_DURATION {
+                    *timed += 1;
+                    *nanos += i128::from(span.duration);
+                }
             }
         }
     }
@@ -213,12 +224,13 @@ impl Tally {
         let (mut joined, name) = (JoinedSpans::default(), |it: u32| {
             self.services[it as usize].clone()
         });
-        for ((caller, service), (count, errors, nanos)) in self.sums {
+        for ((caller, service), (count, errors, timed, nanos)) in self.sums {
             let (count, errors) = (count as f64, errors as f64);
             let calls = Calls {
                 count,
                 errors,
-                mean_nanos: nanos as f64 / count,
+                timed: timed as f64,
+                nanos: nanos as f64,
             };
             *joined.spans.entry(name(service)).or_default() += count;
             match caller {
@@ -245,9 +257,14 @@ impl Tally {
 impl Calls {
     /// Adds `other`, times `share`.
     pub fn add(&mut self, other: Self, share: f64) {
-        let more = other.count * share;
-        self.count += more;
+        self.count += other.count * share;
         self.errors += other.errors * share;
-        self.mean_nanos += (other.mean_nanos - self.mean_nanos) * more / self.count;
+        self.timed += other.timed * share;
+        self.nanos += other.nanos * share;
+    }
+
+    /// Of those that have a duration, if any does.
+    pub fn mean_nanos(self) -> Option<f64> {
+        (self.timed > 0.0).then(|| self.nanos / self.timed)
     }
 }

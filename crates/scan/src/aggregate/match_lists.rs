@@ -250,7 +250,10 @@ impl Morsel {
 
         let names = severities.values().as_string::<i32>().iter();
         let by_code = Vec::from_iter(names.map(|it| Severity::of(it.unwrap_or("").as_bytes())));
-        let (start, times) = (period_of(self.scan.request.times).min, rows.integers(time)?);
+        let (start, times) = (
+            period_of(self.scan.request.times).min,
+            rows.integers(time)?.values().clone(),
+        );
         let packed = Vec::from_iter(izip!(&times, severities.keys()).map(|(time, code)| {
             let severity = code.map_or(Severity::default(), |it| by_code[it as usize]);
             pack(time.abs_diff(start), severity)

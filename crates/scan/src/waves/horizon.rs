@@ -79,7 +79,11 @@ mod tests {
 
     /// Each row group has a thousand rows.
     fn needed(first: First, groups: &[(i64, i64)], rows: usize) -> usize {
-        let top = Top { rows, first };
+        let top = Top {
+            rows,
+            first,
+            null_score: i64::MIN,
+        };
         let spread = |&(min, max)| Spread::new(top, TimeRange { min, max }, TimeRange::ALL, 1000);
         Spread::needed(
             top,

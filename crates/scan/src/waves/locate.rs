@@ -458,7 +458,11 @@ impl<'a> Locator<'a> {
         let measure = if buckets_max > 0 {
             let least = Some(bucket_start(self.top_k.bar())).filter(|&least| least > 0);
             tests.extend(least.map(|least| {
-                Predicate::Compare(Fixed::Duration.into(), Comparison::AtLeast, least.into())
+                let is = |so| Predicate::Compare(Fixed::Duration.into(), so, least.into());
+                match self.top_k.top.null_score >= least {
+                    true => Predicate::NotTrue(is(Comparison::Below).into()),
+                    false => is(Comparison::AtLeast),
+                }
             }));
             Measure::Percentile(Scalar::Float(Box::new(Fixed::Duration.into())), 1.0)
         } else {

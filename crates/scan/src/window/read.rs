@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::array::RecordBatch;
+use arrow::array::{Int64Array, RecordBatch};
 use itertools::Itertools;
 use stratum_model::{Digest, Entry, TimeRange};
 use stratum_summary::Resolution;
@@ -291,12 +291,12 @@ fn shares(
 /// Offers `rows` to `top_k`, and returns those that then reach its bar.
 fn leading(file: usize, rows: &Gathered, top_k: &TopK) -> Vec<FoundRow> {
     let values = match top_k.top.first {
-        First::Slowest => rows.block.durations().exact.values(),
-        _ => rows.block.order().times(),
+        First::Slowest => rows.block.durations().exact.clone(),
+        _ => Int64Array::new(rows.block.order().times().clone(), None),
     };
     let (bar, mut scored) = (top_k.bar(), Vec::new());
     rows.for_each_in(rows.range.clone(), |row| {
-        let score = top_k.top.score(values[row]);
+        let score = top_k.top.score_at(&values, row);
         if score >= bar {
             scored.push((row, score));
         }

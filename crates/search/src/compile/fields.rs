@@ -2,7 +2,9 @@
 
 use itertools::Itertools;
 use stratum_model::{Level, Signal, SpanKind, SpanStatus, UNKNOWN_SERVICE};
-use stratum_plan::{Fixed, MemberTest, Pattern, Predicate, SERVICE_BYTES_MAX, Scalar, like};
+use stratum_plan::{
+    Fixed, MemberTest, Pattern, Predicate, SERVICE_BYTES_MAX, Scalar, like, looks_like_id,
+};
 
 use super::{
     bounds::{self, NO_BOUND},
@@ -143,23 +145,47 @@ fn condition(signal: Signal, field: Field, term: &Term) -> Result<Predicate> {
         _ if term.form == Form::Regex => Ok(matches(field, Pattern::Regex(term.value.clone()))),
         _ if is_pattern => Ok(matches(field, Pattern::Like(like(term.value.split('*'))))),
         _ => {
-            let as_text = field.any_place(&|place| has_value(field, place, &term.value));
-            let is_length = quantity::unit_of(field.key()).is_some() || field.key() == "duration";
-            let as_length = bounds::of_field(field, &[term]).filter(|_| {
-                is_length && term.form == Form::Word && quantity::duration(&term.value).is_some()
-            });
-            let as_text = or_member(field, as_text, MemberTest::Equals(term.value.clone()));
+            let twin = twin_of(term).filter(|_| !matches!(field, Field::Column(_)));
+            let as_text = Predicate::any([&term.value].into_iter().chain(&twin).map(|value| {
+                let own = field.any_place(&|place| has_value(field, place, value));
+                or_member(field, own, MemberTest::Equals(value.clone()))
+            }));
+            let has_unit = quantity::unit_of(field.key()).is_some() || field.key() == "duration";
+            let is_length = has_unit && quantity::duration(&term.value).is_some();
+            // An id is a text, and the index finds it as one.
+            let is_number = term.is_spaced
+                && quantity::number(&term.value).is_some()
+                && !matches!(field, Field::Column(_))
+                && !(twin.is_some() && looks_like_id(&term.value) || has_leading_zero(&term.value));
+            let as_quantity = bounds::of_field(field, &[term])
+                .filter(|_| term.form == Form::Word && (is_length || is_number));
             let as_subnet = term.subnet().map(|subnet| matches(field, subnet));
             // Several members are shown as one list, which must find their rows.
             let is_list = term.value.starts_with('[') && field.may_be_list();
             let as_list = is_list.then(|| Predicate::equals(field.value(), &*term.value));
             let as_time = at_time(field, term).filter(|_| field.key() != "time");
-            let others = [as_length, as_subnet, as_list, as_time]
+            let others = [as_quantity, as_subnet, as_list, as_time]
                 .into_iter()
                 .flatten();
             Ok(Predicate::any([as_text].into_iter().chain(others)))
         }
     }
+}
+
+/// The other usual spelling of a whole number. A line keeps the `200.0` that Python or Java wrote, and OTLP's
+/// float is stored as `200`. Tests of two texts are answered by summaries and the index, as one of a number is not.
+fn twin_of(term: &Term) -> Option<String> {
+    let whole = term.value.strip_suffix(".0").unwrap_or(&term.value);
+    let is_whole = whole.parse::<i64>().is_ok_and(|it| it.to_string() == whole);
+    (is_whole && term.form == Form::Word).then(|| match whole == term.value {
+        true => format!("{whole}.0"),
+        false => whole.to_owned(),
+    })
+}
+
+/// As a postcode or an account's number may have.
+fn has_leading_zero(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..])
 }
 
 /// A step sees the key that was parsed, and the column of its name only in a row that lacks it.

@@ -10,18 +10,19 @@ use std::net::IpAddr;
 
 use itertools::Itertools;
 use stratum_model::Signal;
-use stratum_plan::Predicate;
+use stratum_plan::{EVERY_KEY, Predicate};
 
 use super::notation::Forms;
 use crate::{
     mistake::{Mistake, Result},
     quantity,
+    spell::{in_regex, spell_wildcard},
     syntax::{Comparison, Form, LIST_SEPARATORS, Term},
 };
 
 /// A term such as `code:500,503` or `code:500-599` that is negated, or in a `count_if`. It is a mistake if no
 /// row has the whole value, and some row has one of its items. One such as `code:5xx` stands for several
-/// values too, and is judged by its [`Forms`].
+/// values too, and is judged by its [`Forms`]. So may `name:"GET /health*"`.
 #[derive(Clone, Debug)]
 pub struct PossibleList {
     pub signal: Signal,
@@ -49,7 +50,20 @@ impl PossibleList {
             })
             .ok()
         };
-        let name = term.field.as_deref()?;
+        if let Some(wildcard) = as_wildcard(term) {
+            let message = format!(
+                "in double quotes a star is no wildcard, and no row in this range has that very text. For a wildcard write {}, and for that text /{}/",
+                spell_wildcard(&term.value),
+                in_regex(&term.value)
+            );
+            return Some(Self {
+                signal,
+                as_value: test(term).ok()?,
+                as_items: test(&wildcard).ok()?,
+                mistake: Mistake::new(term.at.clone(), message),
+            });
+        }
+        let name = term.field.as_deref().filter(|it| *it != EVERY_KEY)?;
         // A body is searched for words, with whatever stands between them.
         if name == "body" || term.form != Form::Word || term.comparison != Comparison::Is {
             return None;
@@ -121,6 +135,16 @@ impl PossibleList {
     }
 }
 
+/// The other reading of a value such as `"GET /health*"`. A pattern's stars are its own.
+pub(crate) fn as_wildcard(term: &Term) -> Option<Term> {
+    let has_star = term.value.contains('*') && term.value.contains(char::is_alphanumeric);
+    let is_typed = term.form == Form::Quoted && term.pasted.is_none();
+    (has_star && is_typed && term.field.as_deref() != Some("pattern")).then(|| Term {
+        form: Form::Word,
+        ..term.clone()
+    })
+}
+
 /// Of a range such as `500-599` or `[500..599]`.
 fn bounds_of(value: &str) -> Option<[&str; 2]> {
     let value = value.trim_matches(['[', ']', '{', '}']);
@@ -165,7 +189,8 @@ pub(super) fn refuse_bad_subnet(term: &Term) -> Result<()> {
     let is_like_one = term.value.split_once('/').is_some_and(|(address, length)| {
         address.parse::<IpAddr>().is_ok() && length.bytes().all(|it| b"0123456789.".contains(&it))
     });
-    if is_like_one && term.form == Form::Word && term.subnet().is_none() {
+    let is_of_field = term.field.as_deref().is_some_and(|it| it != EVERY_KEY);
+    if is_like_one && is_of_field && term.form == Form::Word && term.subnet().is_none() {
         let message = "a subnet is written as 10.0.0.0/8, with a prefix of up to 32 bits, or 128 in IPv6; for that very text, put it in quotes";
         return Err(Mistake::new(term.at.clone(), message));
     }

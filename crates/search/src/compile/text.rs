@@ -1,30 +1,23 @@
 //! Terms that name no field: a word, a phrase or a regular expression, alone or after `*:`.
 
-use stratum_model::{Signal, TraceId, token::Needle};
+use itertools::Itertools;
+use stratum_model::{Signal, token::Needle};
 use stratum_patterns::LINE_BREAK;
 use stratum_plan::{
     AttributeMap, Column, EVERY_KEY, Extraction, Fixed, MemberTest, Members, Pattern, Predicate,
     Scalar, like, looks_like_id,
 };
 
-use super::bounds::{self, NO_BOUND};
+use super::{
+    bounds::{self, NO_BOUND},
+    ids,
+};
 use crate::{
     field::text_column,
     mistake::{Mistake, Result},
     pasted,
     syntax::{Comparison, Form, Term},
 };
-
-pub(crate) fn bare_trace_id(term: &Term) -> Option<TraceId> {
-    TraceId::from_hex(&term.value).filter(|_| term.field.is_none() && term.form == Form::Word)
-}
-
-/// Zipkin and Jaeger show a trace id of 64 bits as 16 digits. A span's id looks the same, so it is
-/// only one more place to look.
-fn short_trace_id(term: &Term) -> Option<TraceId> {
-    let is_bare = term.form == Form::Word && term.value.len() == 16;
-    TraceId::from_hex(&is_bare.then(|| format!("{:0>32}", term.value))?)
-}
 
 pub(super) fn has_wildcard(term: &Term) -> bool {
     term.form == Form::Word && term.value.contains('*')
@@ -39,7 +32,6 @@ pub(super) fn free_text(signal: Signal, term: &Term) -> Predicate {
         return Predicate::TRUE;
     }
     let pattern = text_pattern(term);
-    let trace_id = bare_trace_id(term).or_else(|| short_trace_id(term));
     let mut texts = vec![Scalar::from(text_column(signal))];
     if signal == Signal::Spans {
         texts.push(Scalar::from(Fixed::Events).extract(Extraction::Exceptions));
@@ -49,9 +41,11 @@ pub(super) fn free_text(signal: Signal, term: &Term) -> Predicate {
             Scalar::Column(Column::Whole(AttributeMap::Attributes)).extract(Extraction::Values),
         );
     }
-    // Request ids and MD5 sums look just like trace ids, so the texts are searched as well.
-    let as_trace = trace_id.map(|id| Predicate::equals(Fixed::TraceId, id.to_string()));
-    let in_texts = texts.into_iter().map(|text| match &pattern {
+    let as_trace = ids::possible_trace(term);
+    let as_trace = as_trace.map(|id| Predicate::equals(Fixed::TraceId, id.to_string()));
+    let respelt = ids::other_spellings(term).into_iter().map(Pattern::Tokens);
+    let patterns = [pattern].into_iter().chain(respelt);
+    let in_texts = (patterns.cartesian_product(texts)).map(|(pattern, text)| match &pattern {
         Pattern::Tokens(line) if term.pasted.is_some() => pasted::is_in(text, line),
         _ => has_text(text, &pattern),
     });
@@ -159,5 +153,9 @@ pub(super) fn in_any_value(signal: Signal, term: &Term) -> Result<Predicate> {
     let as_subnet = term
         .subnet()
         .map(|it| in_values(vec![MemberTest::Matches(it)]));
-    Ok(Predicate::any(found.into_iter().chain(as_subnet)))
+    // No index has the ids of spans, but this reads every row anyway.
+    let span = ids::possible_trace(term).filter(|_| term.value.len() <= 16);
+    let as_span = span.map(|it| Predicate::equals(Fixed::SpanId, &it.to_string()[16..]));
+    let others = [as_subnet, as_span].into_iter().flatten();
+    Ok(Predicate::any(found.into_iter().chain(others)))
 }

@@ -25,6 +25,20 @@ impl Parser<'_> {
             .then_some(length)
     }
 
+    /// A wildcard with a space in it, as a shell would have it: `"GET /health"*`.
+    pub(super) fn quoted_beside_stars(&mut self) -> Option<String> {
+        let mut rest = Parser { ..*self };
+        let before = rest.take_while(|it| it == '*');
+        let text = rest.sees("\"").then(|| rest.quoted().ok())??;
+        let after = rest.take_while(|it| it == '*');
+        let ends = |next: char| next.is_whitespace() || next == ')' || rest.sees_pipe();
+        let is_one = before.len() + after.len() > 0 && rest.peek(0).is_none_or(ends);
+        is_one.then(|| {
+            self.at = rest.at;
+            before + &text + &after
+        })
+    }
+
     /// As in `code:(>=400 AND <500)`.
     pub(super) fn bound_in_brackets(&mut self, scope: Scope) -> Result<Option<Query>> {
         let mut rest = Parser { ..*self };

@@ -41,6 +41,7 @@ impl Parser<'_> {
             field: Some(name),
             comparison,
             is_tentative: !is_negated && !self.is_after_stats,
+            is_spaced: true,
             ..scope
         })?;
         if is_bracketed {

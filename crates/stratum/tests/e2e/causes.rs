@@ -750,8 +750,7 @@ async fn matching_traces_that_are_bunched_in_time_are_drawn_alike_for_each_reque
 
 /// A line is drawn by a hash of its time and its text, so these are fixed.
 #[tokio::test]
-#[should_panic(expected = "the sample has too few of its lines")]
-async fn known_issue_a_sample_misses_the_few_errors_of_a_quiet_service() {
+async fn a_sample_that_misses_a_quiet_service_says_so_and_a_search_for_it_finds_it() {
     let bed = Bed::start([crate::bed::node("all").flag("retention", "100years")]).await;
     let start = 1_704_067_200 * SECOND;
     for first in (0..900_000).step_by(100_000) {
@@ -762,14 +761,14 @@ async fn known_issue_a_sample_misses_the_few_errors_of_a_quiet_service() {
     let failed = (0..6).map(|it| line(start + it * 30 * SECOND, "error", "no key", &[]));
     bed.store(&logs_of("pay", usual.chain(failed))).await;
     let [from, to] = [start, start + 240 * SECOND].map(rfc3339);
-    let first = async |query| {
-        let request = json!({ "query": query, "from": from, "to": to });
-        ask(&bed, "/suspects", request).await["suspects"][0]["service"].clone()
+    let suspects = async |query| {
+        let request = json!({ "query": query, "from": from, "to": to, "timeout_ms": 300_000 });
+        ask(&bed, "/suspects", request).await
     };
-    assert_eq!(first("service:pay").await, "pay");
     assert_eq!(
-        first("").await,
-        "pay",
-        "the sample has too few of its lines"
+        suspects("service:pay").await["suspects"][0]["service"],
+        "pay"
     );
+    let all = suspects("").await;
+    assert_eq!(json!([all["suspects"], all["sampled"]]), json!([[], true]));
 }

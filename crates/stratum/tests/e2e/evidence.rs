@@ -16,7 +16,8 @@ const MS: u64 = SECOND / 1000;
 /// A request for these seconds after `start`.
 fn during(start: u64, from: u64, to: u64) -> Value {
     let [from, to] = [from, to].map(|it| rfc3339(start + it * SECOND));
-    json!({ "from": from, "to": to })
+    // Some take seconds of CPU, which busy cores stretch beyond the default timeout.
+    json!({ "from": from, "to": to, "timeout_ms": 300_000 })
 }
 
 async fn total(bed: &Bed, mut request: Value, key: &str, value: Value) -> Value {

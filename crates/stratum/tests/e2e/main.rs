@@ -44,6 +44,7 @@ mod sdks;
 mod search;
 mod search_corners;
 mod search_fields;
+mod search_habits;
 mod search_layers;
 mod search_ratios;
 mod search_reach;

@@ -334,6 +334,33 @@ async fn a_partial_answer_negates_nothing_that_it_could_not_read() {
 }
 
 #[tokio::test]
+async fn every_page_after_a_partial_one_says_so() {
+    let bed = Bed::start([node("query"), node("catalog,ingest")]).await;
+    let time = now() - 60 * SECOND;
+    bed.store(&logs_of("lost", [log(time + 4, "lost")])).await;
+    for file in bed.objects(&[Family::Data]).await {
+        let path = file.path.trim_start_matches(Store::S3_PREFIX);
+        bed.put(path, vec![0; 100]).await;
+    }
+    let logs = (0..9).map(|it| log(time + it / 2, &it.to_string()));
+    bed.store(&logs_of("kept", logs)).await;
+    let (mut request, mut seen) = (json!({ "allow_partial": true, "limit": 4 }), Vec::new());
+    while seen.is_empty() || !request["cursor"].is_null() {
+        let page = ask(&bed, "", request.clone()).await;
+        assert_eq!(page["partial"], true, "{page}");
+        seen.extend(crate::search::cells(&page, "/body"));
+        request["cursor"] = page["next"].clone();
+    }
+    assert_eq!(seen.concat(), "876543210");
+    request["query"] = "| sort body".into();
+    let sorted = ask(&bed, "", request).await;
+    assert_eq!(
+        json!([sorted["partial"], sorted["next"]]),
+        json!([true, null])
+    );
+}
+
+#[tokio::test]
 async fn hosts_that_log_equal_lines_at_whole_seconds_do_not_differ() {
     let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - HOUR);
     for host in 0..8 {

@@ -34,6 +34,7 @@ async fn pages_do_not_go_on_from_a_release_that_finds_other_rows() {
         ("a -level:fatal -host:db*", false),
         ("role:x", true),
         ("-event_name:x", true),
+        (r#"-host:"db "*"#, true),
         ("-host:10.0.0.0/8", true),
         ("| parse json | where -level:fatal", true),
     ] {
@@ -44,7 +45,9 @@ async fn pages_do_not_go_on_from_a_release_that_finds_other_rows() {
         let second = ask(&bed, "", request(Some(next))).await;
         assert_ne!(cells(&first, "/body"), cells(&second, "/body"), "{query}");
 
-        let unversioned = next.replace("v1", "").replace("v2", "");
+        let unversioned = ["v1", "v2", "v3"]
+            .iter()
+            .fold(next.to_owned(), |it, old| it.replace(old, ""));
         let (status, _) = post(&bed, 0, "", request(Some(&unversioned))).await;
         assert_eq!(status, if is_changed { 410 } else { 200 }, "{query}");
     }

@@ -98,19 +98,18 @@ async fn the_spans_below_a_few_are_counted_though_they_are_too_many_for_one_list
 }
 
 #[tokio::test]
-#[should_panic(expected = "its trace has a retry")]
-async fn known_issue_a_negated_relation_misses_a_span_far_outside_the_range() {
+async fn a_relation_sees_only_the_spans_within_the_reach_that_its_answer_states() {
     let (bed, time) = (Bed::single().await, now() - MINUTE);
     let spans = [
         span(1, 1, "retry", time - 30 * MINUTE),
         span(1, 2, "pay", time),
     ];
     bed.store(&spans_of("shop", spans)).await;
-    let request =
-        json!({ "query": "-in_trace:(name:retry)", "signal": "spans", "from": "now-10m" });
-    assert_eq!(
-        ask(&bed, "", request).await["rows"],
-        json!([]),
-        "its trace has a retry"
-    );
+    for (from, rows) in [(time - 9 * MINUTE, 1), (time - 20 * MINUTE, 0)] {
+        let request =
+            json!({ "query": "-in_trace:(name:retry)", "signal": "spans", "from": rfc3339(from) });
+        let answer = ask(&bed, "", request).await;
+        assert_eq!(answer["rows"].as_array().unwrap().len(), rows);
+        assert_eq!(answer["related"]["from"], rfc3339(from - 15 * MINUTE));
+    }
 }

@@ -27,12 +27,14 @@ async fn two_short_incidents_are_found_in_a_day_of_many_services() {
 }
 
 #[tokio::test]
-async fn so_are_they_if_the_logs_have_no_traces() {
+async fn two_short_incidents_are_found_though_the_logs_have_no_traces() {
     find_two_short_incidents(false).await;
 }
 
+/// A log without a trace is drawn by a hash of its time and its text, so the times are fixed.
 async fn find_two_short_incidents(logs_have_traces: bool) {
-    let (bed, start) = (Bed::single().await, now() / HOUR * HOUR - DAY - HOUR);
+    let bed = Bed::start([node("all").flag("retention", "100years")]).await;
+    let start = 1_704_067_200 * SECOND;
     let (mut web, mut db, mut pay) = (Vec::new(), Vec::new(), Vec::new());
     for second in (0..DAY / SECOND).step_by(4) {
         let (trace, time) = (u128::from(second) + 1, start + second * SECOND);
@@ -67,12 +69,7 @@ async fn find_two_short_incidents(logs_have_traces: bool) {
     found.sort_by_key(|it| it["from"].to_string());
     assert_eq!(names(&found), ["pay", "db"], "{found:?}");
     let at = |second| rfc3339(start + second * SECOND);
-    // A log without a trace is sampled by its time, so the first errors may be left out.
-    let first_sampled = 20_000..if logs_have_traces { 20_001 } else { 20_240 };
-    assert!(
-        first_sampled.map(at).any(|it| found[0]["from"] == it),
-        "{found:?}"
-    );
+    assert_eq!(found[0]["from"], at(20_000));
     assert_eq!(found[1]["from"], at(70_000));
     let calm = suspects(&bed, "", start + 7 * HOUR, start + 18 * HOUR).await;
     assert_eq!(names(&calm), [""; 0]);

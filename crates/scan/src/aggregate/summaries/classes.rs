@@ -238,9 +238,7 @@ impl SummaryScan {
         let (mut firsts, mut last) = (Vec::<(Vec<_>, DurationBucket)>::new(), Vec::new());
         let key = |own: DurationBucket| {
             let of_leaf = |leaf: usize| match self.plan.leaves[leaf].kind {
-                LeafKind::Duration(comparison, bound) => {
-                    comparison.truth_within(own.durations(), bound)
-                }
+                LeafKind::Duration(comparison, bound) => comparison.truth_within(own, bound),
                 _ => Truth::ANY,
             };
             last.clear();

@@ -228,7 +228,7 @@ impl SummaryScan {
                     }
                     LeafKind::Pattern => body.tests[leaf],
                     LeafKind::Duration(comparison, bound) => {
-                        comparison.truth_within(shape.bucket.durations(), bound)
+                        comparison.truth_within(shape.bucket, bound)
                     }
                 });
             let is_shown = |&field: &usize| {

@@ -209,8 +209,7 @@ scripts!(
 );
 
 #[tokio::test]
-#[should_panic(expected = "that two nested subqueries depend on")]
-async fn known_issue_a_draw_within_two_correlated_subqueries_is_refused() {
+async fn a_draw_within_two_correlated_subqueries_is_refused() {
     run("nested_draws").await;
 }
 
@@ -221,8 +220,7 @@ async fn known_issue_a_test_with_a_subquery_guards_nothing_within_a_correlated_o
 }
 
 #[tokio::test]
-#[should_panic(expected = "padding a CHAR that is mixed with other texts")]
-async fn known_issue_a_short_char_that_is_mixed_with_other_texts_is_refused() {
+async fn a_short_char_that_is_mixed_with_other_texts_is_refused() {
     run("mixed_padding").await;
 }
 
@@ -234,4 +232,9 @@ async fn ilike_finds_an_i_in_a_dotted_capital() {
 #[tokio::test]
 async fn every_function_takes_a_pattern_with_long_repeats() {
     run("long_repeats").await;
+}
+
+#[tokio::test]
+async fn a_bad_regular_expression_is_named_wherever_it_stands() {
+    run("bad_regexes").await;
 }
