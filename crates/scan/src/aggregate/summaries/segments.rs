@@ -165,7 +165,7 @@ impl SummaryScan {
                         tasks.push((task, Vec::new()));
                         room = TASK_BYTES_MAX.get();
                     }
-                    room -= bytes;
+                    room = room.saturating_sub(bytes);
                     let (task, times) = tasks.last_mut().expect("one was begun");
                     task.segments.push(segment);
                     times.push(examples);
