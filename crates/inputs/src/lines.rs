@@ -10,6 +10,7 @@ use axum::{
 use http::HeaderMap;
 use schemars::JsonSchema;
 use serde::Serialize;
+use stratum_catalog::Level;
 use stratum_dedup::are_certain;
 use stratum_http::{Node, access::Principal, failure::Failure, openapi::Operation};
 use stratum_ingest::{Intake, Sent, WriteError};
@@ -28,7 +29,7 @@ const PARSED_BYTES_MAX: usize = 256 << 10;
 /// What became of the lines.
 #[derive(Serialize, JsonSchema)]
 struct LinesStored {
-    /// Now, or by an earlier try.
+    /// Now, or by an earlier try. A line with its stack trace counts as one.
     stored: u32,
     /// These can never be stored.
     rejected: u32,
@@ -77,10 +78,11 @@ pub async fn handle(State(node): State<Node>, principal: Principal, request: Req
     let has_key = export::idempotency_key(&head.headers).is_some();
     let input = Parameters::of(&query).and_then(|parameters| {
         let age_max = node.ingester()?.age_max().unwrap_or(Duration::MAX);
+        let level = node.catalog()?.level();
         let decoder = move |text: bytes::Bytes, intake: &mut Intake| {
-            let is_known = has_key || has_certain_times(&text, parameters.calendar);
+            let is_known = has_key || has_certain_times(&text, parameters.calendar, level);
             let names = is_known.then(|| LineNames::of(&query, &text));
-            decode(&text, &parameters, names, age_max, intake)
+            decode(&text, &parameters, names, age_max, level, intake)
         };
         Ok((Packing::of_http(&head.headers)?, decoder))
     });
@@ -143,6 +145,7 @@ fn decode(
     parameters: &Parameters,
     names: Option<LineNames>,
     age_max: Duration,
+    level: Level,
     intake: &mut Intake,
 ) -> Result<LinesStored, WriteError> {
     if matches!(text, [0x1f, 0x8b, 8, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..]) {
@@ -163,6 +166,7 @@ fn decode(
     let mut parser = Parser::new(parameters.calendar, age_max);
     // The node keeps the order of equal times, across requests too.
     parser.spreads_equal_times = false;
+    parser.joins_stack_traces = level >= Level::JOINED_LINES;
     let mut store = |parser: &mut Parser<Place>, sequel| {
         for mut record in parser.take(sequel) {
             let content = &mut record.content;
@@ -184,7 +188,7 @@ fn decode(
         Ok::<_, WriteError>(())
     };
     let (mut waiting_bytes, mut outcome) = (0, Ok(()));
-    split(text, |text, tag| {
+    split(text, level, |text, tag| {
         if outcome.is_err() {
             return;
         }
@@ -208,9 +212,9 @@ fn decode(
 
 /// Only a time that a line states by itself counts. One that the frames of a stack trace borrow would
 /// pass for the sign of a coarse clock.
-fn has_certain_times(text: &[u8], calendar: Calendar) -> bool {
+fn has_certain_times(text: &[u8], calendar: Calendar, level: Level) -> bool {
     let mut times = Vec::new();
-    split(sample_of(text), |line, _| {
+    split(sample_of(text), level, |line, _| {
         times.extend(Message::read(&text_of_bytes(line), calendar).time);
     });
     are_certain(times)
@@ -219,8 +223,9 @@ fn has_certain_times(text: &[u8], calendar: Calendar) -> bool {
 /// The number of a record's line, and where it ends there if that has several.
 type Place = (usize, Option<usize>);
 
-fn split(text: &[u8], mut take: impl FnMut(&[u8], Place)) {
+fn split(text: &[u8], level: Level, mut take: impl FnMut(&[u8], Place)) {
     let mut splitter = Splitter::default();
+    splitter.accepts_empty_arrays = level >= Level::JOINED_LINES;
     for (number, piece) in pieces(text).enumerate() {
         splitter.push(piece, |end| (number, end), &mut take);
     }

@@ -7,6 +7,8 @@
 pub struct ArrayScanner {
     depth: usize,
     has_object: bool,
+    has_had_object: bool,
+    may_be_empty: bool,
     is_in_string: bool,
     is_escaped: bool,
 }
@@ -15,6 +17,14 @@ impl ArrayScanner {
     /// 0 between arrays, 1 between objects, and more within one.
     pub fn depth(self) -> usize {
         self.depth
+    }
+
+    /// An empty array shows nothing about a text, so it counts only after one with objects.
+    pub fn accepting_empty_arrays(self, accepts: bool) -> Self {
+        Self {
+            may_be_empty: accepts && self.has_had_object,
+            ..self
+        }
     }
 
     /// `None` if no such text goes on with that byte.
@@ -26,9 +36,9 @@ impl ArrayScanner {
             _ if self.is_in_string => self.is_escaped = byte == b'\\',
             _ if byte.is_ascii_whitespace() => {}
             (0, b'[') => (self.depth, self.has_object) = (1, false),
-            (1, b'{') => (self.depth, self.has_object) = (2, true),
+            (1, b'{') => (self.depth, self.has_object, self.has_had_object) = (2, true, true),
             (1, b',') if self.has_object => {}
-            (1, b']') if self.has_object => self.depth = 0,
+            (1, b']') if self.has_object || self.may_be_empty => self.depth = 0,
             (2.., b'{' | b'[') => self.depth += 1,
             (2.., b'}' | b']') => self.depth -= 1,
             (2.., b'0'..=b'9' | b':' | b',') => {}
@@ -40,7 +50,8 @@ impl ArrayScanner {
 
     /// `text` without the array's punctuation before its object, if it begins so.
     pub fn object_in(text: &[u8]) -> &[u8] {
-        let is_punctuation = |it: &&u8| it.is_ascii_whitespace() || matches!(it, b'[' | b',');
+        let is_punctuation =
+            |it: &&u8| it.is_ascii_whitespace() || matches!(it, b'[' | b']' | b',');
         let object = &text[text.iter().take_while(is_punctuation).count()..];
         if object.starts_with(b"{") {
             object

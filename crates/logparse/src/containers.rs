@@ -12,7 +12,7 @@
 
 use std::borrow::Cow;
 
-use crate::{limits::LINE_BYTES_MAX, members::Members};
+use crate::{json::Content, limits::LINE_BYTES_MAX, members::Members};
 
 /// Docker cuts only where its buffer is full. A shorter `log` without a line break is a whole line.
 const DOCKER_PART_BYTES: usize = 16 << 10;
@@ -80,6 +80,19 @@ impl<'l> Part<'l> {
 pub fn within_cri(line: &str) -> Option<(&'static str, &str)> {
     let part = Part::of_cri(line.as_bytes())?;
     Some((STREAMS[part.stream], &line[part.before.len()..]))
+}
+
+/// The stream, and what the program wrote, in a `line` that has this `content`. Any other line is all the program's.
+pub fn unwrapped<'l>(line: &'l str, content: &'l Content) -> (Option<&'static str>, &'l str) {
+    let stream = content.attributes.iter().find(|it| it.0 == "stream");
+    let stream = stream.and_then(|it| STREAMS.into_iter().find(|stream| it.1 == *stream));
+    match (&content.message, within_cri(line)) {
+        (Some(log), _) if content.wraps_a_line && stream.is_some() => {
+            (stream, log.trim_end_matches(['\r', '\n']))
+        }
+        (_, Some((stream, text))) => (Some(stream), text),
+        _ => (None, line.trim_start_matches('\u{feff}')),
+    }
 }
 
 /// The parts so far of one line.

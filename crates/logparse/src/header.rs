@@ -121,6 +121,7 @@ pub fn read(line: &str, calendar: Calendar) -> Offer {
         has_bare_level: header.is_level_sure() && !header.has_level_in_pair,
         prefers_second_level: header.prefers_second_level,
         is_indented,
+        has_stack_trace: false,
     }
 }
 

@@ -69,6 +69,8 @@ pub struct Offer {
     /// If the file does not say which of two it is.
     pub prefers_second_level: bool,
     pub is_indented: bool,
+    /// That makes it an error, if it states no level.
+    pub has_stack_trace: bool,
 }
 
 impl Offer {
@@ -504,7 +506,8 @@ impl Layouts {
         });
         let offered = if is_second { second } else { first.or(second) };
         let loose = offer.loose_level.filter(|it| tally.shows(it));
-        offered.map(|it| it.level).or(loose.map(|it| it.level))
+        let level = offered.map(|it| it.level).or(loose.map(|it| it.level));
+        level.or(offer.has_stack_trace.then_some(Level::Error))
     }
 }
 

@@ -4,8 +4,9 @@
 //!
 //! 1. `containers` joins the lines that Docker or CRI cut.
 //! 2. `line` says what one line offers, by its `json`, or by its `header`, its `pairs` and the `grammars`.
-//! 3. `layout` chooses among the offers of some hundred lines, by what the source has shown.
-//! 4. `order` makes the times of the lines distinct.
+//! 3. `stack_traces` says which lines join the log before them.
+//! 4. `layout` chooses among the offers of some hundred logs, by what the source has shown.
+//! 5. `order` makes the times of the lines distinct.
 //!
 //! A [`Splitter`] comes before it, for a text whose logs are not set apart by line feeds.
 //! A [`Message`] is a text that comes alone, so it has only step 2.
@@ -31,6 +32,7 @@ mod record;
 mod repair;
 mod repeated_hour;
 mod splitter;
+mod stack_traces;
 mod stamp;
 mod syslog;
 #[cfg(test)]

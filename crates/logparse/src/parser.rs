@@ -9,7 +9,7 @@ use chrono::{DateTime, Utc};
 use stratum_model::Nanos;
 
 use crate::{
-    containers::Joiner,
+    containers::{self, Joiner},
     json::Content,
     layout::{Layouts, Offer, Sequel},
     limits::{LINE_BYTES_MAX, RECORD_BYTES_MAX},
@@ -17,6 +17,7 @@ use crate::{
     order::Order,
     record::Record,
     repeated_hour,
+    stack_traces::{StackTraces, Verdict},
     stamp::Calendar,
     text,
 };
@@ -27,6 +28,19 @@ const ATTRIBUTE_BYTES: usize = 18;
 const AHEAD_LINES: usize = 512;
 const AHEAD_BYTES: usize = 1 << 20;
 
+/// A stack trace is written at once, so a log need not wait long for one. But a program that has begun one may
+/// be slow, or have its output relayed a line at a time.
+const WAIT: Duration = Duration::from_millis(100);
+const WAIT_FOR_EXPECTED_LINES: Duration = Duration::from_secs(1);
+
+/// The last log, which the next line may join.
+struct OpenLog<T> {
+    offer: Offer,
+    record: Record<T>,
+    /// It is not the rest of a stack trace that was divided.
+    is_whole: bool,
+}
+
 /// Reads the lines of one source, each in the light of those around it.
 pub struct Parser<T> {
     calendar: Calendar,
@@ -34,11 +48,16 @@ pub struct Parser<T> {
     pub now: fn() -> DateTime<Utc>,
     /// Without it, each part of a line that a container's runtime cut makes a record.
     pub joins_cut_lines: bool,
+    /// Without it, each line of a stack trace makes a record.
+    pub joins_stack_traces: bool,
     /// Lines of one time are put a nanosecond apart. That keeps their order within this source, but mixes
     /// them with those of the next.
     pub spreads_equal_times: bool,
     joiner: Joiner<T>,
     reader: LineReader,
+    stack_traces: StackTraces,
+    open: Option<OpenLog<T>>,
+    first_lines: u64,
     layouts: Layouts,
     order: Order,
     /// The last piece did not end its line.
@@ -59,9 +78,13 @@ impl<T> Parser<T> {
             calendar,
             now: Utc::now,
             joins_cut_lines: true,
+            joins_stack_traces: true,
             spreads_equal_times: true,
             joiner: Joiner::default(),
             reader: LineReader::default(),
+            stack_traces: StackTraces::default(),
+            open: None,
+            first_lines: 0,
             layouts: Layouts::new(age_max, calendar.written),
             order: Order::default(),
             is_within_line: false,
@@ -73,7 +96,7 @@ impl<T> Parser<T> {
         }
     }
 
-    /// How many have not been taken.
+    /// How many have not been taken, without one that the next line may join.
     pub fn records(&self) -> usize {
         self.records.len()
     }
@@ -92,6 +115,46 @@ impl<T> Parser<T> {
     /// For a caller who will read the parts again, once the last has been written.
     pub fn forget_cut_line(&mut self) {
         (self.joiner, self.after_hole) = (Joiner::default(), None);
+    }
+
+    /// If the next line may join the last log: how long a live source should be given to write it. Until
+    /// [`Self::end_log`] or [`Sequel::End`], that log makes no record.
+    pub fn wait_for_next_line(&self) -> Option<Duration> {
+        self.open
+            .as_ref()
+            .map(|_| match self.stack_traces.expects_more() {
+                true => WAIT_FOR_EXPECTED_LINES,
+                false => WAIT,
+            })
+    }
+
+    /// Whether that log has begun a stack trace.
+    pub fn holds_stack_trace(&self) -> bool {
+        self.open.is_some() && self.stack_traces.is_within_trace()
+    }
+
+    /// No line joins the last log. If the next would have, it begins one that the others join, and that ends where
+    /// this would have.
+    pub fn end_log(&mut self) {
+        if let Some(OpenLog {
+            offer, mut record, ..
+        }) = self.open.take()
+        {
+            record
+                .body
+                .truncate(record.body.trim_end_matches('\n').len());
+            self.add(offer, record);
+        }
+    }
+
+    /// For a caller who will read the last log again, once all of it has been written.
+    pub fn forget_log(&mut self) {
+        self.open = None;
+    }
+
+    /// How many lines have begun a log, and not merely the rest of one.
+    pub fn first_lines(&self) -> u64 {
+        self.first_lines
     }
 
     /// For a source that can be read twice, before its first line is pushed. It was last `written` then.
@@ -127,7 +190,8 @@ impl<T> Parser<T> {
     }
 
     /// Adds a line with its line break, or a piece of a long one, of up to [`LINE_BYTES_MAX`].
-    /// A blank line makes no record. The parts of a cut line make one, with the last one's tag.
+    /// A blank line makes no record. The parts of a cut line make one, and so do a line and its stack trace.
+    /// It has the last one's tag.
     pub fn push(&mut self, piece: &[u8], tag: T) {
         // The hole that `copytruncate` or a crash leaves is no part of a line.
         let text = &piece[piece.iter().take_while(|it| **it == 0).count()..];
@@ -170,6 +234,7 @@ impl<T> Parser<T> {
             for (line, tag) in self.joiner.give_up().into_iter().flatten() {
                 self.read(&line, tag, false);
             }
+            self.end_log();
         }
         self.settle(sequel);
         self.settled_bytes = 0;
@@ -181,25 +246,65 @@ impl<T> Parser<T> {
 
     fn read(&mut self, line: &[u8], tag: T, goes_on: bool) {
         if line.is_empty() || (line.trim_ascii().is_empty() && !goes_on) {
-            return;
+            return self.read_blank();
         }
         let text = text::of_bytes(line);
         let (offer, mut content) = match goes_on {
             true => (Offer::of_continuation(), Content::default()),
             false => self.reader.read(&text, self.calendar),
         };
+        if goes_on || !self.joins_stack_traces {
+            self.stack_traces = StackTraces::default();
+        }
+        let mut verdict = Verdict::Begins;
+        if self.joins_stack_traces && !goes_on {
+            let (stream, written) = containers::unwrapped(&text, &content);
+            verdict = self.stack_traces.judge(stream, written);
+            if let (Verdict::Joins, Some(open)) = (verdict, &mut self.open) {
+                open.record.body.extend(["\n", written]);
+                open.record.tag = tag;
+                open.offer.has_stack_trace |= open.is_whole && !written.is_empty();
+                return;
+            }
+        }
+        self.end_log();
+        self.first_lines += u64::from(verdict == Verdict::Begins);
         if bytes_of(content.message.as_ref().unwrap_or(&text), &content) > RECORD_BYTES_MAX {
             content = Content::default();
         }
-        let body = content.take_message().unwrap_or(text);
-        self.waiting_bytes += bytes_of(&body, &content);
-        self.offers.push(offer);
-        self.records.push(Record {
+        let record = Record {
             time: None,
-            body,
+            body: content.take_message().unwrap_or(text),
             content,
             tag,
-        });
+        };
+        match self.stack_traces.is_open() {
+            true => {
+                let is_whole = verdict == Verdict::Begins;
+                self.open = Some(OpenLog {
+                    offer,
+                    record,
+                    is_whole,
+                });
+            }
+            false => self.add(offer, record),
+        }
+    }
+
+    /// It has no tag, since no record ends with it.
+    fn read_blank(&mut self) {
+        if self.stack_traces.expects_more() {
+            match (self.stack_traces.judge(None, ""), &mut self.open) {
+                (Verdict::Joins, Some(open)) => open.record.body.push('\n'),
+                _ => self.end_log(),
+            }
+        }
+    }
+
+    fn add(&mut self, offer: Offer, record: Record<T>) {
+        self.waiting_bytes += bytes_of(&record.body, &record.content);
+        self.offers.push(offer);
+        self.records.push(record);
         if self.waiting_bytes >= AHEAD_BYTES {
             // Long lines may fill the room before a listing has ended.
             self.settle(Sequel::Lines);

@@ -9,7 +9,7 @@ use crate::json::Content;
 pub struct Record<T> {
     /// `None` if neither it nor a line before it states one.
     pub time: Option<Nanos>,
-    /// The whole line, or the message of a JSON object.
+    /// The whole line with any stack trace after it, or the message of a JSON object.
     pub body: String,
     pub content: Content,
     pub tag: T,

@@ -18,6 +18,8 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Takes the pieces of one text, and gives what [`crate::Parser::push`] takes.
 pub struct Splitter<T> {
+    /// Without it, `[]` is a line of text, and ends the arrays.
+    pub accepts_empty_arrays: bool,
     framing: Framing,
     /// The start of a part, from earlier pieces. If it never ends, each is passed on under its tag.
     held: Vec<(Vec<u8>, T)>,
@@ -45,6 +47,7 @@ struct Cuts {
 impl<T> Default for Splitter<T> {
     fn default() -> Self {
         Self {
+            accepts_empty_arrays: true,
             framing: Framing::Unknown,
             held: Vec::new(),
             held_bytes: 0,
@@ -57,6 +60,11 @@ impl<T> Splitter<T> {
     /// Once it is not, every piece is passed on as it is.
     pub fn is_active(&self) -> bool {
         !matches!(self.framing, Framing::LineFeeds)
+    }
+
+    /// Whether the next `piece` has parts, or some of one.
+    pub fn splits(&self, piece: &[u8]) -> bool {
+        self.cuts_of(piece).is_some()
     }
 
     /// Whether a part waits for its end.
@@ -78,6 +86,10 @@ impl<T> Splitter<T> {
             return sink(piece, tag_of(None));
         };
         self.pass_parts(piece, &cuts, &mut tag_of, &mut sink);
+        if self.accepts_empty_arrays && cuts.array_end > 0 && cuts.ends.is_empty() {
+            // What is held is the punctuation of that array.
+            (self.held, self.held_bytes) = (Vec::new(), 0);
+        }
         let start = mem::take(&mut self.passed_bytes).clamp(cuts.array_end, piece.len());
         let of_rest = (start > 0).then(|| tag_of(Some(without_break(piece).len().max(start))));
         let (rest, tag) = (&piece[start..], of_rest.unwrap_or(tag_of(None)));
@@ -122,7 +134,11 @@ impl<T> Splitter<T> {
     fn cuts_of(&self, piece: &[u8]) -> Option<Cuts> {
         match self.framing {
             Framing::LineFeeds => None,
-            Framing::Arrays(scanner) => Cuts::of_arrays(scanner, piece, 0),
+            Framing::Arrays(scanner) => Cuts::of_arrays(
+                scanner.accepting_empty_arrays(self.accepts_empty_arrays),
+                piece,
+                0,
+            ),
             Framing::Returns => Some(Cuts::of_returns(piece)),
             _ if self.is_before_text(piece) => None,
             Framing::Unknown => {
@@ -264,7 +280,7 @@ mod tests {
         Vec::from_iter((0..count).map(object))
     }
 
-    fn spellings(objects: &[String]) -> [String; 7] {
+    fn spellings(objects: &[String]) -> [String; 9] {
         [
             objects.join("\r"),
             objects.join("\r\r") + "\r",
@@ -273,6 +289,8 @@ mod tests {
             format!("\n[\n  {}\n]\n", objects.join(",\n  ")),
             format!("[\r{},\r]\r", objects.join(",\r")),
             format!("[{}]\n", objects.join("]\n[")),
+            format!("[{}]\n[]\n", objects.join("]\n[]\n[")),
+            format!("[{}]\n[\n]\n", objects.join("]\n[\n]\n[")),
         ]
     }
 

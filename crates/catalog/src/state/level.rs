@@ -50,6 +50,9 @@ impl Level {
     pub const PROVEN_READERS: Self = Self(2);
     /// Data files may have the columns `_link` and `_name`, without which a merge would lose ids.
     pub const IDS_IN_ROWS: Self = Self(3);
+    /// `/api/v1/lines` joins stack traces, and reads arrays past an empty one. A node that does neither would store
+    /// some of a retry again.
+    pub const JOINED_LINES: Self = Self(3);
     /// That of a new store, and the one to which `stratum upgrade` raises any other.
     pub const NEWEST: Self = Self(3);
 

@@ -28,16 +28,20 @@ pub fn is_full(records: u64, bytes: usize) -> bool {
 
 /// Calls `send` with each request. If reading fails, the lines before
 /// that are sent. If some bytes are no text, all others are, and then it fails.
+///
+/// `save_boundary` is given the count of a file's lines before its last log is sent, if more lines could join that.
 pub fn cut(
     lines: Lines,
     encoder: &mut Encoder,
     is_pipe: bool,
+    mut save_boundary: impl FnMut(u64) -> io::Result<()>,
     mut send: impl FnMut(Request) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut sieve, mut noise_bytes) = (Sieve::default(), 0);
     // While anything waits to be sent.
     let mut due: Option<Instant> = None;
     let mut is_stopped;
+    let mut last_run_at = Instant::now();
     let mut run = Vec::new().into_iter();
     loop {
         let wait = || due.map_or(LINGER, |it| it.saturating_duration_since(Instant::now()));
@@ -50,7 +54,7 @@ pub fn cut(
                 .recv_timeout(if is_pipe { wait() } else { Duration::MAX })
             {
                 Ok(next) => {
-                    run = next.into_iter();
+                    (run, last_run_at) = (next.into_iter(), Instant::now());
                     continue;
                 }
                 Err(pause) => Err(pause),
@@ -67,9 +71,22 @@ pub fn cut(
             if let Some(piece) = lines.left_line.get() {
                 encoder.push_unfinished(piece);
             }
-            if encoder.holds_cut_line() && (lines.leaves_last_line)() {
-                encoder.forget_cut_line();
+            let is_unfinished = lines.left_line.get().is_some() || encoder.holds_cut_line();
+            if is_unfinished && (lines.leaves_last_line)() {
+                if encoder.holds_cut_line() {
+                    encoder.forget_cut_line();
+                }
+                if encoder.holds_stack_trace() {
+                    encoder.forget_log();
+                }
             }
+            if encoder.wait_for_next_line().is_some() || encoder.holds_cut_line() {
+                save_boundary(encoder.lines())?;
+            }
+        }
+        let mut log_due = encoder.wait_for_next_line().map(|it| last_run_at + it);
+        if pause.is_some() && log_due.take_if(|it| *it <= Instant::now()).is_some() {
+            encoder.end_log();
         }
         let is_full = is_full(encoder.records(), encoder.bytes());
         if has_ended || (encoder.records() > 0 && (is_full || pause.is_some())) {
@@ -85,7 +102,7 @@ pub fn cut(
         }
         match pause {
             None => due = due.or_else(|| Some(Instant::now() + LINGER)),
-            Some(RecvTimeoutError::Timeout) => due = None,
+            Some(RecvTimeoutError::Timeout) => due = log_due,
             Some(RecvTimeoutError::Disconnected) => break,
         }
     }

@@ -47,6 +47,7 @@ fn show(path: &Path, options: parsing::Options) -> Result<()> {
     let (lines, mut number) = (Lines::of_pipe(path.to_owned(), ProgressBar::hidden()), 1);
     let mut splitter = Splitter::default();
     for piece in lines.runs.iter().flatten() {
+        parser.joins_stack_traces = !splitter.splits(&piece);
         splitter.push(&piece, |_| number, |text, tag| parser.push(text, tag));
         number += u64::from(piece.ends_with(b"\n"));
         if parser.records() >= PARSED_LINES_MAX {

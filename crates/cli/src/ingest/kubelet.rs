@@ -1,12 +1,27 @@
 //! What the path of a container's log says: `/var/log/pods/NAMESPACE_POD_UID/CONTAINER/0.log`.
 
-use std::path::Path;
+use std::{path::Path, sync::LazyLock};
+
+use regex::Regex;
 
 use super::links;
 
+/// A pod's name, with its workload's as a group. What Kubernetes draws at random has no vowels.
+static POD: LazyLock<Regex> = LazyLock::new(|| {
+    let suffixes = [
+        // A Deployment's hash or a CronJob's time, and then any five characters.
+        "[0-9bcdfghjklmnpqrstvwxz]{6,10}-[0-9a-z]{5}",
+        // A DaemonSet's or a Job's.
+        "[24-9bcdfghjklmnpqrstvwxz]{5}",
+        // A StatefulSet's.
+        "[0-9]+",
+    ];
+    Regex::new(&format!("^(.+?)-(?:{})$", suffixes.join("|"))).expect("the pattern is valid")
+});
+
 #[derive(Clone)]
 pub struct Container {
-    pub name: String,
+    name: String,
     namespace: String,
     pod: String,
     pod_uid: String,
@@ -34,6 +49,12 @@ impl Container {
         }
     }
 
+    /// The pod's name, without what its controller added.
+    pub fn workload(&self) -> &str {
+        let name = POD.captures(&self.pod).and_then(|it| it.get(1));
+        name.map_or(&self.pod, |it| it.as_str())
+    }
+
     /// As OpenTelemetry names them.
     pub fn attributes(&self) -> Vec<(&'static str, String)> {
         let attributes = [
@@ -45,5 +66,29 @@ impl Container {
         attributes
             .map(|(key, value)| (key, value.to_owned()))
             .into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_workload_is_its_pod_without_what_the_controller_added() {
+        for (pod, workload) in [
+            ("cart-7d9f8b6c5d-x2x4k", "cart"),
+            ("payment-api-v2-6d4cf56db6-abcde", "payment-api-v2"),
+            ("node-exporter-8wq5z", "node-exporter"),
+            ("backup-29982240-tq7lm", "backup"),
+            ("kafka-broker-12", "kafka-broker"),
+            ("api-2-0", "api-2"),
+            ("debug-shell", "debug-shell"),
+        ] {
+            let folder = format!("/var/log/pods/shop_{pod}_0b1c/app");
+            assert_eq!(
+                Container::of_folder(Path::new(&folder)).unwrap().workload(),
+                workload
+            );
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::{
     ops::ControlFlow::{Break, Continue},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::{Arc, Mutex},
     thread,
     time::Duration,
 };
@@ -19,7 +20,7 @@ use tokio::{
 
 use super::{
     batches,
-    file_identity::{self, Context, Identified, Verdict},
+    file_identity::{self, Context, FileId, Identified, LoadState, Verdict},
     kubelet::Container,
     request::{Encoder, Request},
     setup::{Setup, raise_open_files_limit, state_failure},
@@ -41,6 +42,8 @@ struct Load {
     /// Of the logs that the node accepts.
     age_max: Duration,
     totals: Totals,
+    /// Once a file has been named.
+    state: Option<Arc<Mutex<LoadState>>>,
 }
 
 /// The outer error ends the run. The inner says why only some of this input, or none, is stored.
@@ -59,6 +62,7 @@ pub async fn run(paths: &[PathBuf], setup: Setup) -> Result<()> {
         setup,
         age_max,
         totals: Totals::default(),
+        state: None,
     };
     // Each file is open until it is loaded.
     let files_at_once = raise_open_files_limit();
@@ -67,7 +71,7 @@ pub async fn run(paths: &[PathBuf], setup: Setup) -> Result<()> {
         let are_pipes = paths.iter().map(|path| is_pipe(path)).collect_vec();
         let named = paths.iter().zip(&are_pipes).filter(|it| !it.1);
         let named = named.map(|it| it.0.as_path()).collect_vec();
-        let mut files = (identify(&named, &load.setup).map_err(state_failure)?).into_iter();
+        let mut files = (load.identify(&named).map_err(state_failure)?).into_iter();
         for (path, is_pipe) in paths.iter().zip(are_pipes) {
             let outcome = match (!is_pipe).then(|| files.next()).flatten() {
                 None => load.pipe(path).await?,
@@ -102,12 +106,11 @@ fn is_pipe(path: &Path) -> bool {
 
 /// For each of `paths`: its file, or `None` if that is empty or an earlier path leads to it too, or why
 /// it cannot be read. It fails as a whole if the load state cannot be kept up.
-fn identify(paths: &[&Path], setup: &Setup) -> io::Result<Vec<io::Result<Option<Identified>>>> {
+fn identify(
+    paths: &[&Path],
+    state: &mut LoadState,
+) -> io::Result<Vec<io::Result<Option<Identified>>>> {
     let mut outcomes = paths.iter().map(|_| Ok(None)).collect_vec();
-    if paths.is_empty() {
-        return Ok(outcomes);
-    }
-    let mut state = setup.load_state()?;
     let context = Context {
         settling: SETTLING,
         ..Context::default()
@@ -153,6 +156,16 @@ fn progress_of(path: &Path) -> ProgressBar {
 }
 
 impl Load {
+    fn identify(&mut self, paths: &[&Path]) -> io::Result<Vec<io::Result<Option<Identified>>>> {
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut state = self.setup.load_state()?;
+        let files = identify(paths, &mut state);
+        self.state = Some(Arc::new(state.into()));
+        files
+    }
+
     async fn pipe(&mut self, path: &Path) -> Loaded {
         let Setup { owner, parsing, .. } = &self.setup;
         let name = if path == "-" {
@@ -166,7 +179,7 @@ impl Load {
         let progress = progress_of(path);
         let grace = stop::Grace::begin();
         let lines = Lines::of_pipe(path.to_owned(), progress.clone());
-        let outcome = self.upload(name, lines, encoder, true, progress).await;
+        let outcome = self.upload(name, lines, encoder, None, progress).await;
         if let Some(signal) = grace.end().filter(|_| outcome.is_ok()) {
             let error = outcome.ok().and_then(io::Result::err);
             let stored = format!("{} stored", counted(self.totals.stored, "line"));
@@ -189,7 +202,8 @@ impl Load {
         encoder.look_ahead_in(&file.source);
         let progress = progress_of(path);
         let lines = file.source.lines(path.to_owned(), progress.clone());
-        self.upload(path, lines, encoder, false, progress).await
+        self.upload(path, lines, encoder, Some(file.known.id), progress)
+            .await
     }
 
     /// Every line that is read is in a request, and this ends well only once each has been answered.
@@ -198,10 +212,18 @@ impl Load {
         name: &Path,
         lines: Lines,
         mut encoder: Encoder,
-        is_pipe: bool,
+        file: Option<FileId>,
         progress: ProgressBar,
     ) -> Loaded {
         let (sender, mut requests) = mpsc::channel(1);
+        let (is_pipe, in_state) = (file.is_none(), file.zip(self.state.clone()));
+        let save_boundary = move |lines| {
+            in_state.iter().try_for_each(|(id, state)| {
+                let saved =
+                    (state.lock().expect("no holder panics")).save_boundaries(&[(*id, lines)]);
+                saved.map_err(|error| io::Error::other(state_failure(error)))
+            })
+        };
         // Not one of the runtime's threads, which it would wait for at the end: this one may be waiting
         // for stdin.
         thread::spawn(move || {
@@ -209,7 +231,7 @@ impl Load {
                 (sender.blocking_send(Continue(request)))
                     .map_err(|_| io::ErrorKind::BrokenPipe.into())
             };
-            let outcome = batches::cut(lines, &mut encoder, is_pipe, send);
+            let outcome = batches::cut(lines, &mut encoder, is_pipe, save_boundary, send);
             (sender.blocking_send(Break((outcome, encoder.unread_times())))).ok();
         });
 

@@ -9,7 +9,7 @@
 //! and `follow` goes on.
 //!
 //! Invariant: no uid depends on how `request` and `logparse` read a line. So those can be mended without
-//! storing any file again.
+//! storing any file again. A log of several lines has the uid of its last (`file_identity::boundaries`).
 
 mod batches;
 mod blocks;

@@ -14,7 +14,7 @@ use stratum_logparse::{Calendar, Parser, Record, Sequel, Splitter};
 use stratum_model::Nanos;
 
 use super::{
-    file_identity::{Uid, Uids},
+    file_identity::{Boundaries, Uid, Uids},
     parsing,
     source::Source,
 };
@@ -31,6 +31,9 @@ pub struct Encoder {
     pub resource: Vec<(&'static str, String)>,
     /// For the attribute `log.file.name` of each log.
     pub file_name: Option<String>,
+    pub boundaries: Boundaries,
+    /// So many lines come before the last that began a log while nothing else was held.
+    lines_before_log: u64,
     calendar: Calendar,
     splitter: Splitter<Option<Uid>>,
     parser: Parser<Option<Uid>>,
@@ -61,6 +64,8 @@ impl Encoder {
             host,
             resource: Vec::new(),
             file_name: None,
+            boundaries: Boundaries::NONE,
+            lines_before_log: 0,
             calendar,
             splitter: Splitter::default(),
             parser: Parser::new(calendar, age_max),
@@ -113,6 +118,60 @@ impl Encoder {
         self.parser.forget_cut_line();
     }
 
+    /// See [`Parser::wait_for_next_line`].
+    pub fn wait_for_next_line(&self) -> Option<Duration> {
+        self.parser.wait_for_next_line()
+    }
+
+    /// Whether the last log has begun a stack trace, which the next line may go on with.
+    pub fn holds_stack_trace(&self) -> bool {
+        self.parser.holds_stack_trace()
+    }
+
+    /// See [`Parser::end_log`]. A file needs a [boundary](Boundaries) for that.
+    pub fn end_log(&mut self) {
+        self.parser.end_log();
+    }
+
+    /// Leaves the last log for a later run.
+    pub fn forget_log(&mut self) {
+        self.parser.forget_log();
+    }
+
+    /// Of a file, so far.
+    pub fn lines(&self) -> u64 {
+        self.uids.as_ref().map_or(0, |it| it.fingerprint.lines())
+    }
+
+    /// Whether the last log ends here, and has yet to be taken.
+    pub fn is_at_boundary(&self) -> bool {
+        self.wait_for_next_line().is_some() && self.boundaries.is_after(self.lines())
+    }
+
+    /// At least so many lines are in closed requests, with no log partly so.
+    pub fn closed_lines(&self) -> u64 {
+        match self.holds_cut_line() || self.wait_for_next_line().is_some() {
+            _ if self.records() > 0 => 0,
+            true => self.lines_before_log,
+            false => self.lines(),
+        }
+    }
+
+    fn end_log_at_boundary(&mut self) {
+        if self.is_at_boundary() {
+            self.end_log();
+        }
+    }
+
+    /// Has the next `piece` read as any earlier sender of it did.
+    fn prepare_for(&mut self, piece: &[u8]) {
+        self.end_log_at_boundary();
+        let is_separate = self.boundaries.is_separate(self.lines());
+        self.splitter.accepts_empty_arrays = !is_separate;
+        // No boundary can lie between the parts of a piece.
+        self.parser.joins_stack_traces = !is_separate && !self.splitter.splits(piece);
+    }
+
     pub fn uids(&mut self) -> &mut Uids {
         self.uids.as_mut().expect("a file's lines have uids")
     }
@@ -124,24 +183,32 @@ impl Encoder {
         // the last part alone, and would take the joined line for stored.
         self.parser.joins_cut_lines =
             !(self.uids.as_ref()).is_some_and(Uids::may_have_been_sent_earlier);
-        let mut uid_of = uids_in(piece, &mut self.uids);
+        self.prepare_for(piece);
+        let (lines, first_lines) = (self.lines(), self.parser.first_lines());
+        let held_nothing = !self.holds_cut_line();
         let mut parse = |text: &[u8], uid| self.parser.push(text, uid);
         if start == 0 {
-            self.splitter.push(piece, uid_of, parse);
+            self.splitter
+                .push(piece, uids_in(piece, &mut self.uids), parse);
         } else {
             self.splitter.finish(&mut parse);
-            parse(&piece[start..], uid_of(None));
+            parse(&piece[start..], uids_in(piece, &mut self.uids)(None));
+        }
+        if held_nothing && self.parser.first_lines() > first_lines {
+            self.lines_before_log = lines;
         }
     }
 
     /// Adds any whole logs within a last line that may yet grow, as where lines end in a return.
     pub fn push_unfinished(&mut self, piece: &[u8]) {
+        self.prepare_for(piece);
         let parse = |text: &[u8], uid| self.parser.push(text, uid);
         (self.splitter).push_unfinished(piece, uids_in(piece, &mut self.uids), parse);
     }
 
     /// For a piece of a file that is not to be sent.
     pub fn skip(&mut self, piece: &[u8]) {
+        self.splitter.accepts_empty_arrays = !self.boundaries.is_separate(self.lines());
         match self.splitter.is_active() {
             true => (self.splitter).push(piece, uids_in(piece, &mut self.uids), |_, _| ()),
             false => self.uids().skip(piece),
@@ -150,6 +217,7 @@ impl Encoder {
 
     /// Closes the open request. If lines follow, some may wait for the next.
     pub fn take_request(&mut self, sequel: Sequel) -> Request {
+        self.end_log_at_boundary();
         if sequel == Sequel::End {
             (self.splitter).finish(|text, uid| self.parser.push(text, uid));
         }

@@ -35,7 +35,7 @@ impl Setup {
     ) -> Encoder {
         let owner = &self.owner;
         let container = container.or_else(|| Container::of_folder(Path::new(&file.seen.folder)));
-        let name = container.as_ref().map_or(&file.label.name, |it| &it.name);
+        let name = (container.as_ref()).map_or(&*file.label.name, Container::workload);
         let mut encoder = Encoder::new(
             owner.service_of_lines(name),
             owner.host.clone(),
@@ -44,6 +44,7 @@ impl Setup {
             Some(Uids::new(&file.label, owner)),
         );
         encoder.resource = container.map(|it| it.attributes()).unwrap_or_default();
+        encoder.boundaries = file.boundaries.clone();
         encoder
     }
 

@@ -45,3 +45,23 @@ async fn documents_are_stored_once_in_whichever_form_they_state_certain_times() 
         }
     }
 }
+
+#[tokio::test]
+async fn a_line_and_its_stack_trace_are_one_log_and_are_stored_once() {
+    let node = ready_node().await;
+    let log = "ERROR failed\njava.io.IOException: reset\n\tat shop.Cart.pay(Cart.java:7)";
+    for _ in 0..2 {
+        let reply = send(
+            &node,
+            "POST /api/v1/lines",
+            &[KEY],
+            format!("INFO up\n{log}"),
+        )
+        .await;
+        assert_eq!(reply.json()["stored"], 2);
+    }
+    assert_eq!(
+        logs(&node, "level, body").await,
+        json!([["INFO", "INFO up"], ["ERROR", log]])
+    );
+}

@@ -50,6 +50,7 @@ fn borrows_after_a_pause(first: &str, next: &str, later: fn() -> DateTime<Utc>) 
     parser.now = || WRITTEN.parse().unwrap();
     let [first, next] = [first, next].map(|line| {
         parser.push(format!("{line}\n").as_bytes(), ());
+        parser.end_log();
         let logs = parser.take(Sequel::Pause);
         parser.now = later;
         logs[0].time

@@ -5,6 +5,7 @@ mod doubts;
 mod fields;
 mod mixtures;
 mod objects;
+mod stack_traces;
 mod traces;
 mod zones;
 
@@ -32,6 +33,7 @@ fn load_before(sequel: Sequel, lines: &[impl AsRef<str>]) -> (Vec<Log>, u64) {
     for line in lines {
         parser.push(format!("{}\n", line.as_ref()).as_bytes(), ());
     }
+    parser.end_log();
     (parser.take(sequel), parser.unread_times())
 }
 
@@ -96,7 +98,10 @@ fn the_common_layouts_are_read_rightly() {
         {
             let message = cells.get(4).map_or(&**line, |it| it.trim());
             for count in [1, 3] {
-                let (logs, unread) = load(&vec![line; count]);
+                let mut parser = parser_in("+01:00");
+                parser.joins_stack_traces = false;
+                (0..count).for_each(|_| parser.push(format!("{line}\n").as_bytes(), ()));
+                let (logs, unread) = (parser.take(Sequel::End), parser.unread_times());
                 let log = &logs[0];
                 let read = (
                     time(log) + if unread > 0 { "?" } else { "" },

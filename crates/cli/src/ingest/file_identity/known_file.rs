@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_model::Nanos;
 
 use super::{
+    boundaries::Boundaries,
     fingerprint::Fingerprint,
     observation::{FileObservation, now},
     uid::Label,
@@ -35,12 +36,18 @@ pub struct KnownFile {
     pub log_name: Option<String>,
     /// A hash of the patterns of the last follower that opened it.
     pub followed_by: Option<String>,
+    #[serde(default = "Boundaries::unknown")]
+    pub boundaries: Boundaries,
 }
 
 impl KnownFile {
     pub fn new(label: Label, seen: FileObservation, text: Fingerprint) -> Self {
         Self {
             id: rand::random(),
+            boundaries: match label.imported {
+                Some(_) => Boundaries::unknown(),
+                None => Boundaries::NONE,
+            },
             label,
             seen,
             text,

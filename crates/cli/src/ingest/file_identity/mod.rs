@@ -11,6 +11,7 @@
 //!
 //! Invariant: where evidence is lacking, lines are kept. journal/file-identity.md has the reasons.
 
+mod boundaries;
 mod evidence;
 mod fingerprint;
 mod import;
@@ -31,11 +32,8 @@ use std::{
 
 use itertools::Itertools;
 
-use self::{
-    evidence::Candidate,
-    matcher::{Decision, Matcher},
-};
 pub use self::{
+    boundaries::Boundaries,
     fingerprint::FingerprintBuilder,
     known_file::{FileId, KnownFile},
     matcher::Context,
@@ -43,6 +41,10 @@ pub use self::{
     owner::Owner,
     state::{LoadState, Transaction, default_folder},
     uid::{Uid, Uids},
+};
+use self::{
+    evidence::Candidate,
+    matcher::{Decision, Matcher},
 };
 use super::source::Source;
 use crate::output::counted;

@@ -229,6 +229,8 @@ impl Files {
                 (self.newcomers).insert(inode, Newcomer::new(file.clone(), path.clone(), given));
             }
         }
+        // Before a copy of an emptied file is identified, which then has the same boundary.
+        self.end_idle_logs(false);
         let due = self.newcomers.iter().filter(|it| it.1.is_due(has_any_left));
         let due = Vec::from_iter(due.map(|it| *it.0));
         let must_save = has_any_left || self.saved_at.elapsed() >= SAVING_PAUSE;
@@ -293,6 +295,16 @@ impl Files {
         self.newcomers.retain(|_, it| !is_spent(it));
     }
 
+    /// Lets the last log of each idle file be sent.
+    pub fn end_idle_logs(&mut self, is_stopping: bool) {
+        let tails = self.tails.iter_mut();
+        let boundaries = Vec::from_iter(tails.filter_map(|it| it.end_idle_log(is_stopping)));
+        if !boundaries.is_empty() {
+            let saved = self.state.save_boundaries(&boundaries);
+            self.complain_of_state(saved);
+        }
+    }
+
     /// Saves the positions.
     pub fn save(&mut self) {
         self.update(&[]);
@@ -300,8 +312,13 @@ impl Files {
 
     fn update(&mut self, newcomers: &[Inode]) {
         self.saved_at = Instant::now();
-        // Files that have labels go on. The others wait.
-        if let Err(error) = self.try_to_update(newcomers) {
+        let saved = self.try_to_update(newcomers);
+        self.complain_of_state(saved);
+    }
+
+    /// Files that have labels go on. The others wait.
+    fn complain_of_state(&mut self, saved: io::Result<()>) {
+        if let Err(error) = saved {
             let error = io::Error::other(format!("cannot keep the load state: {error}"));
             self.complaints.tell(Path::new("--state-dir"), &error);
         }

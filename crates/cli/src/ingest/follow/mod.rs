@@ -7,7 +7,8 @@
 //! 2. It looks at each open file (`tail`), which has grown, has left, or was emptied and begins anew.
 //! 3. It has the new files identified (`files`). The archive or copy of one that it saw leave gets that
 //!    one's label and position.
-//! 4. It reads on in each file in turn (`reader`), while the `outbox` has room.
+//! 4. It reads on in each file in turn (`reader`), while the `outbox` has room. A last line of text waits for the
+//!    next poll, since a stack trace may follow it.
 //!
 //! The files are the queue: while the node is away, nothing more is read, and the other steps go on.
 //! A file that is deleted meanwhile is copied to the `spool`.
@@ -180,6 +181,7 @@ impl Follower {
     fn stop(mut self, deadline: Instant) {
         let is_connected = self.shared.age_max.get().is_some();
         while is_connected && Instant::now() < deadline {
+            self.files.end_idle_logs(true);
             if !self.send_some(true) && self.outbox.is_empty() {
                 break;
             }

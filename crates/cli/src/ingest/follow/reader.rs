@@ -1,10 +1,10 @@
 //! Turns a followed file into requests, from a given line on.
 //!
 //! A uid covers all the text before its line, so the lines that were sent earlier are hashed again. The
-//! last of them are parsed again too, and dropped: a stack trace whose first line was sent before a
-//! restart still gets that line's time, and lines of one time go on in their order.
+//! last of them are parsed again too, and dropped: a line without a time still gets that of one
+//! which was sent before a restart, and lines of one time go on in their order.
 
-use std::io;
+use std::{io, time::Duration};
 
 use stratum_logparse::Sequel;
 use stratum_model::{Nanos, SECOND};
@@ -99,6 +99,27 @@ impl Reader {
         self.pieces.is_some()
     }
 
+    /// If the last log needs a boundary before it can be sent: how long its file should first stand still.
+    /// A stack trace that ends within a line needs none, since it waits with that line.
+    pub fn wait_for_boundary(&self) -> Option<Duration> {
+        let is_within_line = self.unfinished.is_some() || self.encoder.holds_cut_line();
+        let waits_with_line = is_within_line && self.encoder.holds_stack_trace();
+        let is_replaying = self.encoder.lines() < self.position;
+        (self.encoder.wait_for_next_line())
+            .filter(|_| !(waits_with_line || is_replaying || self.is_at_boundary()))
+    }
+
+    /// After the lines that have been read. Returns how many those are.
+    pub fn add_boundary(&mut self) -> u64 {
+        let lines = self.encoder.lines();
+        self.encoder.boundaries.add(lines);
+        lines
+    }
+
+    pub fn is_at_boundary(&self) -> bool {
+        self.encoder.is_at_boundary() && self.encoder.lines() >= self.position
+    }
+
     /// Of the lines that have been read.
     pub fn text(&mut self) -> &FingerprintBuilder {
         &self.encoder.uids().fingerprint
@@ -161,6 +182,9 @@ impl Reader {
     }
 
     fn drop_replayed(&mut self, is_last: bool) {
+        if is_last {
+            self.encoder.end_log();
+        }
         for time in self.encoder.take_request(Sequel::Pause).times() {
             self.replayed_times.get_or_insert((time, time)).1 = time;
         }
@@ -188,7 +212,8 @@ impl Reader {
         }
     }
 
-    fn take(&mut self, batch: &mut Batch, sequel: Sequel) {
+    /// Adds the logs that need not wait for the `sequel`.
+    pub fn take(&mut self, batch: &mut Batch, sequel: Sequel) {
         if self.text().lines() < self.position {
             return;
         }
@@ -196,9 +221,7 @@ impl Reader {
         let (records, request) = (request.records(), request.encode());
         batch.request.extend(request);
         batch.records += records;
-        if self.encoder.records() == 0 && !self.encoder.holds_cut_line() {
-            self.position = self.text().lines();
-        }
+        self.position = self.position.max(self.encoder.closed_lines());
     }
 
     /// Adds what has waited for its end. The position stays before that, in case the end does come.

@@ -13,6 +13,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use stratum_logparse::Sequel;
+
 use super::{
     listing::Listed,
     outbox::Answered,
@@ -20,7 +22,7 @@ use super::{
     reader::{Batch, Reader},
 };
 use crate::ingest::{
-    file_identity::{FileObservation, KnownFile, now, written_at},
+    file_identity::{FileId, FileObservation, KnownFile, now, written_at},
     kubelet::Container,
     request::Encoder,
     source::Source,
@@ -250,11 +252,26 @@ impl Tail {
         (self.reader.iter_mut()).for_each(|it| it.share_memory_among(files));
     }
 
+    /// Adds a boundary after its last log, once no stack trace is to be waited for. That must be saved before the
+    /// next [`Self::read`].
+    pub fn end_idle_log(&mut self, is_stopping: bool) -> Option<(FileId, u64)> {
+        let wait = self.reader.as_ref()?.wait_for_boundary()?;
+        let is_last = is_stopping || self.known.is_emptied || self.is_over(is_stopping);
+        let is_idle = !self.has_lines() && (is_last || self.active_at.elapsed() >= wait);
+        let lines = self.reader.as_mut().filter(|_| is_idle)?.add_boundary();
+        self.known.boundaries.add(lines);
+        Some((self.known.id, lines))
+    }
+
     /// Whether [`Self::read`] has work to do.
     pub fn is_due(&self, is_stopping: bool) -> bool {
-        let waits = |it: &Reader| !it.has_failed || self.known.is_emptied;
-        let may_finish = self.reader.as_ref().is_some_and(waits) && self.is_over(is_stopping);
-        !self.is_finished && (self.has_lines() || may_finish)
+        let may_finish = |it: &Reader| {
+            (!it.has_failed || self.known.is_emptied)
+                && it.wait_for_boundary().is_none()
+                && self.is_over(is_stopping)
+        };
+        let has_last_log = (self.reader.iter()).any(|it| it.is_at_boundary() || may_finish(it));
+        !self.is_finished && (self.has_lines() || has_last_log)
     }
 
     fn has_lines(&self) -> bool {
@@ -297,6 +314,9 @@ impl Tail {
         let outcome = if has_lines {
             reader.read(batch)
         } else {
+            if reader.is_at_boundary() {
+                reader.take(batch, Sequel::Pause);
+            }
             Ok(())
         };
         if reader.needs_longer_replay {
@@ -305,7 +325,9 @@ impl Tail {
         }
         // The next look tries a plain file again.
         let is_read = !reader.has_more() && (!reader.has_failed || self.source.is_packed());
-        self.is_finished = (is_read || self.known.is_emptied) && self.is_over(is_stopping);
+        self.is_finished = (is_read || self.known.is_emptied)
+            && self.is_over(is_stopping)
+            && reader.wait_for_boundary().is_none();
         // Its copy has the whole of a line that was cut off here.
         if self.is_finished && !(self.known.is_emptied && self.is_succeeded) {
             reader.finish(batch);

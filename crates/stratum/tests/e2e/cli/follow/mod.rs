@@ -7,6 +7,7 @@ mod origins;
 mod refusals;
 mod restarts;
 mod rotation;
+mod stack_traces;
 mod sweep;
 
 use std::fs;

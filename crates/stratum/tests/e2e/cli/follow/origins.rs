@@ -38,7 +38,7 @@ async fn a_number_stays_in_a_files_name_unless_rotation_added_it() {
 #[tokio::test]
 async fn a_pod_that_docker_runs_is_known_through_its_links() {
     let mut rig = Rig::of(&["containers/*.log"]).await;
-    let log = "pods/shop_cart-7d9f_0b1c/web/0.log";
+    let log = "pods/shop_cart-7d9fx_0b1c/web/0.log";
     rig.append("docker/e3b0-json.log", "1\n");
     rig.link("docker/e3b0-json.log", log);
     rig.link(log, "containers/cart.log");
@@ -49,7 +49,7 @@ async fn a_pod_that_docker_runs_is_known_through_its_links() {
     rig.append("docker/e3b0-json.log", "2\n");
     rig.append("docker/e3b0-json.log.1", "3\n");
     rig.expect(&["1", "2", "3"]).await;
-    let of_pod = "service = 'web' AND resource['k8s.pod.name'] = 'cart-7d9f'";
+    let of_pod = "service = 'cart' AND resource['k8s.pod.name'] = 'cart-7d9fx'";
     assert_eq!(rig.shell.bodies(of_pod).await, ["1", "2", "3"]);
     assert_eq!(names_of_lines(&rig).await[0], json!(["cart.log", "23"]));
     rig.wait_until_said("bank.log: it is a link to").await;

@@ -209,7 +209,7 @@ async fn new_lines_do_not_borrow_an_expired_time() {
         if is_restarted {
             rig.start();
         }
-        rig.expect(&["panic: nil", "\tmain.go:41"]).await;
+        rig.expect(&["panic: nil\n\tmain.go:41"]).await;
     }
 }
 

@@ -121,11 +121,11 @@ async fn all_names_of_one_file_are_one() {
 #[tokio::test]
 async fn a_containers_log_is_followed_through_its_link_and_the_kubelets_rotation() {
     let mut rig = Rig::of(&["containers/*.log"]).await;
-    let log = "pods/shop_cart-7d9f_0b1c/web/0.log";
+    let log = "pods/shop_cart-7d9fx_0b1c/web/0.log";
     let start = Utc::now().format("%FT%T").to_string();
     let line = |n| format!("{start}.12345678{n}Z stdout F {n}\n");
     rig.append(log, &(line(0) + &line(1)));
-    rig.link(log, "containers/cart-7d9f_shop_web-e3b0.log");
+    rig.link(log, "containers/cart-7d9fx_shop_web-e3b0.log");
     rig.start();
     rig.settle().await;
     rig.append(log, &line(2));
@@ -147,7 +147,7 @@ async fn a_containers_log_is_followed_through_its_link_and_the_kubelets_rotation
                WHERE service <> 'marker' GROUP BY 1, 2, 3";
     let (rows, all) = (
         async || rig.shell.bed.rows(sql).await,
-        json!([["web", "shop", "cart-7d9f", "012345"]]),
+        json!([["cart", "shop", "cart-7d9fx", "012345"]]),
     );
     eventually("each line is stored once", rows, |it| *it == all).await;
 }

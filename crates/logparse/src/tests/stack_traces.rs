@@ -1,0 +1,98 @@
+//! Stack traces become one log, however they are wrapped and wherever a reader stops.
+
+use super::*;
+use crate::LINE_BYTES_MAX;
+
+/// For each source, the level and the text of each log.
+fn sources() -> Vec<Vec<(String, String)>> {
+    let text = include_str!("stack_traces.txt").replace(r"\t", "\t");
+    let log = |it: &str| {
+        let (level, text) = it.split_once(' ').unwrap();
+        (level.replace('-', ""), text.trim_end().to_owned())
+    };
+    let sources = text.split("\n=== ").skip(1);
+    (sources.map(|it| it.split("\n» ").skip(1).map(log).collect())).collect()
+}
+
+fn lines_of(logs: &[(String, String)]) -> Vec<&str> {
+    logs.iter().flat_map(|it| it.1.lines()).collect()
+}
+
+#[test]
+fn each_languages_stack_trace_is_one_log_with_a_level() {
+    for logs in sources() {
+        let read = |it: &Log| (level(it).to_owned(), it.body.clone());
+        assert_eq!(
+            load(&lines_of(&logs)).0.iter().map(read).collect_vec(),
+            logs
+        );
+    }
+}
+
+#[test]
+fn so_it_is_within_a_containers_lines() {
+    let time = "2027-01-01T04:00:00Z";
+    for logs in sources() {
+        let lines = lines_of(&logs);
+        let cri = lines.iter().map(|it| format!("{time} stderr F {it}"));
+        let expected = logs.iter().map(|it| format!("{time} stderr F {}", it.1));
+        let bodies =
+            |lines: Vec<String>| load(&lines).0.into_iter().map(|it| it.body).collect_vec();
+        assert_eq!(bodies(cri.collect()), expected.collect_vec());
+        let docker = lines.iter().map(|it| {
+            serde_json::json!({ "log": format!("{it}\n"), "stream": "stderr", "time": time })
+                .to_string()
+        });
+        assert_eq!(
+            bodies(docker.collect()),
+            logs.iter().map(|it| &*it.1).collect_vec()
+        );
+    }
+    let streams = [
+        format!("{time} stdout F up"),
+        format!("{time} stderr F \tat a()"),
+    ];
+    assert_eq!(load(&streams).0.len(), 2);
+    assert_eq!(load(&[r#"{"msg":"up"}"#, "\tat a()"]).0.len(), 2);
+}
+
+/// The last line of each log, if the reader pauses after each line, and ends the log after `end`.
+fn last_lines(lines: &[&str], end: Option<usize>) -> Vec<usize> {
+    let calendar = Calendar {
+        zone: crate::TimeZone::UTC,
+        date_order: None,
+        written: None,
+    };
+    let (mut parser, mut logs) = (Parser::new(calendar, Duration::MAX), Vec::new());
+    for (number, line) in lines.iter().enumerate() {
+        parser.push(format!("{line}\n").as_bytes(), number);
+        if end == Some(number) {
+            parser.end_log();
+        }
+        logs.extend(parser.take([Sequel::Lines, Sequel::Pause][number % 2]));
+    }
+    logs.extend(parser.take(Sequel::End));
+    assert!(logs.iter().all(|it| it.body.len() <= LINE_BYTES_MAX));
+    let stored = logs.iter().flat_map(|it| it.body.lines());
+    let written = lines.iter().copied();
+    assert!((stored.filter(|it| !it.is_empty())).eq(written.filter(|it| !it.is_empty())));
+    logs.iter().map(|it| it.tag).collect()
+}
+
+/// So a reader that does not know of that end finds the log stored.
+#[test]
+fn to_end_a_log_early_moves_the_end_of_no_other() {
+    let frame = format!("\tat {}()", "x".repeat(LINE_BYTES_MAX / 5));
+    let long = vec![("".to_owned(), vec![frame; 12].join("\n"))];
+    assert_eq!(last_lines(&lines_of(&long), None), [3, 7, 11]);
+    for logs in sources().into_iter().chain([long]) {
+        let lines = lines_of(&logs);
+        let whole = last_lines(&lines, None);
+        for end in 0..lines.len() {
+            let divided = last_lines(&lines, Some(end));
+            assert!(
+                whole.iter().all(|it| divided.contains(it)) && divided.len() <= whole.len() + 1
+            );
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! A line and its stack trace are one log. However a file's growth divides that, each line is stored once.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use super::*;
+
+/// Logs of four, one, four and one lines, in turn. No two lines are equal.
+fn logs(count: usize) -> Vec<String> {
+    let log = |(n, line): (usize, String)| match n % 4 {
+        0 => format!("{line}\njava.io.IOException: {n}\n\tat a{n}\n\tat b{n}"),
+        2 => format!(
+            "Traceback (most recent call last):\n  File \"{n}.py\", line 1\n    f({n})\nKeyError: {n}"
+        ),
+        _ => line,
+    };
+    dated(count as i64)
+        .into_iter()
+        .enumerate()
+        .map(log)
+        .collect()
+}
+
+fn sorted_lines(logs: &[String]) -> Vec<String> {
+    let mut lines = Vec::from_iter(logs.iter().flat_map(|it| it.lines()).map(str::to_owned));
+    lines.sort();
+    lines
+}
+
+#[tokio::test]
+async fn a_file_a_pipe_and_a_follower_store_the_same_logs_however_requests_are_cut() {
+    let (mut rig, mut logs) = (Rig::of(&["followed.log"]).await, logs(8));
+    // Beyond one request, with a stack trace at every place where that could end.
+    logs.extend((0..9000).map(|it| format!("{it} failed\n\tat {}()", "x".repeat(500))));
+    let text = text_of(&logs);
+    rig.append("followed.log", &text);
+    rig.append("loaded.log", text.trim_end());
+    rig.start();
+    rig.shell.load(&["loaded.log"]).await;
+    let pipe = r#"cat loaded.log | "$0" ingest --service piped"#;
+    assert_eq!(
+        finish(rig.shell.command("sh", &["-c", pipe, BINARY]))
+            .await
+            .code,
+        0
+    );
+    let count = async || rig.shell.bed.count("logs").await;
+    eventually("all are stored", count, |it| *it >= 3 * logs.len() as u64).await;
+    logs.sort();
+    for service in ["followed", "loaded", "piped"] {
+        assert!(
+            rig.shell.bodies(&format!("service = '{service}'")).await == logs,
+            "{service}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_stack_trace_that_a_buffer_has_cut_waits_for_its_rest() {
+    let mut rig = Rig::following("up\nfailed\n\tat a()\n\tat").await;
+    let _writer = fs::File::options()
+        .append(true)
+        .open(rig.shell.path("app.log"));
+    rig.shell.load(&["app.log"]).await;
+    rig.terminate().await;
+    rig.start();
+    rig.expect(&["up"]).await;
+    rig.append("app.log", " b()\n");
+    rig.expect(&["up", "failed\n\tat a()\n\tat b()"]).await;
+}
+
+/// The file grows by any number of lines. Between those steps it is loaded, or else followed and killed.
+#[tokio::test]
+async fn no_history_of_growth_loads_and_kills_loses_or_doubles_a_line() {
+    let (shell, logs) = (Shell::new().await, logs(24));
+    let history = async |seed: u64| {
+        let (name, mut dice) = (format!("h{seed}"), SmallRng::seed_from_u64(seed));
+        let (file, said) = (format!("{name}/app.log"), format!("{name}/said"));
+        let flags = [&*file, "--service", &name];
+        let text = text_of(&logs);
+        let mut lines = text.split_inclusive('\n').peekable();
+        let mut follower: Option<Child> = None;
+        shell.path(&file);
+        while lines.peek().is_some() {
+            shell.append(
+                &file,
+                String::from_iter(lines.by_ref().take(dice.random_range(1..6))),
+            );
+            match (dice.random_range(0..4), &mut follower) {
+                (0, Some(_)) => follower.take().unwrap().kill().await.unwrap(),
+                (0 | 1, None) => drop(shell.load(&flags).await),
+                (2, None) => follower = Some(shell.follow(&flags, &said)),
+                _ => {}
+            }
+            let pause = [0, 250, 500, 1400][dice.random_range(0..4)];
+            tokio::time::sleep(Duration::from_millis(pause)).await;
+        }
+        if let Some(mut follower) = follower {
+            follower.kill().await.unwrap();
+        }
+        shell.load(&flags).await;
+        let stored = shell.bodies(&format!("service = '{name}'")).await;
+        assert_eq!(sorted_lines(&stored), sorted_lines(&logs), "seed {seed}");
+    };
+    futures::future::join_all((0..12).map(history)).await;
+}
+
+/// A release that made a log of each line left no boundaries in the state, and may have stopped at any line.
+#[tokio::test]
+async fn what_was_sent_a_line_at_a_time_stays_so_and_what_follows_is_joined() {
+    for is_followed in [false, true] {
+        let mut rig = Rig::of(&["app.log"]).await;
+        for line in ["failed\n", "\tat a()\n"] {
+            rig.append("app.log", line);
+            rig.shell.load(&["app.log"]).await;
+        }
+        if is_followed {
+            rig.start();
+            rig.settle().await;
+            rig.terminate().await;
+        }
+        let script = r#"sed -i 's/"boundaries"/"unknown"/' .local/state/stratum/files/*/journal"#;
+        assert_eq!(
+            finish(rig.shell.command("sh", &["-c", script])).await.code,
+            0
+        );
+        rig.append("app.log", "\tat b()\n\tat c()\n");
+        rig.shell.load(&["app.log"]).await;
+        rig.append("app.log", "again\n\tat d()\n");
+        rig.start();
+        let rest = match is_followed {
+            true => &["\tat b()", "\tat c()"][..],
+            false => &["\tat b()\n\tat c()"],
+        };
+        rig.expect(&[&["failed", "\tat a()", "again\n\tat d()"], rest].concat())
+            .await;
+    }
+}
