@@ -1,7 +1,7 @@
 # Which lines of a file are the same lines
 
 `stratum ingest` sends every line at every run, and the node stores each uid once. So all depends on the uid. It must be equal for a line in a file that has grown, or was rotated, packed or copied,
-and must differ for equal lines that are different events. [docs/cli.md](../docs/cli.md#ingest) has the rule as users need it, and `crates/cli/src/ingest/file_identity/` the code.
+and must differ for equal lines that are different events. [docs/cli.md](../docs/cli.md#ingest) has the rule as users need it, and `crates/shipper/src/file_identity/` the code.
 
 ## How a line is read is no part of it
 

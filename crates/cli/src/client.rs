@@ -167,7 +167,7 @@ impl Client {
 
     /// The same for all clients that write to one tenant of one store through one address. It does not give
     /// the key away.
-    pub(crate) fn destination(&self) -> String {
+    pub fn destination(&self) -> String {
         let credential = self.credential().unwrap_or_default();
         let text = [&*self.url, &credential]
             .into_iter()
@@ -176,7 +176,7 @@ impl Client {
         blake3::hash(text.as_bytes()).to_hex()[..16].to_owned()
     }
 
-    pub(crate) fn url(&self) -> &str {
+    pub fn url(&self) -> &str {
         &self.url
     }
 

@@ -1,8 +1,9 @@
-//! The commands that talk to a running node: `search`, `sql`, `trace`, `ingest` and the rest.
+//! The commands that talk to a running node: `search`, `sql`, `trace` and the rest.
 //!
 //! They know the server only by its HTTP API. Answers go to stdout and everything else to stderr.
 
 /// As `eprintln!`, which panics if the terminal is gone. A load must go on then.
+#[macro_export]
 macro_rules! say {
     ($($argument:tt)*) => {{
         use std::io::Write as _;
@@ -12,11 +13,10 @@ macro_rules! say {
 
 mod apply;
 mod audit;
-mod client;
-mod failure;
-mod ingest;
+pub mod client;
+pub mod failure;
 mod login;
-mod output;
+pub mod output;
 mod patterns;
 mod preview;
 mod purge;
@@ -53,9 +53,6 @@ pub enum Command {
     Trace(trace::Args),
     /// Shows the cluster's nodes and how much it holds.
     Status(status::Args),
-    /// Stores log files: plain text or JSON lines, also in gzip or zstd. Running it again stores
-    /// only what is missing. With --follow it ships them as they grow and are rotated.
-    Ingest(ingest::Args),
     /// Saves searches, dashboards and alert rules from JSON files.
     Apply(apply::Args),
     /// Signs in with a browser, so that the other commands need no key.
@@ -91,7 +88,6 @@ impl Command {
             Self::Sql(args) => sql::run(args).await,
             Self::Trace(args) => trace::run(args).await,
             Self::Status(args) => status::run(args).await,
-            Self::Ingest(args) => ingest::run(args).await,
             Self::Purge(args) => purge::run(args).await,
             Self::Usage(args) => usage::run(args).await,
             Self::Apply(args) => apply::run(args).await,

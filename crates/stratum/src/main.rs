@@ -55,6 +55,9 @@ enum Command {
     /// Manages the file of --keys.
     #[command(subcommand)]
     Key(key::Command),
+    /// Stores log files: plain text or JSON lines, also in gzip or zstd. Running it again stores
+    /// only what is missing. With --follow it ships them as they grow and are rotated.
+    Ingest(Box<stratum_shipper::Args>),
     #[command(flatten)]
     Client(Box<stratum_cli::Command>),
     /// Runs SQL for the node that started it.
@@ -103,6 +106,7 @@ fn main() -> ExitCode {
             log_errors();
             return recover::run(args).unwrap_or_else(report);
         }
+        Command::Ingest(args) => return stratum_shipper::run(*args),
         Command::Client(command) => return command.run(),
         Command::Completion { shell } => {
             clap_complete::generate(
