@@ -49,6 +49,7 @@ These eight, in order, explain why Stratum has its shape.
 | [file-identity.md](file-identity.md) | which lines of a loaded file are the same lines, however they are read |
 | [following.md](following.md), [the-collector-without-files.md](the-collector-without-files.md) | shipping files as they grow, and why the Collector no longer does |
 | [following-by-patterns.md](following-by-patterns.md) | why the follower no longer guesses at rotated names, and when it asks for a pattern |
+| [stack-traces.md](stack-traces.md) | joining lines into one log, without storing a line of a growing file twice |
 | [trace-ids-of-logs.md](trace-ids-of-logs.md) | one reader of traces' ids for every input |
 | [logs-without-line-feeds.md](logs-without-line-feeds.md) | reading JSON arrays and lines that end in a return, without moving any other line's uid |
 | [input-speed.md](input-speed.md) | where the time of `stratum ingest`, a long `stratum search` and the parser goes |

@@ -1,0 +1,60 @@
+# Joining stack traces
+
+[docs/inputs.md](../docs/inputs.md#stack-traces) has the rules. The grammar is `crates/logparse/src/stack_traces.rs`, and what keeps a file's lines from being stored twice is `crates/shipper/src/file_identity/boundaries.rs`.
+
+## The problem
+
+Each frame was a log without a level. So `level:error` showed an exception's first line and none of its frames, and a crash that prints no level was no error at all.
+
+To recognise frames is the easy part. Each line of a file has a uid, and the node stores a uid once. A joined log has one uid for several lines, and any last line of a file may yet get a stack trace. So two readers of a growing file can group its lines differently, and one of them may be release 0.3.
+
+## Which uid a joined log has
+
+Take a file that is read when it has the lines `h, 1`, and again when it has `h, 1, 2`.
+
+| the log's uid is that of | the second reader | after 0.3 stored all three |
+|---|---|---|
+| its first line | finds it stored, and **loses** line 2 | stores nothing |
+| all its lines, hashed anew | stores `h, 1` again | stores all again |
+| each line, in a list that the node cuts | is exact | stores nothing |
+| **its last line** | stores `h, 1` again | stores nothing |
+
+The list would have the node rewrite bodies during deduplication, and needs a new protocol. The last line's uid needs no change at the node, and its one failure is a double. It also has a property that the rest builds on: *once all pieces are stored, any reader that joins more finds its log stored.*
+
+## Ending a log without seeing the next line
+
+| | verdict |
+|---|---|
+| Wait for the next line | The last error before a crash is never shipped |
+| Send after a pause, and record nothing | A later load doubles the first piece. Worse, if the second piece is stored and the first is not, a restart loses the first |
+| Take the saved length of the file as the place of the cut | The follower saves that at the end of any request, in the middle of traces that it went on to send whole |
+| **Save a boundary before the log that ends at it is sent** | Chosen |
+
+No reader joins across a boundary. The first plan kept each boundary that had divided a trace, for ever, which needs the parser to prune the others. By the property above a boundary is needed only until the next log is stored, so the latest 16 are kept, and nothing is pruned.
+
+That holds only if a boundary moves the end of no other log. So the grammar never looks ahead, does not know of boundaries, and counts its 256 KiB from the trace's true start. `to_end_a_log_early_moves_the_end_of_no_other` tries every line.
+It also has its own test for a warning, and does not ask the parser of levels: that depends on flags and on neighbours, and is mended from release to release.
+
+A follower's last line of text now waits one more poll, and a warning or an error a second. JSON does not wait.
+
+## Release 0.3
+
+A known file without boundaries was last seen by 0.3, and the lines that it may have sent stay separate. For a load those are the recorded lines. A follower sends further than it records, so there they are all that the file has when it is next seen.
+The same number says from where `[]` is an empty array, since that too changes which logs a text has.
+
+`/api/v1/lines` joins only at feature level 3. A retry that reached a node of 0.3 would otherwise store every line but the last again.
+
+## What is not exact
+
+- Without its state, a load of a file that has grown from within a trace stores that trace's first lines again. If an interrupted load had stored a trace's end and not its start, that start is then left out.
+- Two processes that read one file while a trace is being written can each store its first lines. So can a copy of a file that ends within a trace which was stored whole.
+
+## The grammar
+
+- **`at` needs a place,** a parenthesis or a line's number, unless a trace has begun. Otherwise `  at noon` would be a frame.
+- **Not every indented line joins,** as it does in the usual settings of other shippers. That would fold listings and padded levels into the line before.
+- **A crash begins its own log.** Joined to the `INFO` line before it, it would have that level, and a time that may be hours old. `Traceback` is printed both by a logger and by a crash, so it joins only a warning or an error.
+
+## A container's service
+
+Two workloads whose container is `app` were one service. The service is now the workload, as in OpenTelemetry's rule, which is all that the path of a log offers without asking the API server. Kubernetes draws its suffixes from letters without vowels, so `debug-shell` keeps its name. A bare pod whose last word is five consonants loses that word. Uids do not cover the service, so nothing is stored again.
