@@ -48,6 +48,15 @@ The same number says from where `[]` is an empty array, since that too changes w
 
 - Without its state, a load of a file that has grown from within a trace stores that trace's first lines again. If an interrupted load had stored a trace's end and not its start, that start is then left out.
 - Two processes that read one file while a trace is being written can each store its first lines. So can a copy of a file that ends within a trace which was stored whole.
+- A request to `/api/v1/lines` with an empty array among others, which is first sent at level 2 and retried at level 3, has its later objects stored again. They were one line of text, and are now parts with names of their own.
+
+## Measured
+
+| | |
+|---|---|
+| 619 sample logs of Filebeat, Plaso, lnav, CrowdSec and Elastic's examples, by `--dry-run` | 112,135 logs became 109,514. Ten files had 144 stack traces. Every line is kept, in its order, and no log begins with a frame. In the other files no time, level, service or trace changed |
+| 16 files that 0.3 loaded, or followed until it was killed, up to each line of a trace, and that this release went on with | No line lost or doubled |
+| A request of 140 lines that 0.3 stored, retried before and after `stratum upgrade`, with a key and without | Nothing stored again |
 
 ## The grammar
 
