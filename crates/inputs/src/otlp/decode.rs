@@ -98,8 +98,9 @@ fn decode(
                     stamp_if_too_new(origin, log, intake);
                 }
                 let resource = || resource.get_or_init(|| parsing::Stated::of(&origin.resource));
-                let additions = match options.parses && logs <= PARSED_LOGS_MAX {
-                    true => parsing::additions(log, resource),
+                let additions = match options.parses {
+                    true if logs <= PARSED_LOGS_MAX => parsing::additions(log, resource),
+                    true => parsing::trace_of_attributes(log),
                     false => Additions::default(),
                 };
                 intake.push_parsed_log(origin, log, &additions)?
